@@ -1,0 +1,15 @@
+package org.highwater.agent;
+
+import java.util.List;
+import org.highwater.traffic.RecordSource;
+import org.highwater.wire.tls.Credentials;
+
+/**
+ * What one switch needs to run.
+ *
+ * @param id must be the one in its certificate
+ * @param coordinators {@code host:port} of coordinators' switch ports; it learns of others from
+ *     them
+ */
+public record SwitchSettings(
+    int id, List<String> coordinators, Credentials credentials, RecordSource source) {}

@@ -1,0 +1,19 @@
+package org.highwater.coordinator.log;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** What the log's commands are applied to. One thread calls it at a time. */
+public interface ReplicatedState {
+  /** Must be deterministic. Indexes rise, with gaps. */
+  byte[] apply(long index, byte[] command);
+
+  /** Writes everything applied so far, durably, as plain files in a directory that it creates. */
+  void saveTo(Path directory) throws IOException;
+
+  /**
+   * Replaces the state with one that {@link #saveTo} wrote, here or on another node. The state is
+   * empty at the start of a process, until this is called or commands are applied.
+   */
+  void loadFrom(Path directory) throws IOException;
+}

@@ -1,0 +1,43 @@
+package org.highwater.core.flow;
+
+/** Packs a record's ports, protocol, TCP flags and address family into one word. */
+public final class Header {
+  public static final int SRC_PORT_SHIFT = 0;
+  public static final int DST_PORT_SHIFT = 16;
+  public static final int PROTO_SHIFT = 32;
+  public static final int FLAGS_SHIFT = 40;
+  public static final long V6 = 1L << 56;
+
+  private static final int TCP = 6;
+
+  private Header() {}
+
+  /** Protocols other than TCP get flags 0, whatever is passed. */
+  public static long of(boolean v6, int srcPort, int dstPort, int proto, int tcpFlags) {
+    return (v6 ? V6 : 0)
+        | (srcPort & 0xffffL) << SRC_PORT_SHIFT
+        | (dstPort & 0xffffL) << DST_PORT_SHIFT
+        | (proto & 0xffL) << PROTO_SHIFT
+        | (proto == TCP ? tcpFlags & 0xffffL : 0) << FLAGS_SHIFT;
+  }
+
+  public static boolean isV6(long header) {
+    return (header & V6) != 0;
+  }
+
+  public static int srcPort(long header) {
+    return (int) (header >>> SRC_PORT_SHIFT) & 0xffff;
+  }
+
+  public static int dstPort(long header) {
+    return (int) (header >>> DST_PORT_SHIFT) & 0xffff;
+  }
+
+  public static int proto(long header) {
+    return (int) (header >>> PROTO_SHIFT) & 0xff;
+  }
+
+  public static int tcpFlags(long header) {
+    return (int) (header >>> FLAGS_SHIFT) & 0xffff;
+  }
+}

@@ -1,0 +1,8 @@
+package org.highwater.core.flow;
+
+/**
+ * One record of the small standing sample of all traffic, from which admission learns what a new
+ * filter would match. Fields are as in {@link RecordBatch}.
+ */
+public record SampledRecord(
+    long srcHigh, long srcLow, long dstHigh, long dstLow, long header, long packets, long bytes) {}

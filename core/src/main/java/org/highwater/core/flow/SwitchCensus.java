@@ -1,0 +1,30 @@
+package org.highwater.core.flow;
+
+import java.util.List;
+
+/**
+ * What one switch says about one epoch, apart from its reports.
+ *
+ * @param sample drawn uniformly from the epoch's records; busy switches send more
+ * @param countersPeak the most counters that it held at once
+ * @param countersNeeded counters still in use right after making room, at the worst moment: what
+ *     the plan needs there, as opposed to what it was lent
+ * @param reportBytes the size of the epoch's reports
+ * @param sampledPairs pairs reported for distinct counts
+ * @param throttled how many measurements were coarsened to keep a budget
+ * @param samplingRate 1 if the switch sees every packet; n if its input is a 1 in n sample
+ */
+public record SwitchCensus(
+    int device,
+    long epoch,
+    long planVersion,
+    long records,
+    long packets,
+    long bytes,
+    List<SampledRecord> sample,
+    int countersPeak,
+    int countersNeeded,
+    int reportBytes,
+    int sampledPairs,
+    int throttled,
+    int samplingRate) {}

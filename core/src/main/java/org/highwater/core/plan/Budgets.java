@@ -1,0 +1,16 @@
+package org.highwater.core.plan;
+
+/** What one switch can spare. */
+public final class Budgets {
+  public static final int COUNTERS = 64_000;
+
+  /** In any sliding second, over all sockets, with framing, TLS and resends. */
+  public static final int UPLINK_BYTES_PER_SECOND = 250_000;
+
+  /** What is left for reports in an epoch after the pacer's margin, headers and control traffic. */
+  public static final int REPORT_BYTES_PER_EPOCH = 1_060_000;
+
+  public static final int SEND_BUFFER_BYTES = 2_500_000;
+
+  private Budgets() {}
+}

@@ -1,0 +1,23 @@
+package org.highwater.core.plan;
+
+import java.util.List;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+
+/**
+ * What switches run. Queries that differ only in threshold and accuracy share one.
+ *
+ * @param id the same on every node, and never reused
+ * @param exactPairs for a distinct count: whether pairs get long fingerprints and a duplicate
+ *     filter that next to never errs, which low thresholds and tight bounds need
+ */
+public record Measurement(
+    long id, Filter filter, List<KeyPart> key, Measure measure, boolean exactPairs) {
+  /** Measurements are dealt over this many shards, which divides evenly among 1 to 6 nodes. */
+  public static final int SHARDS = 60;
+
+  public int shard() {
+    return (int) (id % SHARDS);
+  }
+}

@@ -1,0 +1,26 @@
+package org.highwater.core.plan;
+
+import org.highwater.core.query.Query;
+
+/**
+ * A query as switches and mergers need it.
+ *
+ * @param lastEpoch {@link #STANDING} until the query is cancelled
+ * @param addedVersion the first plan version that has this query
+ * @param changedVersion the plan version that last changed this entry
+ */
+public record PlannedQuery(
+    long number,
+    Query query,
+    Measurement measurement,
+    Envelope envelope,
+    long firstEpoch,
+    long lastEpoch,
+    long addedVersion,
+    long changedVersion) {
+  public static final long STANDING = Long.MAX_VALUE;
+
+  public boolean isActiveIn(long epoch) {
+    return firstEpoch <= epoch && epoch <= lastEpoch;
+  }
+}

@@ -1,0 +1,21 @@
+package org.highwater.core.plan;
+
+import org.highwater.core.query.Query;
+
+/** Decides which measurement serves a new query. Deterministic, as every replica runs it. */
+public final class Planner {
+  private Planner() {}
+
+  /** A measurement of the plan that can serve the query, or a new one with id {@code number}. */
+  public static Measurement measurementFor(Query query, long number, Plan plan) {
+    for (PlannedQuery other : plan.queries()) {
+      Measurement shared = other.measurement();
+      if (shared.filter().equals(query.filter())
+          && shared.key().equals(query.key())
+          && shared.measure().equals(query.measure())) {
+        return shared;
+      }
+    }
+    return new Measurement(number, query.filter(), query.key(), query.measure(), false);
+  }
+}

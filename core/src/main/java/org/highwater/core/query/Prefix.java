@@ -1,0 +1,43 @@
+package org.highwater.core.query;
+
+/**
+ * An address prefix with its host bits clear. An IPv6 address is {@code high:low}; an IPv4 address
+ * is the low 32 bits of {@code low}.
+ */
+public record Prefix(boolean v6, long high, long low, int length) {
+  public Prefix {
+    high &= highMask(v6, length);
+    low &= lowMask(v6, length);
+  }
+
+  public static long highMask(boolean v6, int length) {
+    return v6 ? leadingOnes(length) : 0;
+  }
+
+  public static long lowMask(boolean v6, int length) {
+    return v6 ? leadingOnes(length - 64) : leadingOnes(length) >>> 32;
+  }
+
+  private static long leadingOnes(int count) {
+    return count <= 0 ? 0 : count >= 64 ? -1L : -1L << (64 - count);
+  }
+
+  public boolean contains(boolean addressV6, long addressHigh, long addressLow) {
+    return addressV6 == v6
+        && (addressHigh & highMask(v6, length)) == high
+        && (addressLow & lowMask(v6, length)) == low;
+  }
+
+  /** The address alone, as RFC 5952 writes it. */
+  public String addressText() {
+    if (v6) {
+      return new inet.ipaddr.ipv6.IPv6Address(high, low).toCanonicalString();
+    }
+    return (low >>> 24) + "." + (low >>> 16 & 255) + "." + (low >>> 8 & 255) + "." + (low & 255);
+  }
+
+  @Override
+  public String toString() {
+    return addressText() + "/" + length;
+  }
+}

@@ -1,0 +1,33 @@
+package org.highwater.core.query;
+
+import java.util.List;
+
+/**
+ * What an operator asks. {@code name} may be empty.
+ *
+ * @param epsilon the accuracy asked for, relative to the threshold
+ * @param delta the chance allowed that anything in one answer is wrong
+ */
+public record Query(
+    String name,
+    List<KeyPart> key,
+    Measure measure,
+    Filter filter,
+    Threshold threshold,
+    double epsilon,
+    double delta) {
+  public static final double DEFAULT_DELTA = 1e-6;
+
+  public Query {
+    key = List.copyOf(key);
+  }
+
+  public Query withEpsilon(double other) {
+    return new Query(name, key, measure, filter, threshold, other, delta);
+  }
+
+  public Query withThreshold(double value) {
+    return new Query(
+        name, key, measure, filter, new Threshold(threshold.basis(), value), epsilon, delta);
+  }
+}

@@ -1,0 +1,8 @@
+package org.highwater.core.query;
+
+/** Ports or protocol numbers from {@code low} to {@code high}, both included. */
+public record Range(int low, int high) {
+  public boolean contains(int value) {
+    return low <= value && value <= high;
+  }
+}

@@ -1,0 +1,26 @@
+package org.highwater.core.time;
+
+/** Epoch {@code e} covers Unix milliseconds {@code [5000e, 5000(e+1))}. */
+public final class Epochs {
+  public static final int LENGTH_MS = 5_000;
+
+  /** An answer must be readable this long after its epoch's close. */
+  public static final int DEADLINE_MS = 3_000;
+
+  /** Reports that arrive up to this long after the close are promised a place in a revision. */
+  public static final int LATE_REPORT_MS = 30_000;
+
+  private Epochs() {}
+
+  public static long at(long unixMs) {
+    return Math.floorDiv(unixMs, LENGTH_MS);
+  }
+
+  public static long startMs(long epoch) {
+    return epoch * LENGTH_MS;
+  }
+
+  public static long closeMs(long epoch) {
+    return (epoch + 1) * LENGTH_MS;
+  }
+}

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.highwater</groupId>
+    <artifactId>highwater</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>highwater-identity</artifactId>
+  <description>The certificate authority: issues and rotates certificates.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+    </dependency>
+  </dependencies>
+</project>

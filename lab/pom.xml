@@ -1,0 +1,39 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.highwater</groupId>
+    <artifactId>highwater</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>highwater-lab</artifactId>
+  <description>Generator, exact oracle, launcher, faults, history checker, simulators and benchmarks.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-identity</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.openjdk.jmh</groupId>
+      <artifactId>jmh-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,44 @@
+package org.highwater.traffic;
+
+import java.util.Map;
+import org.highwater.core.flow.RecordBatch;
+
+/** Where a switch's traffic comes from. Used by one thread, and never blocks for long. */
+public interface RecordSource extends AutoCloseable {
+  /**
+   * Replaces the batch's contents with the next records, which may lie in the future. Leaves it
+   * empty if there are none now, or none ever again.
+   *
+   * @throws TraceException if the input is damaged, once every record before the damage is read
+   */
+  void read(RecordBatch batch);
+
+  /**
+   * Asked when {@link #read} gave nothing: no record stamped before the result is still to come. A
+   * file that has ended has nothing to come; a live source trails the clock a little.
+   */
+  default long completeUntilMs(long nowMs) {
+    return Long.MAX_VALUE;
+  }
+
+  /** A hint that records stamped before this are of no use and may be skipped. */
+  default void skipTo(long unixMs) {}
+
+  /** How faithful the records of an epoch were. Asked once, when all of them have been read. */
+  default Fidelity fidelity(long epoch) {
+    return Fidelity.EXACT;
+  }
+
+  /** Whether records may come from a packet sample, scaled up by its rate. */
+  default boolean maySample() {
+    return false;
+  }
+
+  /** Counts of whatever was skipped, lost or dropped so far, by a name fit for a metric label. */
+  default Map<String, Long> counters() {
+    return Map.of();
+  }
+
+  @Override
+  void close();
+}
