@@ -1,0 +1,28 @@
+package org.highwater.coordinator.config;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+
+/** The two forms of address in the configuration. Both throw IllegalArgumentException. */
+public final class Addresses {
+  private Addresses() {}
+
+  /** Reads {@code host:port} or {@code [ipv6]:port}, without looking the host up. */
+  public static InetSocketAddress hostAndPort(String text) {
+    URI uri = URI.create("tcp://" + text);
+    if (uri.getHost() == null || uri.getPort() < 0 || !uri.getRawPath().isEmpty()) {
+      throw new IllegalArgumentException("not host:port: " + text);
+    }
+    return InetSocketAddress.createUnresolved(
+        uri.getHost().replaceAll("[\\[\\]]", ""), uri.getPort());
+  }
+
+  /** Checks an API's base URL, and returns it without a final slash. */
+  public static String baseUrl(String text) {
+    String url = text.replaceFirst("/$", "");
+    if (!url.matches("https?://[\\w.:\\[\\]-]+") || URI.create(url).getHost() == null) {
+      throw new IllegalArgumentException("not http://host:port or https://host:port: " + text);
+    }
+    return url;
+  }
+}

@@ -1,0 +1,52 @@
+package org.highwater.coordinator.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+
+/**
+ * Where and how the HTTP API is served.
+ *
+ * @param certificate a PEM chain for HTTPS; null for plain HTTP
+ * @param maxRequestBytes the largest request body
+ * @param requestsPerSecond for each token that is not unlimited, at each coordinator
+ * @param streamsPerToken open streams, likewise
+ */
+public record ApiConfig(
+    InetSocketAddress listen,
+    Path certificate,
+    Path key,
+    int maxRequestBytes,
+    int requestsPerSecond,
+    int streamsPerToken) {
+
+  static ApiConfig read(Setting api) {
+    api.allowing(
+        "listen",
+        "certificate",
+        "key",
+        "allow_plain_http",
+        "max_request_bytes",
+        "requests_per_second",
+        "streams_per_token");
+    InetSocketAddress named = api.get("listen").parsed("host:port", Addresses::hostAndPort);
+    InetSocketAddress listen = new InetSocketAddress(named.getHostString(), named.getPort());
+    if (listen.isUnresolved()) {
+      throw api.get("listen").wrong("no such host: " + named.getHostString());
+    }
+    boolean https = api.get("certificate").isPresent() || api.get("key").isPresent();
+    boolean plainAllowed = api.get("allow_plain_http").or(false, Setting::flag);
+    if (!https && !plainAllowed && !listen.getAddress().isLoopbackAddress()) {
+      throw api.get("listen")
+          .wrong(
+              "tokens would cross the network in the clear: set api.certificate and api.key,"
+                  + " or api.allow_plain_http: true");
+    }
+    return new ApiConfig(
+        listen,
+        https ? api.get("certificate").readableFile() : null,
+        https ? api.get("key").readableFile() : null,
+        api.get("max_request_bytes").integer(256 * 1024, 1024),
+        api.get("requests_per_second").integer(100, 1),
+        api.get("streams_per_token").integer(16, 1));
+  }
+}

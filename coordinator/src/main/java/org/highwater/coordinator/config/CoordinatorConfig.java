@@ -1,0 +1,128 @@
+package org.highwater.coordinator.config;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.wire.tls.Credentials;
+
+/**
+ * A coordinator's one configuration file. docs/reference/configuration.md describes every key.
+ *
+ * @param listen the host to bind the log, peer and switch ports to; null for each one's own host
+ * @param coordinators the members that it knows, itself included
+ * @param switches enrolled when the cluster is formed
+ * @param adminTokenSha256 in hex: the token installed when the cluster is formed; may be null on a
+ *     coordinator that only joins
+ */
+public record CoordinatorConfig(
+    String name,
+    Path dataDir,
+    Credentials tls,
+    String listen,
+    List<Member> coordinators,
+    DeviceSet switches,
+    String adminTokenSha256,
+    ApiConfig api,
+    int retentionSeconds,
+    double headroom) {
+
+  /** Answers must outlive the minute in which they can still be revised. */
+  private static final int LEAST_RETENTION_SECONDS = 60;
+
+  /**
+   * @throws ConfigException with one line that gives the file and the position
+   */
+  public static CoordinatorConfig load(Path file) {
+    Setting root =
+        Setting.read(file)
+            .allowing(
+                "name",
+                "data_dir",
+                "tls",
+                "listen",
+                "coordinators",
+                "switches",
+                "admin_token_sha256",
+                "api",
+                "retention_seconds",
+                "admission");
+    String name = name(root.get("name"));
+    List<Member> members = members(root.get("coordinators"));
+    if (members.stream().noneMatch(member -> member.name().equals(name))) {
+      throw root.get("name").wrong("\"" + name + "\" is not among the coordinators");
+    }
+    Setting tls = root.get("tls").allowing("authority", "certificate", "key");
+    Setting admission = root.get("admission").allowing("headroom");
+    return new CoordinatorConfig(
+        name,
+        root.get("data_dir").location(),
+        new Credentials(
+            tls.get("authority").readableFile(),
+            tls.get("certificate").readableFile(),
+            tls.get("key").readableFile()),
+        root.get("listen").or(null, Setting::text),
+        members,
+        root.get("switches")
+            .or(DeviceSet.EMPTY, ids -> ids.parsed("ids such as 0-15,20", DeviceSet::parse)),
+        root.get("admin_token_sha256").or(null, CoordinatorConfig::sha256),
+        ApiConfig.read(root.get("api")),
+        root.get("retention_seconds").integer(3600, LEAST_RETENTION_SECONDS),
+        admission.get("headroom").number(2, 1));
+  }
+
+  public Member self() {
+    return coordinators.stream().filter(member -> member.name().equals(name)).findAny().get();
+  }
+
+  /** Where to bind one of this coordinator's own {@code host:port} addresses. */
+  public InetSocketAddress bindAddress(String address) {
+    InetSocketAddress named = Addresses.hostAndPort(address);
+    return new InetSocketAddress(listen != null ? listen : named.getHostString(), named.getPort());
+  }
+
+  private static List<Member> members(Setting list) {
+    List<Member> members = new ArrayList<>();
+    for (Setting item : list.items()) {
+      item.allowing("name", "log", "peer", "switches", "api", "voter");
+      String name = name(item.get("name"));
+      if (members.stream().anyMatch(member -> member.name().equals(name))) {
+        throw item.get("name").wrong("\"" + name + "\" is listed twice");
+      }
+      members.add(
+          new Member(
+              name,
+              address(item.get("log")),
+              address(item.get("peer")),
+              address(item.get("switches")),
+              item.get("api").parsed("a URL such as https://host:8400", Addresses::baseUrl),
+              item.get("voter").or(true, Setting::flag)));
+    }
+    if (members.stream().noneMatch(Member::voter)) {
+      throw list.wrong("at least one must be a voter");
+    }
+    return List.copyOf(members);
+  }
+
+  private static String name(Setting name) {
+    if (!name.text().matches("[\\w.-]{1,64}")) {
+      throw name.wrong("expected up to 64 letters, digits, dots and dashes");
+    }
+    return name.text();
+  }
+
+  private static String address(Setting address) {
+    address.parsed("host:port", Addresses::hostAndPort);
+    return address.text();
+  }
+
+  private static String sha256(Setting hash) {
+    if (!hash.text().matches("\\p{XDigit}{64}")) {
+      throw hash.wrong("expected 64 hexadecimal digits: the token's SHA-256, not the token");
+    }
+    return hash.text().toLowerCase(Locale.ROOT);
+  }
+}
