@@ -1,0 +1,36 @@
+package org.highwater.cli;
+
+import org.highwater.cli.exit.ErrorLine;
+import org.highwater.cli.lab.LabCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code highwater} command. */
+@Command(
+    name = "highwater",
+    description = "Live, network-wide threshold queries over backbone traffic.",
+    version = "Highwater 0.1.0",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    usageHelpAutoWidth = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      LabCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class Highwater {
+  private Highwater() {}
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  public static CommandLine commandLine() {
+    ErrorLine errors = new ErrorLine();
+    return new CommandLine(new Highwater())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(errors)
+        .setParameterExceptionHandler(errors);
+  }
+}

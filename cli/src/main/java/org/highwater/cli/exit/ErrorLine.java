@@ -1,0 +1,69 @@
+package org.highwater.cli.exit;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import org.highwater.traffic.TraceException;
+import picocli.CommandLine;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/**
+ * Shows an expected failure (bad input, a file, the network) as one line. Anything else is a bug
+ * and keeps its stack trace, as does everything when {@code HIGHWATER_DEBUG} is set.
+ */
+public final class ErrorLine
+    implements CommandLine.IExecutionExceptionHandler, CommandLine.IParameterExceptionHandler {
+
+  @Override
+  public int handleExecutionException(Exception thrown, CommandLine command, ParseResult parsed) {
+    Exception failure = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;
+    PrintWriter err = command.getErr();
+    err.println("highwater: " + describe(failure));
+    if (!isExpected(failure) || System.getenv("HIGHWATER_DEBUG") != null) {
+      failure.printStackTrace(err);
+    }
+    err.flush();
+    return failure instanceof CommandException known ? known.exitCode() : ExitCode.SOFTWARE;
+  }
+
+  @Override
+  public int handleParseException(ParameterException failure, String[] args) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (failure.getMessage().startsWith("Missing required subcommand")) {
+      command.usage(err);
+    } else {
+      String name = command.getCommandSpec().qualifiedName();
+      err.println("highwater: " + failure.getMessage() + " (see '" + name + " --help')");
+      UnmatchedArgumentException.printSuggestions(failure, err);
+    }
+    err.flush();
+    return ExitCode.USAGE;
+  }
+
+  private static boolean isExpected(Exception failure) {
+    return failure instanceof CommandException
+        || failure instanceof IOException
+        || failure instanceof IllegalArgumentException
+        || failure instanceof TraceException;
+  }
+
+  private static String describe(Exception failure) {
+    if (failure instanceof NoSuchFileException missing) {
+      return missing.getFile() + ": no such file or directory";
+    }
+    if (failure instanceof AccessDeniedException denied) {
+      return denied.getFile() + ": permission denied";
+    }
+    if (failure instanceof NotDirectoryException notDirectory) {
+      return notDirectory.getFile() + ": not a directory";
+    }
+    return failure.getMessage() == null ? failure.toString() : failure.getMessage();
+  }
+}

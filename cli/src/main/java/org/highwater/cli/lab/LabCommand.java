@@ -1,0 +1,10 @@
+package org.highwater.cli.lab;
+
+import picocli.CommandLine.Command;
+
+/** The {@code highwater lab} group. */
+@Command(
+    name = "lab",
+    description = "Start, break and measure test clusters.",
+    subcommands = {})
+public final class LabCommand {}

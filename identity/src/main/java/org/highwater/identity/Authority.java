@@ -1,0 +1,212 @@
+package org.highwater.identity;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Date;
+import java.util.List;
+import org.bouncycastle.asn1.nist.NISTObjectIdentifiers;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AlgorithmIdentifier;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
+import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
+import org.bouncycastle.crypto.ec.CustomNamedCurves;
+import org.bouncycastle.crypto.generators.ECKeyPairGenerator;
+import org.bouncycastle.crypto.params.AsymmetricKeyParameter;
+import org.bouncycastle.crypto.params.ECKeyGenerationParameters;
+import org.bouncycastle.crypto.params.ECNamedDomainParameters;
+import org.bouncycastle.crypto.util.SubjectPublicKeyInfoFactory;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
+import org.bouncycastle.util.IPAddress;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.wire.tls.Credentials;
+
+/**
+ * A cluster's certificate authority: {@code ca.pem} and {@code ca.key} in one directory. It writes
+ * {@code <name>.pem} and {@code <name>.key} for each node, replacing any earlier pair. Thread-safe.
+ */
+public final class Authority {
+  public static final String CERTIFICATE_FILE = "ca.pem";
+  private static final String KEY_FILE = "ca.key";
+  private static final Duration OWN_VALIDITY = Duration.ofDays(3653);
+  private static final Duration DEFAULT_VALIDITY = Duration.ofDays(365);
+
+  /** So that a node whose clock is behind accepts a new certificate. */
+  private static final Duration BACKDATING = Duration.ofHours(1);
+
+  private static final ECNamedDomainParameters P256 =
+      new ECNamedDomainParameters(
+          SECObjectIdentifiers.secp256r1, CustomNamedCurves.getByName("secp256r1"));
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private final Path directory;
+  private final X509CertificateHolder certificate;
+  private final AsymmetricKeyParameter key;
+  private final Duration validity;
+
+  private Authority(
+      Path directory,
+      X509CertificateHolder certificate,
+      AsymmetricKeyParameter key,
+      Duration validity) {
+    this.directory = directory;
+    this.certificate = certificate;
+    this.key = key;
+    this.validity = validity;
+  }
+
+  /** Refuses to replace an authority, since that would lock out every node. */
+  public static Authority create(Path directory) throws IOException {
+    Path keyFile = directory.resolve(KEY_FILE);
+    if (Files.exists(keyFile)) {
+      throw new FileAlreadyExistsException(
+          keyFile.toString(), null, "an authority is already here");
+    }
+    AsymmetricCipherKeyPair pair = newKeyPair();
+    X500Name name = new X500Name("CN=Highwater " + newSerial().shiftRight(96).toString(16));
+    X509v3CertificateBuilder draft =
+        draft(name, name, pair, OWN_VALIDITY)
+            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))
+            .addExtension(
+                Extension.subjectKeyIdentifier,
+                false,
+                new BcX509ExtensionUtils().createSubjectKeyIdentifier(pair.getPublic()));
+    X509CertificateHolder certificate = sign(draft, pair.getPrivate());
+    Pem.writeCertificate(directory.resolve(CERTIFICATE_FILE), certificate);
+    Pem.writeKey(keyFile, pair.getPrivate());
+    return new Authority(directory, certificate, pair.getPrivate(), DEFAULT_VALIDITY);
+  }
+
+  public static Authority load(Path directory) throws IOException {
+    return new Authority(
+        directory,
+        Pem.readCertificate(directory.resolve(CERTIFICATE_FILE)),
+        Pem.readKey(directory.resolve(KEY_FILE)),
+        DEFAULT_VALIDITY);
+  }
+
+  /** The same authority, issuing certificates that last this long instead of a year. */
+  public Authority validFor(Duration validity) {
+    return new Authority(directory, certificate, key, validity);
+  }
+
+  public Credentials issueSwitch(int id, Path into) throws IOException {
+    if (id < 0 || id >= DeviceSet.ID_LIMIT) {
+      throw new IllegalArgumentException("a switch's id lies in 0-" + (DeviceSet.ID_LIMIT - 1));
+    }
+    return issue("switch", "switch-" + id, List.of(), into, KeyPurposeId.id_kp_clientAuth);
+  }
+
+  /**
+   * @param hosts the names and IP addresses by which others reach it
+   */
+  public Credentials issueCoordinator(String name, Collection<String> hosts, Path into)
+      throws IOException {
+    if (!name.matches("[\\w.-]+") || name.equals("ca")) {
+      throw new IllegalArgumentException(
+          "'" + name + "' cannot name a coordinator: use letters, digits, '.', '_' and '-'");
+    }
+    return issue(
+        "coordinator",
+        name,
+        hosts,
+        into,
+        KeyPurposeId.id_kp_serverAuth,
+        KeyPurposeId.id_kp_clientAuth);
+  }
+
+  private Credentials issue(
+      String role, String name, Collection<String> hosts, Path into, KeyPurposeId... purposes)
+      throws IOException {
+    AsymmetricCipherKeyPair pair = newKeyPair();
+    X500Name subject =
+        new X500NameBuilder().addRDN(BCStyle.OU, role).addRDN(BCStyle.CN, name).build();
+    X509v3CertificateBuilder draft =
+        draft(certificate.getSubject(), subject, pair, validity)
+            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+            .addExtension(
+                Extension.authorityKeyIdentifier,
+                false,
+                new BcX509ExtensionUtils()
+                    .createAuthorityKeyIdentifier(certificate.getSubjectPublicKeyInfo()));
+    if (!hosts.isEmpty()) {
+      GeneralName[] names =
+          hosts.stream().distinct().map(Authority::hostName).toArray(GeneralName[]::new);
+      draft.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
+    }
+    Credentials files =
+        new Credentials(
+            directory.resolve(CERTIFICATE_FILE),
+            into.resolve(name + ".pem"),
+            into.resolve(name + ".key"));
+    Pem.writeKey(files.key(), pair.getPrivate());
+    Pem.writeCertificate(files.certificate(), sign(draft, key));
+    return files;
+  }
+
+  private static GeneralName hostName(String host) {
+    return new GeneralName(
+        IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
+  }
+
+  private static X509v3CertificateBuilder draft(
+      X500Name issuer, X500Name subject, AsymmetricCipherKeyPair pair, Duration validity)
+      throws IOException {
+    Instant now = Instant.now();
+    SubjectPublicKeyInfo publicKey =
+        SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(pair.getPublic());
+    return new X509v3CertificateBuilder(
+        issuer,
+        newSerial(),
+        Date.from(now.minus(BACKDATING)),
+        Date.from(now.plus(validity)),
+        subject,
+        publicKey);
+  }
+
+  private static X509CertificateHolder sign(
+      X509v3CertificateBuilder draft, AsymmetricKeyParameter key) throws IOException {
+    try {
+      return draft.build(
+          new BcECContentSignerBuilder(
+                  new AlgorithmIdentifier(X9ObjectIdentifiers.ecdsa_with_SHA256),
+                  new AlgorithmIdentifier(NISTObjectIdentifiers.id_sha256))
+              .build(key));
+    } catch (OperatorCreationException e) {
+      throw new IOException("the authority's key cannot sign: " + e.getMessage(), e);
+    }
+  }
+
+  private static AsymmetricCipherKeyPair newKeyPair() {
+    ECKeyPairGenerator generator = new ECKeyPairGenerator();
+    generator.init(new ECKeyGenerationParameters(P256, RANDOM));
+    return generator.generateKeyPair();
+  }
+
+  private static BigInteger newSerial() {
+    return new BigInteger(126, RANDOM).setBit(126);
+  }
+}

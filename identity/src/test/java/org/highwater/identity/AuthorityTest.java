@@ -1,0 +1,58 @@
+package org.highwater.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.highwater.wire.tls.Credentials;
+import org.highwater.wire.tls.Identity;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AuthorityTest {
+  @TempDir Path directory;
+
+  @Test
+  void bindsASwitchToItsId() throws Exception {
+    Authority.create(directory);
+    Credentials files = Authority.load(directory).issueSwitch(1712, directory);
+
+    X509Certificate certificate = read(files.certificate());
+    certificate.verify(read(files.authority()).getPublicKey());
+    assertThat(Identity.of(certificate).switchId()).isEqualTo(1712);
+    assertThat(files.clientContext()).isNotNull();
+    assertThat(Files.getPosixFilePermissions(files.key()))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+  }
+
+  @Test
+  void namesACoordinatorsHosts() throws Exception {
+    Credentials files =
+        Authority.create(directory)
+            .issueCoordinator("east-1", List.of("east-1.example.net", "192.0.2.1"), directory);
+
+    X509Certificate certificate = read(files.certificate());
+    assertThat(Identity.of(certificate).role()).isEqualTo(Identity.Role.COORDINATOR);
+    assertThat(certificate.getSubjectAlternativeNames())
+        .containsExactly(List.of(2, "east-1.example.net"), List.of(7, "192.0.2.1"));
+    assertThat(files.serverContext()).isNotNull();
+  }
+
+  @Test
+  void neverReplacesAnAuthority() throws Exception {
+    Authority.create(directory);
+    assertThatThrownBy(() -> Authority.create(directory)).hasMessageContaining("already here");
+  }
+
+  private static X509Certificate read(Path file) throws Exception {
+    try (InputStream in = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    }
+  }
+}
