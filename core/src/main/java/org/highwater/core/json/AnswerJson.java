@@ -1,0 +1,146 @@
+package org.highwater.core.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.query.QueryIds;
+
+/** An answer in JSON, on one line. The same answer gives the same bytes on every JDK. */
+public final class AnswerJson {
+  // Jackson's own printing of doubles is faster than the JDK's, which also changed in JDK 19.
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
+          .build();
+
+  private AnswerJson() {}
+
+  /** {@code reason} appears only if there is one, and {@code late} only if true. */
+  public static byte[] write(Answer answer) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(320 + 96 * answer.keys().size());
+    try (JsonGenerator json = JSON.getFactory().createGenerator(bytes)) {
+      json.writeStartObject();
+      json.writeStringField("query", QueryIds.of(answer.query()));
+      json.writeNumberField("epoch", answer.epoch());
+      json.writeNumberField("revision", answer.revision());
+      json.writeStringField("status", answer.status().name().toLowerCase(Locale.ROOT));
+      if (answer.reason() != null) {
+        json.writeStringField("reason", answer.reason());
+      }
+      json.writeNumberField("published_at_ms", answer.publishedAtMs());
+      if (answer.late()) {
+        json.writeBooleanField("late", true);
+      }
+      json.writeStringField("contributors", answer.contributors().toString());
+      json.writeStringField("missing", answer.missing().toString());
+      if (answer.total() == null) {
+        json.writeNullField("total");
+      } else {
+        json.writeNumberField("total", answer.total().longValue());
+      }
+      writeNumber(json, "threshold", answer.threshold());
+      writeNumber(json, "epsilon", answer.epsilon());
+      writeNumber(json, "delta", answer.delta());
+      json.writeArrayFieldStart("keys");
+      for (ListedKey key : answer.keys()) {
+        writeKey(json, key);
+      }
+      json.writeEndArray();
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  private static void writeKey(JsonGenerator json, ListedKey key) throws IOException {
+    json.writeStartObject();
+    json.writeArrayFieldStart("key");
+    for (Object part : key.key()) {
+      if (part instanceof Number number) {
+        json.writeNumber(number.intValue());
+      } else {
+        json.writeString((String) part);
+      }
+    }
+    json.writeEndArray();
+    writeNumber(json, "estimate", key.estimate());
+    writeNumber(json, "lower", key.lower());
+    writeNumber(json, "upper", key.upper());
+    json.writeEndObject();
+  }
+
+  private static void writeNumber(JsonGenerator json, String field, double value)
+      throws IOException {
+    if (Double.isNaN(value)) {
+      throw new IllegalArgumentException(field + " is not a number");
+    }
+    if (isWhole(value)) {
+      json.writeNumberField(field, (long) value);
+    } else {
+      // JSON has no infinity. The largest double says the same of a bound: there is none.
+      json.writeNumberField(field, Math.max(-Double.MAX_VALUE, Math.min(Double.MAX_VALUE, value)));
+    }
+  }
+
+  static boolean isWhole(double value) {
+    return value == Math.rint(value) && Math.abs(value) < 0x1p63;
+  }
+
+  /**
+   * Fields that it does not know are skipped.
+   *
+   * @throws IllegalArgumentException if this is not an answer
+   */
+  public static Answer parse(byte[] json) {
+    try {
+      return parse(JSON.readTree(json));
+    } catch (IOException e) {
+      throw new IllegalArgumentException("an answer is not valid JSON", e);
+    }
+  }
+
+  public static Answer parse(JsonNode json) {
+    List<ListedKey> keys = new ArrayList<>();
+    for (JsonNode listed : json.required("keys")) {
+      List<Object> key = new ArrayList<>();
+      for (JsonNode part : listed.required("key")) {
+        key.add(part.isNumber() ? (Object) part.intValue() : part.asText());
+      }
+      keys.add(
+          new ListedKey(
+              List.copyOf(key),
+              listed.required("estimate").doubleValue(),
+              listed.required("lower").doubleValue(),
+              listed.required("upper").doubleValue()));
+    }
+    String id = json.required("query").asText();
+    return new Answer(
+        QueryIds.number(id).orElseThrow(() -> new IllegalArgumentException("not an id: " + id)),
+        json.required("epoch").longValue(),
+        json.required("revision").intValue(),
+        Answer.Status.valueOf(json.required("status").asText().toUpperCase(Locale.ROOT)),
+        json.path("reason").textValue(),
+        json.required("published_at_ms").longValue(),
+        json.path("late").booleanValue(),
+        DeviceSet.parse(json.required("contributors").asText()),
+        DeviceSet.parse(json.required("missing").asText()),
+        json.hasNonNull("total") ? json.get("total").longValue() : null,
+        json.required("threshold").doubleValue(),
+        json.required("epsilon").doubleValue(),
+        json.required("delta").doubleValue(),
+        List.copyOf(keys));
+  }
+}
