@@ -1,0 +1,73 @@
+package org.highwater.traffic.ipfix;
+
+/** The information elements that are read, by IANA number. NetFlow v9 uses the same numbers. */
+public enum Element {
+  BYTES(1),
+  PACKETS(2),
+  PROTO(4),
+  TCP_FLAGS(6),
+  SRC_PORT(7),
+  SRC_V4(8, 4),
+  INGRESS_INTERFACE(10),
+  DST_PORT(11),
+  DST_V4(12, 4),
+  END_UPTIME(21),
+  START_UPTIME(22),
+  SRC_V6(27, 16),
+  DST_V6(28, 16),
+  SAMPLING_INTERVAL(34),
+  SAMPLER_ID(48),
+  SAMPLER_INTERVAL(50),
+  IP_VERSION(60),
+  DIRECTION(61),
+  START_SECONDS(150),
+  END_SECONDS(151),
+  START_MS(152),
+  END_MS(153),
+  START_MICROS(154, 8),
+  END_MICROS(155, 8),
+  START_NANOS(156, 8),
+  END_NANOS(157, 8),
+  START_DELTA_MICROS(158),
+  END_DELTA_MICROS(159),
+  BOOT_MS(160),
+  SELECTOR_ID(302),
+  PACKET_INTERVAL(305),
+  PACKET_SPACE(306),
+  SAMPLE_SIZE(309),
+  SAMPLE_POPULATION(310),
+  SAMPLING_PROBABILITY(311, 8);
+
+  static final int COUNT = values().length;
+
+  private static final Element[] BY_NUMBER = new Element[SAMPLING_PROBABILITY.number + 1];
+
+  static {
+    for (Element element : values()) {
+      BY_NUMBER[element.number] = element;
+    }
+  }
+
+  final int number;
+
+  /** 0 for an integer, which may be sent in 1 to 8 bytes. */
+  private final int onlyLength;
+
+  Element(int number) {
+    this(number, 0);
+  }
+
+  Element(int number, int onlyLength) {
+    this.number = number;
+    this.onlyLength = onlyLength;
+  }
+
+  /** Null for one that is not read. */
+  static Element numbered(int number) {
+    return number < BY_NUMBER.length ? BY_NUMBER[number] : null;
+  }
+
+  boolean fits(int length) {
+    return onlyLength == 0 ? length >= 1 && length <= 8 : length == onlyLength;
+  }
+}

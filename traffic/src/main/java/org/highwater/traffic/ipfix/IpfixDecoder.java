@@ -1,0 +1,182 @@
+package org.highwater.traffic.ipfix;
+
+import static org.highwater.traffic.decode.Bytes.i32;
+import static org.highwater.traffic.decode.Bytes.u16;
+
+import java.io.IOException;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StreamDecoder;
+import org.highwater.traffic.decode.Window;
+
+/**
+ * IPFIX messages back to back (RFC 5655). A step reads on until a message ends or a batch fills.
+ */
+public final class IpfixDecoder implements StreamDecoder {
+  public static final int VERSION = 10;
+  public static final int MESSAGE_HEADER = 16;
+  public static final int SET_HEADER = 4;
+  public static final int TEMPLATE_SET = 2;
+  public static final int OPTIONS_TEMPLATE_SET = 3;
+
+  private static final int MAX_TEMPLATE_BYTES = 4 << 20;
+
+  private final Window window;
+  private final byte[] bytes;
+  private final Counters counters;
+  private final EdgeInterfaces edges;
+  private final Templates templates = new Templates(MAX_TEMPLATE_BYTES);
+
+  // Indexes into the window, which does not slide until the message has been read.
+  private int at;
+  private int setEnd;
+  private int messageEnd;
+
+  /** Of the set being read, or null between sets. */
+  private Template template;
+
+  private long skipBeforeMs;
+
+  public static boolean recognises(int magic) {
+    return magic >>> 16 == VERSION;
+  }
+
+  public IpfixDecoder(Window window, Counters counters, EdgeInterfaces edges) {
+    this.window = window;
+    this.bytes = window.bytes;
+    this.counters = counters;
+    this.edges = edges;
+  }
+
+  @Override
+  public boolean step(RecordBatch batch) throws IOException {
+    if (at == messageEnd && !beginMessage()) {
+      return false;
+    }
+    try {
+      while (at < messageEnd && !batch.isFull()) {
+        if (template == null) {
+          beginSet();
+        }
+        if (template != null) {
+          readRecords(batch);
+        }
+      }
+    } catch (Damage damage) {
+      throw damage.within(window.start());
+    }
+    return true;
+  }
+
+  @Override
+  public boolean isStepBuffered() {
+    return at < messageEnd
+        || (window.buffered() >= MESSAGE_HEADER
+            && window.buffered() >= u16(bytes, window.position() + 2));
+  }
+
+  @Override
+  public void skipTo(long timeMs) {
+    skipBeforeMs = Math.max(timeMs, 0);
+  }
+
+  private boolean beginMessage() throws IOException {
+    if (!window.fill(MESSAGE_HEADER)) {
+      if (window.buffered() == 0) {
+        return false;
+      }
+      throw new Damage(window.offset(), "a message header is cut short");
+    }
+    int version = u16(bytes, window.position());
+    int length = u16(bytes, window.position() + 2);
+    if (version != VERSION) {
+      throw new Damage(window.offset(), "a message has version " + version + ", not 10");
+    }
+    if (length < MESSAGE_HEADER) {
+      throw new Damage(window.offset(), "a message has the impossible length " + length);
+    }
+    if (!window.fill(length)) {
+      throw new Damage(window.offset(), "a message of " + length + " bytes is cut short");
+    }
+    templates.enter(i32(bytes, window.position() + 12));
+    at = window.position() + MESSAGE_HEADER;
+    messageEnd = window.position() + length;
+    window.skip(length);
+    return true;
+  }
+
+  private void beginSet() {
+    int length = at + SET_HEADER <= messageEnd ? u16(bytes, at + 2) : 0;
+    if (length < SET_HEADER || at + length > messageEnd) {
+      skipMessagePadding();
+      return;
+    }
+    int id = u16(bytes, at);
+    setEnd = at + length;
+    at += SET_HEADER;
+    if (id >= Templates.FIRST_DATA_SET) {
+      template = usable(templates.get(id));
+    } else if (id == TEMPLATE_SET || id == OPTIONS_TEMPLATE_SET) {
+      templates.readIpfix(id == OPTIONS_TEMPLATE_SET, bytes, at, setEnd);
+    }
+    if (template == null) {
+      at = setEnd;
+    }
+  }
+
+  private void skipMessagePadding() {
+    for (int i = at; i < messageEnd; i++) {
+      if (bytes[i] != 0) {
+        throw new Damage(at, "a set does not fit its message");
+      }
+    }
+    at = messageEnd;
+  }
+
+  private Template usable(Template found) {
+    if (found == null) {
+      counters.add(Counter.SETS_WITHOUT_TEMPLATE);
+    } else if (found.describesTraffic() && found.has(Element.END_MS)) {
+      if (!edges.isAll() && !found.has(Element.INGRESS_INTERFACE)) {
+        throw new Damage(at, "edge interfaces are set, but the records lack ingressInterface");
+      }
+      return found;
+    } else if (!found.isOptions()) {
+      counters.add(Counter.SETS_UNUSABLE);
+    }
+    return null;
+  }
+
+  private void readRecords(RecordBatch batch) {
+    int lastStart = setEnd - template.shortestRecord();
+    int record = at;
+    while (record <= lastStart && !batch.isFull()) {
+      int end = template.locate(bytes, record, setEnd);
+      long timeMs = template.value(Element.END_MS, bytes, record);
+      if (timeMs < 0 || timeMs > MAX_TIME_MS) {
+        throw new Damage(record, "a record's time is out of range");
+      }
+      if (timeMs >= skipBeforeMs) {
+        skipBeforeMs = 0;
+        if (edges == EdgeInterfaces.ALL || entersAtEdge(record)) {
+          template.append(bytes, record, timeMs, batch);
+        } else {
+          counters.add(Counter.RECORDS_NOT_EDGE);
+        }
+      }
+      record = end;
+    }
+    at = record;
+    if (record > lastStart) {
+      at = setEnd;
+      template = null;
+    }
+  }
+
+  private boolean entersAtEdge(int record) {
+    return edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, record));
+  }
+}

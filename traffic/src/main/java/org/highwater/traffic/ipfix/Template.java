@@ -1,0 +1,206 @@
+package org.highwater.traffic.ipfix;
+
+import static org.highwater.traffic.decode.Bytes.i64;
+import static org.highwater.traffic.decode.Bytes.u16;
+import static org.highwater.traffic.decode.Bytes.u8;
+
+import java.util.Arrays;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Damage;
+
+/**
+ * Where each element lies in the records of one template.
+ *
+ * <p>An integer of any size is read without a branch, as the 8 bytes that end where it ends, under
+ * a mask; an absent one has the mask 0. A record always follows at least 8 bytes of headers, so
+ * this never reads before the buffer.
+ */
+public final class Template {
+  static final int VARIABLE = 0xffff;
+
+  final int id;
+  private final boolean options;
+  private final int shortestRecord;
+  private final int[] word = new int[Element.COUNT];
+  private final long[] mask = new long[Element.COUNT];
+  private final long present;
+
+  /** Kept only if some field's length varies, when each record must be walked. */
+  private final Element[] elements;
+
+  private final int[] lengths;
+
+  /**
+   * @param elements of each field, null where it is not read
+   */
+  Template(int id, boolean options, Element[] elements, int[] lengths) {
+    this.id = id;
+    this.options = options;
+    Arrays.fill(word, -8);
+    boolean varies = false;
+    int offset = 0;
+    long seen = 0;
+    for (int i = 0; i < lengths.length; i++) {
+      boolean variable = lengths[i] == VARIABLE;
+      Element element = elements[i];
+      // A repeated element describes an inner header, and the outermost counts.
+      if (element != null && (seen & bit(element)) == 0 && (variable || element.fits(lengths[i]))) {
+        seen |= bit(element);
+        place(element, offset, variable ? 1 : lengths[i]);
+      } else {
+        elements[i] = null;
+      }
+      varies |= variable;
+      offset += variable ? 1 : lengths[i];
+    }
+    this.present = seen;
+    this.shortestRecord = offset;
+    this.elements = varies ? elements : null;
+    this.lengths = varies ? lengths : null;
+  }
+
+  public boolean isOptions() {
+    return options;
+  }
+
+  public boolean has(Element element) {
+    return (present & bit(element)) != 0;
+  }
+
+  public boolean hasAddresses() {
+    return hasV4() || hasV6();
+  }
+
+  /** Whether its records have all that a traffic record needs, the time apart. */
+  public boolean describesTraffic() {
+    return !options
+        && hasAddresses()
+        && has(Element.PROTO)
+        && has(Element.PACKETS)
+        && has(Element.BYTES);
+  }
+
+  /** Fewer bytes than this at the end of a set are padding. */
+  public int shortestRecord() {
+    return shortestRecord;
+  }
+
+  /** Readies the record at {@code at} for {@link #value} and {@link #append}; returns its end. */
+  public int locate(byte[] bytes, int at, int setEnd) {
+    return lengths == null ? at + shortestRecord : walk(bytes, at, setEnd);
+  }
+
+  /** An integer element of the record last located, or 0 if the template lacks it. */
+  public long value(Element element, byte[] bytes, int at) {
+    return i64(bytes, at + word[element.ordinal()]) & mask[element.ordinal()];
+  }
+
+  /** Appends the record last located. */
+  public void append(byte[] bytes, int at, long timeMs, RecordBatch batch) {
+    long packetCount = value(Element.PACKETS, bytes, at);
+    long byteCount = value(Element.BYTES, bytes, at);
+    if ((packetCount | byteCount) < 0) {
+      throw new Damage(at, "a record counts 2^63 or more");
+    }
+    boolean v6 = hasV6() && (!hasV4() || prefersV6(bytes, at));
+    long header =
+        Header.of(
+            v6,
+            (int) value(Element.SRC_PORT, bytes, at),
+            (int) value(Element.DST_PORT, bytes, at),
+            (int) value(Element.PROTO, bytes, at),
+            (int) value(Element.TCP_FLAGS, bytes, at));
+    batch.add(
+        timeMs,
+        v6 ? high(Element.SRC_V6, bytes, at) : 0,
+        value(v6 ? Element.SRC_V6 : Element.SRC_V4, bytes, at),
+        v6 ? high(Element.DST_V6, bytes, at) : 0,
+        value(v6 ? Element.DST_V6 : Element.DST_V4, bytes, at),
+        header,
+        packetCount,
+        byteCount);
+  }
+
+  /** Roughly the bytes of memory that it takes. */
+  int weight() {
+    return 600 + (lengths == null ? 0 : 8 * lengths.length);
+  }
+
+  boolean isFixed() {
+    return lengths == null;
+  }
+
+  boolean hasV4() {
+    return has(Element.SRC_V4) && has(Element.DST_V4);
+  }
+
+  boolean hasV6() {
+    return has(Element.SRC_V6) && has(Element.DST_V6);
+  }
+
+  /** The offset in a record of the 8 bytes that end with this element. */
+  int word(Element element) {
+    return word[element.ordinal()];
+  }
+
+  long mask(Element element) {
+    return mask[element.ordinal()];
+  }
+
+  /** Some exporters send both families in each record, with zeros in the one not meant. */
+  private boolean prefersV6(byte[] bytes, int at) {
+    long version = value(Element.IP_VERSION, bytes, at);
+    if (version == 4 || version == 6) {
+      return version == 6;
+    }
+    long v4 = value(Element.SRC_V4, bytes, at) | value(Element.DST_V4, bytes, at);
+    long src = high(Element.SRC_V6, bytes, at) | value(Element.SRC_V6, bytes, at);
+    long dst = high(Element.DST_V6, bytes, at) | value(Element.DST_V6, bytes, at);
+    return v4 == 0 && (src | dst) != 0;
+  }
+
+  private long high(Element address, byte[] bytes, int at) {
+    return i64(bytes, at + word[address.ordinal()] - 8);
+  }
+
+  private int walk(byte[] bytes, int start, int setEnd) {
+    int at = start;
+    for (int i = 0; i < lengths.length; i++) {
+      int length = lengths[i];
+      if (length == VARIABLE) {
+        require(at < setEnd, start);
+        length = u8(bytes, at++);
+        if (length == 255) {
+          require(at + 2 <= setEnd, start);
+          length = u16(bytes, at);
+          at += 2;
+        }
+      }
+      require(at + length <= setEnd, start);
+      if (elements[i] != null) {
+        if (!elements[i].fits(length)) {
+          throw new Damage(at, "element " + elements[i].number + " has the length " + length);
+        }
+        place(elements[i], at - start, length);
+      }
+      at += length;
+    }
+    return at;
+  }
+
+  private static void require(boolean inside, int record) {
+    if (!inside) {
+      throw new Damage(record, "a record is longer than its set");
+    }
+  }
+
+  private void place(Element element, int offset, int length) {
+    word[element.ordinal()] = offset + length - 8;
+    mask[element.ordinal()] = length >= 8 ? -1 : (1L << 8 * length) - 1;
+  }
+
+  private static long bit(Element element) {
+    return 1L << element.ordinal();
+  }
+}

@@ -1,0 +1,152 @@
+package org.highwater.traffic.ipfix;
+
+import static org.highwater.traffic.decode.Bytes.u16;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.highwater.traffic.decode.Damage;
+
+/** The templates in force, by observation domain, within a fixed amount of memory. */
+public final class Templates {
+  public static final int FIRST_DATA_SET = 256;
+
+  private static final int ENTERPRISE = 0x8000;
+
+  private final int maxWeight;
+  private final Map<Long, Template> byDomainAndId = new HashMap<>();
+
+  /** Saves the lookup in the map, which a trace with short sets would make every few records. */
+  private final Template[] recent = new Template[16];
+
+  private int domain;
+  private int weight;
+
+  public Templates(int maxBytes) {
+    this.maxWeight = maxBytes;
+  }
+
+  /** Chooses the observation domain that later calls are about. */
+  public void enter(int domain) {
+    if (domain != this.domain) {
+      this.domain = domain;
+      Arrays.fill(recent, null);
+    }
+  }
+
+  /** Null if it is not known. */
+  public Template get(int id) {
+    Template template = recent[id & (recent.length - 1)];
+    if (template == null || template.id != id) {
+      template = byDomainAndId.get(key(id));
+      recent[id & (recent.length - 1)] = template;
+    }
+    return template;
+  }
+
+  public void clear() {
+    byDomainAndId.clear();
+    Arrays.fill(recent, null);
+    weight = 0;
+  }
+
+  /** Applies the definitions and withdrawals in the body of an IPFIX template set. */
+  public void readIpfix(boolean options, byte[] bytes, int start, int end) {
+    int at = start;
+    while (at + 4 <= end) {
+      int id = u16(bytes, at);
+      int fields = u16(bytes, at + 2);
+      if (fields > 0) {
+        at = define(id, options, bytes, at + (options ? 6 : 4), end, fields, 0, true);
+      } else {
+        withdraw(id, options);
+        at += 4;
+      }
+    }
+  }
+
+  /** The same for NetFlow v9, which has no withdrawal, enterprises or variable lengths. */
+  public void readNetflow(boolean options, byte[] bytes, int start, int end) {
+    int header = options ? 6 : 4;
+    int at = start;
+    while (at + header <= end && u16(bytes, at) != 0) {
+      int scopes = options ? u16(bytes, at + 2) / 4 : 0;
+      int fields = options ? scopes + u16(bytes, at + 4) / 4 : u16(bytes, at + 2);
+      at = define(u16(bytes, at), options, bytes, at + header, end, fields, scopes, false);
+    }
+  }
+
+  /**
+   * @param scopes leading fields whose numbers are not those of elements
+   */
+  private int define(
+      int id,
+      boolean options,
+      byte[] bytes,
+      int start,
+      int end,
+      int fields,
+      int scopes,
+      boolean enterprises) {
+    if (id < FIRST_DATA_SET) {
+      throw new Damage(start, "a template has the reserved id " + id);
+    }
+    // Whatever happens next, the old layout no longer describes this id's records.
+    remove(id);
+    if (start + 4 * fields > end) {
+      throw new Damage(start, "template " + id + " is longer than its set");
+    }
+    Element[] elements = new Element[fields];
+    int[] lengths = new int[fields];
+    int at = start;
+    for (int i = 0; i < fields; i++) {
+      int size = at + 4 <= end && enterprises && u16(bytes, at) >= ENTERPRISE ? 8 : 4;
+      if (at + size > end) {
+        throw new Damage(start, "template " + id + " is longer than its set");
+      }
+      elements[i] = i < scopes ? null : Element.numbered(u16(bytes, at));
+      lengths[i] = u16(bytes, at + 2);
+      at += size;
+    }
+    add(new Template(id, options, elements, lengths), start);
+    return at;
+  }
+
+  private void add(Template template, int offset) {
+    if (template.shortestRecord() == 0) {
+      throw new Damage(offset, "template " + template.id + " describes empty records");
+    }
+    if (weight + template.weight() > maxWeight) {
+      // An exporter repeats the templates that it still uses, so forgetting all makes room.
+      clear();
+      throw new Damage(offset, "the templates in force need over " + maxWeight + " bytes");
+    }
+    byDomainAndId.put(key(template.id), template);
+    weight += template.weight();
+  }
+
+  private void withdraw(int id, boolean options) {
+    if (id >= FIRST_DATA_SET) {
+      remove(id);
+    } else if (id == (options ? 3 : 2)) {
+      byDomainAndId
+          .entrySet()
+          .removeIf(
+              entry ->
+                  (int) (entry.getKey() >>> 16) == domain
+                      && entry.getValue().isOptions() == options);
+      weight = byDomainAndId.values().stream().mapToInt(Template::weight).sum();
+      Arrays.fill(recent, null);
+    }
+  }
+
+  private void remove(int id) {
+    Template old = byDomainAndId.remove(key(id));
+    weight -= old == null ? 0 : old.weight();
+    recent[id & (recent.length - 1)] = null;
+  }
+
+  private long key(int id) {
+    return Integer.toUnsignedLong(domain) << 16 | id;
+  }
+}

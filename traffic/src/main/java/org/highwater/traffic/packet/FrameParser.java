@@ -1,0 +1,132 @@
+package org.highwater.traffic.packet;
+
+import static org.highwater.traffic.decode.Bytes.i32;
+import static org.highwater.traffic.decode.Bytes.u16;
+import static org.highwater.traffic.decode.Bytes.u8;
+
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+
+/** Finds a frame's outermost IP header, under any VLAN and MPLS tags. */
+public final class FrameParser {
+  private static final int IPV4 = 0x0800;
+  private static final int IPV6 = 0x86dd;
+  private static final int MPLS = 0x8847;
+  private static final int MPLS_MULTICAST = 0x8848;
+
+  public enum Outcome {
+    RECORD,
+    NOT_IP,
+    /** Cut short or broken before the addresses. */
+    DAMAGED,
+    UNKNOWN_LINK;
+
+    public void count(Counters counters) {
+      if (this != RECORD) {
+        counters.add(
+            this == NOT_IP
+                ? Counter.FRAMES_NOT_IP
+                : this == DAMAGED ? Counter.FRAMES_DAMAGED : Counter.FRAMES_UNKNOWN_LINK);
+      }
+    }
+  }
+
+  private FrameParser() {}
+
+  /** Appends the record of the frame in {@code bytes[at, end)}, if it has one. */
+  public static Outcome parse(
+      LinkType link, byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
+    return switch (link) {
+      case ETHERNET -> typed(bytes, at + 12, at + 14, end, timeMs, batch);
+      case LINUX_COOKED -> typed(bytes, at + 14, at + 16, end, timeMs, batch);
+      case LINUX_COOKED_2 -> typed(bytes, at, at + 20, end, timeMs, batch);
+      case CISCO_HDLC -> typed(bytes, at + 2, at + 4, end, timeMs, batch);
+      case RAW_IP -> byVersion(bytes, at, end, timeMs, batch);
+      case LOOPBACK -> loopback(bytes, at, end, timeMs, batch);
+      case PPP -> ppp(bytes, at, end, timeMs, batch);
+      case MPLS -> labelled(bytes, at, end, timeMs, batch);
+      case UNKNOWN -> Outcome.UNKNOWN_LINK;
+    };
+  }
+
+  private static Outcome typed(
+      byte[] bytes, int typeAt, int payloadAt, int end, long timeMs, RecordBatch batch) {
+    if (payloadAt > end) {
+      return Outcome.DAMAGED;
+    }
+    int type = u16(bytes, typeAt);
+    int at = payloadAt;
+    while (isVlan(type)) {
+      if (at + 4 > end) {
+        return Outcome.DAMAGED;
+      }
+      type = u16(bytes, at + 2);
+      at += 4;
+    }
+    return switch (type) {
+      case IPV4 -> outcome(IpParser.parseV4(bytes, at, end, timeMs, batch));
+      case IPV6 -> outcome(IpParser.parseV6(bytes, at, end, timeMs, batch));
+      case MPLS, MPLS_MULTICAST -> labelled(bytes, at, end, timeMs, batch);
+      default -> Outcome.NOT_IP;
+    };
+  }
+
+  private static boolean isVlan(int type) {
+    return type == 0x8100 || type == 0x88a8 || type == 0x9100 || type == 0x9200 || type == 0x9300;
+  }
+
+  private static Outcome labelled(
+      byte[] bytes, int start, int end, long timeMs, RecordBatch batch) {
+    for (int at = start; at + 4 <= end; at += 4) {
+      boolean bottomOfStack = (bytes[at + 2] & 1) != 0;
+      if (bottomOfStack) {
+        return byVersion(bytes, at + 4, end, timeMs, batch);
+      }
+    }
+    return Outcome.DAMAGED;
+  }
+
+  private static Outcome loopback(byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
+    if (at + 4 > end) {
+      return Outcome.DAMAGED;
+    }
+    // The family is in the capturing host's byte order, and each system has its own for IPv6.
+    int word = i32(bytes, at);
+    int family = (word & 0xffff) == 0 ? Integer.reverseBytes(word) : word;
+    return switch (family) {
+      case 2, 10, 23, 24, 28, 30 -> byVersion(bytes, at + 4, end, timeMs, batch);
+      default -> Outcome.NOT_IP;
+    };
+  }
+
+  private static Outcome ppp(byte[] bytes, int start, int end, long timeMs, RecordBatch batch) {
+    if (start + 4 > end) {
+      return Outcome.DAMAGED;
+    }
+    int at = u16(bytes, start) == 0xff03 ? start + 2 : start;
+    boolean compressed = (bytes[at] & 1) != 0;
+    int protocol = compressed ? u8(bytes, at) : u16(bytes, at);
+    at += compressed ? 1 : 2;
+    return switch (protocol) {
+      case 0x21, 0x57 -> byVersion(bytes, at, end, timeMs, batch);
+      case 0x281, 0x283 -> labelled(bytes, at, end, timeMs, batch);
+      default -> Outcome.NOT_IP;
+    };
+  }
+
+  private static Outcome byVersion(byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
+    if (at >= end) {
+      return Outcome.DAMAGED;
+    }
+    return switch (u8(bytes, at) >>> 4) {
+      case 4 -> outcome(IpParser.parseV4(bytes, at, end, timeMs, batch));
+      case 6 -> outcome(IpParser.parseV6(bytes, at, end, timeMs, batch));
+      default -> Outcome.NOT_IP;
+    };
+  }
+
+  private static Outcome outcome(boolean parsed) {
+    return parsed ? Outcome.RECORD : Outcome.DAMAGED;
+  }
+}

@@ -1,0 +1,90 @@
+package org.highwater.traffic.packet;
+
+import static org.highwater.traffic.decode.Bytes.i64;
+import static org.highwater.traffic.decode.Bytes.u16;
+import static org.highwater.traffic.decode.Bytes.u32;
+import static org.highwater.traffic.decode.Bytes.u8;
+
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+
+/** Makes a record of an IP packet, of which only the beginning may have been captured. */
+final class IpParser {
+  private static final int HOP_BY_HOP = 0;
+  private static final int TCP = 6;
+  private static final int UDP = 17;
+  private static final int ROUTING = 43;
+  private static final int FRAGMENT = 44;
+  private static final int AUTHENTICATION = 51;
+  private static final int DESTINATION_OPTIONS = 60;
+  private static final int SCTP = 132;
+
+  private IpParser() {}
+
+  static boolean parseV4(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
+    if (at + 20 > captureEnd || u8(bytes, at) < 0x45 || u8(bytes, at) > 0x4f) {
+      return false;
+    }
+    int length = u16(bytes, at + 2);
+    boolean laterFragment = (u16(bytes, at + 6) & 0x1fff) != 0;
+    int end = laterFragment ? at : end(at, length, captureEnd);
+    long header = header(false, u8(bytes, at + 9), bytes, at + (bytes[at] & 0xf) * 4, end);
+    batch.add(timeMs, 0, u32(bytes, at + 12), 0, u32(bytes, at + 16), header, 1, length);
+    return true;
+  }
+
+  static boolean parseV6(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
+    if (at + 40 > captureEnd || u8(bytes, at) >>> 4 != 6) {
+      return false;
+    }
+    int payloadLength = u16(bytes, at + 4);
+    int proto = u8(bytes, at + 6);
+    int next = at + 40;
+    int end = end(next, payloadLength, captureEnd);
+    while (isExtension(proto) && next + (proto == FRAGMENT ? 4 : 2) <= end) {
+      int extension = proto;
+      proto = u8(bytes, next);
+      if (extension == FRAGMENT) {
+        boolean laterFragment = (u16(bytes, next + 2) & 0xfff8) != 0;
+        next = laterFragment ? end : next + 8;
+      } else {
+        int units = u8(bytes, next + 1);
+        next += extension == AUTHENTICATION ? (units + 2) * 4 : (units + 1) * 8;
+      }
+    }
+    batch.add(
+        timeMs,
+        i64(bytes, at + 8),
+        i64(bytes, at + 16),
+        i64(bytes, at + 24),
+        i64(bytes, at + 32),
+        header(true, proto, bytes, next, end),
+        1,
+        payloadLength + 40);
+    return true;
+  }
+
+  /**
+   * Link padding after the stated length is not a transport header. Offloaded segments and
+   * jumbograms state a length of 0, though, and do have one.
+   */
+  private static int end(int at, int statedLength, int captureEnd) {
+    return statedLength == 0 ? captureEnd : Math.min(captureEnd, at + statedLength);
+  }
+
+  private static boolean isExtension(int proto) {
+    return proto == HOP_BY_HOP
+        || proto == ROUTING
+        || proto == FRAGMENT
+        || proto == AUTHENTICATION
+        || proto == DESTINATION_OPTIONS;
+  }
+
+  private static long header(boolean v6, int proto, byte[] bytes, int at, int end) {
+    if ((proto != TCP && proto != UDP && proto != SCTP) || at + 4 > end) {
+      return Header.of(v6, 0, 0, proto, 0);
+    }
+    int flags = at + 14 <= end ? u16(bytes, at + 12) & 0xfff : 0;
+    return Header.of(v6, u16(bytes, at), u16(bytes, at + 2), proto, flags);
+  }
+}
