@@ -15,9 +15,5 @@
       <groupId>org.highwater</groupId>
       <artifactId>highwater-core</artifactId>
     </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-api</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -21,7 +21,7 @@ final class FilterJson {
 
   private static final int MAX_PORT = 65_535;
   private static final int MAX_PROTO = 255;
-  private static final int MAX_FLAGS = 255;
+  private static final int MAX_FLAGS = 65_535;
   private static final List<String> FIELDS =
       List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto", "tcp_flags");
 

@@ -1,0 +1,18 @@
+package org.highwater.client;
+
+import java.net.URI;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+
+/**
+ * One answer or revision from a stream, not yet parsed.
+ *
+ * @param id its position in the stream, good on every coordinator
+ * @param data its JSON, as sent
+ * @param arrivedAtMs the Unix millisecond at which its last byte was read
+ */
+public record AnswerEvent(String id, byte[] data, long arrivedAtMs, URI coordinator) {
+  public Answer answer() {
+    return AnswerJson.parse(data);
+  }
+}

@@ -1,0 +1,167 @@
+package org.highwater.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+
+/**
+ * Follows answers across coordinators, each answer once and in the log's order, until closed.
+ *
+ * <p>A stream is one thread in a blocking read, and silence is that read's timeout. So a slow
+ * listener or a pause of this process never looks like a dead coordinator, as it would to a timer.
+ * {@code java.net.http} has no such timeout, hence the older API.
+ */
+public final class AnswerStream implements AutoCloseable {
+  private static final int BUFFER_BYTES = 32 * 1024;
+
+  private final ClientSettings settings;
+  private final SSLContext tls;
+  private final String path;
+  private final AnswerListener listener;
+  private final Thread thread;
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private volatile String lastEventId;
+  private volatile boolean closed;
+
+  private int failuresInARow;
+  private long readAtMs;
+
+  AnswerStream(
+      ClientSettings settings,
+      SSLContext tls,
+      int firstCoordinator,
+      StreamStart start,
+      AnswerListener listener) {
+    this.settings = settings;
+    this.tls = tls;
+    this.path = start.path();
+    this.lastEventId = start.lastEventId();
+    this.listener = listener;
+    this.thread = new Thread(() -> run(firstCoordinator), "highwater-stream");
+    thread.setDaemon(true);
+  }
+
+  AnswerStream start() {
+    thread.start();
+    return this;
+  }
+
+  /** The position after the last answer that the listener has dealt with; null before any. */
+  public String lastEventId() {
+    return lastEventId;
+  }
+
+  /**
+   * Completes after {@link #close}. Fails with a {@link ProblemException} if the stream cannot go
+   * on (a revoked token, a position past retention), or with what the listener threw.
+   */
+  public CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  /** Does not wait: a call of the listener that has begun may end later. See {@link #ended}. */
+  @Override
+  public void close() {
+    closed = true;
+  }
+
+  private void run(int first) {
+    int count = settings.coordinators().size();
+    try {
+      for (int index = first; !closed; index = (index + 1) % count) {
+        URI coordinator = settings.coordinators().get(index);
+        String why = follow(coordinator, failuresInARow / count);
+        if (!closed) {
+          listener.onLost(coordinator, why);
+          if (++failuresInARow % count == 0) {
+            Thread.sleep(Failover.pauseMs(failuresInARow / count - 1));
+          }
+        }
+      }
+      ended.complete(null);
+    } catch (InterruptedException | RuntimeException | Error e) {
+      ended.completeExceptionally(e);
+    }
+  }
+
+  /** Returns why this coordinator stopped serving. */
+  private String follow(URI coordinator, int failedRounds) {
+    // If no coordinator at all is quick enough, the network is slow, and hurrying does not help.
+    int timeoutMs = (int) settings.silence().toMillis() << Math.min(failedRounds / 2, 3);
+    HttpURLConnection connection = null;
+    try {
+      connection = connect(coordinator, timeoutMs);
+      int status = connection.getResponseCode();
+      if (status != 200) {
+        return refusal(coordinator, status, connection.getErrorStream());
+      }
+      read(coordinator, connection.getInputStream());
+      return "it ended the stream";
+    } catch (SocketTimeoutException e) {
+      return "silent for " + timeoutMs + " ms";
+    } catch (IOException e) {
+      return Failover.describe(e);
+    } finally {
+      if (connection != null) {
+        connection.disconnect();
+      }
+    }
+  }
+
+  private HttpURLConnection connect(URI coordinator, int timeoutMs) throws IOException {
+    var connection = (HttpURLConnection) URI.create(coordinator + path).toURL().openConnection();
+    if (tls != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls.getSocketFactory());
+    }
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(timeoutMs);
+    connection.setReadTimeout(timeoutMs);
+    connection.setRequestProperty("Authorization", "Bearer " + settings.token());
+    connection.setRequestProperty("Accept", "text/event-stream");
+    if (lastEventId != null) {
+      connection.setRequestProperty("Last-Event-ID", lastEventId);
+    }
+    return connection;
+  }
+
+  /** A stream limit may be counting a connection that this stream has just left, so is retried. */
+  private static String refusal(URI coordinator, int status, InputStream body) throws IOException {
+    byte[] bytes = body == null ? new byte[0] : body.readNBytes(BUFFER_BYTES);
+    ProblemException problem = new Reply(coordinator, status, bytes).problem();
+    if (status >= 200 && status < 500 && status != 429) {
+      throw problem;
+    }
+    return problem.getMessage();
+  }
+
+  private void read(URI coordinator, InputStream in) throws IOException {
+    EventParser parser = new EventParser((id, data) -> deliver(coordinator, id, data));
+    byte[] buffer = new byte[BUFFER_BYTES];
+    int length;
+    for (long reads = 0; !closed && (length = in.read(buffer)) >= 0; reads++) {
+      readAtMs = System.currentTimeMillis();
+      if (reads == 0) {
+        listener.onConnected(coordinator);
+      } else {
+        failuresInARow = 0; // Not at the first read: a greeting and a hang-up must still back off.
+      }
+      parser.accept(buffer, length);
+    }
+  }
+
+  private void deliver(URI coordinator, String id, byte[] data) {
+    if (closed) {
+      return;
+    }
+    String position = id == null ? lastEventId : id;
+    if (data != null) {
+      listener.onAnswer(new AnswerEvent(position, data, readAtMs, coordinator));
+    }
+    lastEventId = position;
+  }
+}

@@ -1,0 +1,72 @@
+package org.highwater.client;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * How to reach a cluster.
+ *
+ * @param coordinators their API addresses, tried in this order
+ * @param authority a PEM file of the authorities to trust for HTTPS; null for the JDK's own
+ * @param attemptTimeout how long one coordinator gets to reply at first; doubles with each round
+ * @param patience how long a request is retried in all
+ * @param silence how long a stream may be quiet before it moves to another coordinator
+ */
+public record ClientSettings(
+    List<URI> coordinators,
+    String token,
+    Path authority,
+    Duration attemptTimeout,
+    Duration patience,
+    Duration silence) {
+  public ClientSettings {
+    if (coordinators.isEmpty()) {
+      throw new IllegalArgumentException("at least one coordinator is needed");
+    }
+    for (URI address : coordinators) {
+      if (address.getHost() == null || !String.valueOf(address.getScheme()).matches("https?")) {
+        throw new IllegalArgumentException("not an http:// or https:// address: " + address);
+      }
+    }
+    if (!token.matches("[!-~]+")) {
+      throw new IllegalArgumentException("a token is printable ASCII without spaces");
+    }
+    coordinators =
+        coordinators.stream().map(uri -> URI.create(uri.toString().replaceAll("/+$", ""))).toList();
+  }
+
+  /** The silence is three of the comments that a healthy coordinator sends every 250 ms. */
+  public static ClientSettings of(List<URI> coordinators, String token) {
+    return new ClientSettings(
+        coordinators,
+        token,
+        null,
+        Duration.ofSeconds(2),
+        Duration.ofSeconds(30),
+        Duration.ofMillis(750));
+  }
+
+  public ClientSettings withAuthority(Path pem) {
+    return new ClientSettings(coordinators, token, pem, attemptTimeout, patience, silence);
+  }
+
+  public ClientSettings withAttemptTimeout(Duration timeout) {
+    return new ClientSettings(coordinators, token, authority, timeout, patience, silence);
+  }
+
+  public ClientSettings withPatience(Duration limit) {
+    return new ClientSettings(coordinators, token, authority, attemptTimeout, limit, silence);
+  }
+
+  public ClientSettings withSilence(Duration limit) {
+    return new ClientSettings(coordinators, token, authority, attemptTimeout, patience, limit);
+  }
+
+  /** Leaves out the token. */
+  @Override
+  public String toString() {
+    return "ClientSettings" + coordinators;
+  }
+}

@@ -1,0 +1,172 @@
+package org.highwater.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.security.cert.CertificateException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
+
+/** Sends a request to one coordinator after another, until one gives a definite reply. */
+final class Failover {
+  private static final long LONGEST_PAUSE_MS = 500;
+
+  private final ClientSettings settings;
+  private final HttpClient http;
+
+  /** The last to reply. Starting there pays for a frozen coordinator once, not every time. */
+  private volatile int preferred;
+
+  Failover(ClientSettings settings, SSLContext tls) {
+    this.settings = settings;
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    this.http = (tls == null ? builder : builder.sslContext(tls)).build();
+  }
+
+  int preferred() {
+    return preferred;
+  }
+
+  Reply send(Request request) {
+    List<URI> coordinators = settings.coordinators();
+    long deadlineMs = nowMs() + settings.patience().toMillis();
+    Map<URI, String> failures = new LinkedHashMap<>();
+    int first = preferred;
+    for (int round = 0; ; round++) {
+      long timeoutMs = settings.attemptTimeout().toMillis() << Math.min(round, 4);
+      long pauseMs = pauseMs(round);
+      int untrusted = 0;
+      for (int step = 0; step < coordinators.size(); step++) {
+        int index = (first + step) % coordinators.size();
+        URI coordinator = coordinators.get(index);
+        long leftMs = deadlineMs - nowMs();
+        if (leftMs <= 0) {
+          throw unavailable(failures);
+        }
+        try {
+          HttpResponse<byte[]> response =
+              attempt(coordinator, request, Math.min(timeoutMs, leftMs));
+          Reply reply = new Reply(coordinator, response.statusCode(), response.body());
+          long retryAfterMs = reply.status() == 429 ? retryAfterMs(response) : -1;
+          if (retryAfterMs >= 0 && nowMs() + retryAfterMs + pauseMs < deadlineMs) {
+            failures.put(coordinator, reply.problem().getMessage());
+            pauseMs += retryAfterMs;
+            break; // A rate limit is waited out, not dodged by asking a neighbour.
+          }
+          if (reply.status() < 500) {
+            preferred = index;
+            return reply;
+          }
+          failures.put(coordinator, reply.problem().getMessage());
+        } catch (UnavailableException e) {
+          if (Thread.currentThread().isInterrupted()) {
+            throw e;
+          }
+          failures.put(coordinator, e.getMessage());
+          untrusted += isUntrusted(e) ? 1 : 0;
+        }
+      }
+      if (untrusted == coordinators.size()) {
+        throw unavailable(failures);
+      }
+      sleep(Math.min(pauseMs, deadlineMs - nowMs()));
+    }
+  }
+
+  /** The timeout covers the body too, which the one in {@link HttpRequest} does not. */
+  HttpResponse<byte[]> attempt(URI coordinator, Request request, long timeoutMs) {
+    HttpRequest.Builder builder =
+        HttpRequest.newBuilder(URI.create(coordinator + request.path()))
+            .header("Authorization", "Bearer " + settings.token());
+    if (request.body() == null) {
+      builder.method(request.method(), BodyPublishers.noBody());
+    } else {
+      builder.header("Content-Type", "application/json");
+      builder.method(request.method(), BodyPublishers.ofString(request.body().toString(), UTF_8));
+    }
+    if (request.idempotencyKey() != null) {
+      builder.header("Idempotency-Key", request.idempotencyKey());
+    }
+    CompletableFuture<HttpResponse<byte[]>> response =
+        http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
+    try {
+      return response.get(timeoutMs, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      response.cancel(true);
+      throw new UnavailableException("no reply in " + timeoutMs + " ms", e);
+    } catch (ExecutionException e) {
+      throw new UnavailableException(describe(e.getCause()), e.getCause());
+    } catch (InterruptedException e) {
+      response.cancel(true);
+      throw interrupted(e);
+    }
+  }
+
+  static String describe(Throwable failure) {
+    if (failure instanceof ConnectException) {
+      return "cannot connect";
+    }
+    return isUntrusted(failure)
+        ? "its certificate is not trusted: " + failure.getMessage()
+        : failure.getMessage() == null ? failure.toString() : failure.getMessage();
+  }
+
+  private static boolean isUntrusted(Throwable failure) {
+    return failure != null
+        && (failure instanceof CertificateException || isUntrusted(failure.getCause()));
+  }
+
+  /** Jittered, so that clients that lost a coordinator together do not come back together. */
+  static long pauseMs(int round) {
+    long longest = Math.min(LONGEST_PAUSE_MS, 50L << Math.min(round, 4));
+    return ThreadLocalRandom.current().nextLong(longest / 2, longest + 1);
+  }
+
+  private static long retryAfterMs(HttpResponse<?> response) {
+    return response
+        .headers()
+        .firstValue("Retry-After")
+        .filter(seconds -> seconds.matches("[0-9]{1,6}"))
+        .map(seconds -> 1000 * Long.parseLong(seconds))
+        .orElse(-1L);
+  }
+
+  private static UnavailableException unavailable(Map<URI, String> failures) {
+    return new UnavailableException(
+        failures.entrySet().stream()
+            .map(failure -> failure.getKey() + ": " + failure.getValue())
+            .collect(Collectors.joining("; ", "no coordinator could serve the request (", ")")),
+        null);
+  }
+
+  private static void sleep(long ms) {
+    try {
+      TimeUnit.MILLISECONDS.sleep(ms);
+    } catch (InterruptedException e) {
+      throw interrupted(e);
+    }
+  }
+
+  private static UnavailableException interrupted(InterruptedException e) {
+    Thread.currentThread().interrupt();
+    return new UnavailableException("interrupted", e);
+  }
+
+  private static long nowMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+}

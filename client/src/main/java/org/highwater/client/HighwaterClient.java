@@ -1,0 +1,142 @@
+package org.highwater.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.SSLContext;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+
+/**
+ * A cluster's HTTP API, through whichever coordinator works. Safe for use by many threads.
+ *
+ * <pre>{@code
+ * try (var client = HighwaterClient.connect(coordinators, token)) {
+ *   SavedQuery saved = client.submit(query);
+ *   var start = StreamStart.fromEpoch(saved.firstEpoch()).onlyQuery(saved.id());
+ *   client.follow(start, event -> System.out.println(event.answer())).ended().join();
+ * }
+ * }</pre>
+ *
+ * <p>Calls throw {@link ProblemException} when the cluster says no, and {@link
+ * UnavailableException} when no coordinator gave a definite reply within the settings' patience.
+ */
+public final class HighwaterClient implements AutoCloseable {
+  private final ClientSettings settings;
+  private final SSLContext tls;
+  private final Failover failover;
+  private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
+
+  private HighwaterClient(ClientSettings settings) {
+    this.settings = settings;
+    this.tls = settings.authority() == null ? null : Authorities.trustingOnly(settings.authority());
+    this.failover = new Failover(settings, tls);
+  }
+
+  /** Opens no connection until the first request. */
+  public static HighwaterClient connect(ClientSettings settings) {
+    return new HighwaterClient(settings);
+  }
+
+  public static HighwaterClient connect(List<URI> coordinators, String token) {
+    return connect(ClientSettings.of(coordinators, token));
+  }
+
+  public ClientSettings settings() {
+    return settings;
+  }
+
+  /** Saves the query once, however many attempts it takes. A refusal has status 422. */
+  public SavedQuery submit(Query query) {
+    return SavedQuery.of(call(Request.post("/v1/queries", QueryJson.write(query))));
+  }
+
+  /** With a key of one's own, the call can also be repeated after it was unavailable. */
+  public SavedQuery submit(Query query, String idempotencyKey) {
+    return SavedQuery.of(
+        call(new Request("POST", "/v1/queries", QueryJson.write(query), idempotencyKey)));
+  }
+
+  /** What admission would say and what the query would cost. Saves nothing. */
+  public JsonNode explain(Query query) {
+    return call(Request.post("/v1/queries/explain", QueryJson.write(query)));
+  }
+
+  /** Returns the query's last epoch. */
+  public long cancel(String id) {
+    return call(Request.delete(queryPath(id))).required("last_epoch").asLong();
+  }
+
+  public List<SavedQuery> list() {
+    return call(Request.get("/v1/queries"))
+        .path("queries")
+        .valueStream()
+        .map(SavedQuery::of)
+        .toList();
+  }
+
+  public SavedQuery query(String id) {
+    return SavedQuery.of(call(Request.get(queryPath(id))));
+  }
+
+  /** Revision 0; empty if it is not published. Past retention, the problem has status 410. */
+  public Optional<Answer> answer(String id, long epoch) {
+    return answer(id, epoch, 0);
+  }
+
+  public Optional<Answer> answer(String id, long epoch, int revision) {
+    Reply reply = send(Request.get(queryPath(id) + "/answers/" + epoch + "?revision=" + revision));
+    return reply.status() == 404
+        ? Optional.empty()
+        : Optional.of(AnswerJson.parse(reply.orThrow().body()));
+  }
+
+  public List<JsonNode> devices() {
+    return call(Request.get("/v1/devices")).path("devices").valueStream().toList();
+  }
+
+  /** Starts at the coordinator that last replied to this client. */
+  public AnswerStream follow(StreamStart start, AnswerListener listener) {
+    return follow(failover.preferred(), start, listener);
+  }
+
+  /** Starts at this index into the coordinators, modulo their number, to spread many streams. */
+  public AnswerStream follow(int firstCoordinator, StreamStart start, AnswerListener listener) {
+    int first = Math.floorMod(firstCoordinator, settings.coordinators().size());
+    AnswerStream stream = new AnswerStream(settings, tls, first, start, listener);
+    streams.add(stream);
+    stream.ended().whenComplete((done, failure) -> streams.remove(stream));
+    return stream.start();
+  }
+
+  /** Any request, with failover: the JSON of a successful reply. */
+  public JsonNode call(Request request) {
+    return send(request).orThrow().json();
+  }
+
+  /** Any request, with failover: the first reply with a status below 500. */
+  public Reply send(Request request) {
+    return failover.send(request);
+  }
+
+  /** One attempt at one coordinator, whatever its status. */
+  public Reply sendTo(URI coordinator, Request request) {
+    var response = failover.attempt(coordinator, request, settings.attemptTimeout().toMillis());
+    return new Reply(coordinator, response.statusCode(), response.body());
+  }
+
+  /** Closes this client's streams. */
+  @Override
+  public void close() {
+    streams.forEach(AnswerStream::close);
+  }
+
+  private static String queryPath(String id) {
+    return "/v1/queries/" + Request.escape(id);
+  }
+}

@@ -1,0 +1,39 @@
+package org.highwater.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import java.io.IOException;
+import java.net.URI;
+
+/** What one coordinator replied. */
+public record Reply(URI coordinator, int status, byte[] body) {
+  private static final JsonMapper JSON = new JsonMapper();
+
+  public boolean isSuccess() {
+    return status / 100 == 2;
+  }
+
+  /** The body; a missing node if it is empty or not JSON, like the error page of a proxy. */
+  public JsonNode json() {
+    try {
+      return JSON.readTree(body);
+    } catch (IOException notJson) {
+      return MissingNode.getInstance();
+    }
+  }
+
+  /**
+   * @throws ProblemException unless the status is 2xx
+   */
+  public Reply orThrow() {
+    if (!isSuccess()) {
+      throw problem();
+    }
+    return this;
+  }
+
+  ProblemException problem() {
+    return new ProblemException(status, json());
+  }
+}

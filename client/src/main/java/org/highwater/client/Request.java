@@ -1,0 +1,38 @@
+package org.highwater.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.net.URLEncoder;
+import java.util.UUID;
+
+/**
+ * A request that can be sent more than once.
+ *
+ * @param path from {@code /}, with its query string
+ * @param body null for none
+ * @param idempotencyKey null for none
+ */
+public record Request(String method, String path, JsonNode body, String idempotencyKey) {
+  public static Request get(String path) {
+    return new Request("GET", path, null, null);
+  }
+
+  /** With a fresh idempotency key, which all attempts of this request share. */
+  public static Request post(String path, JsonNode body) {
+    return new Request("POST", path, body, UUID.randomUUID().toString());
+  }
+
+  public static Request put(String path, JsonNode body) {
+    return new Request("PUT", path, body, null);
+  }
+
+  public static Request delete(String path) {
+    return new Request("DELETE", path, null, null);
+  }
+
+  /** Escapes text for use as one segment of a path or as the value of a parameter. */
+  public static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

@@ -1,0 +1,28 @@
+package org.highwater.client;
+
+/**
+ * What to follow. There is no "from now": a stream that lost its coordinator before its first event
+ * could then not be resumed without a gap.
+ *
+ * @param query a query's id, or null for all queries
+ * @param lastEventId where an earlier stream stopped, or null; overrides {@code fromEpoch}
+ */
+public record StreamStart(long fromEpoch, String query, String lastEventId) {
+  public static StreamStart fromEpoch(long epoch) {
+    return new StreamStart(epoch, null, null);
+  }
+
+  public StreamStart onlyQuery(String id) {
+    return new StreamStart(fromEpoch, id, lastEventId);
+  }
+
+  public StreamStart after(String eventId) {
+    return new StreamStart(fromEpoch, query, eventId);
+  }
+
+  String path() {
+    return "/v1/answers/stream?from_epoch="
+        + fromEpoch
+        + (query == null ? "" : "&query=" + Request.escape(query));
+  }
+}

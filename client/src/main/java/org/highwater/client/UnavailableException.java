@@ -1,0 +1,8 @@
+package org.highwater.client;
+
+/** No coordinator gave a definite reply in time. A change may or may not have been saved. */
+public final class UnavailableException extends HighwaterException {
+  UnavailableException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

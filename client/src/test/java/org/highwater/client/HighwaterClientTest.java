@@ -1,0 +1,139 @@
+package org.highwater.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client against servers that fail in scripted ways. */
+@Timeout(60)
+class HighwaterClientTest {
+  private static final URI DEAD = URI.create("http://127.0.0.1:1");
+  private static final Query QUERY =
+      QueryJson.parse(
+          """
+          {"key": ["src_ip"], "measure": "bytes", "threshold": {"absolute": 1}, "epsilon": 0.1}"""
+              .getBytes(UTF_8));
+
+  private final List<HttpServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  private URI serve(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext("/", handler);
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  /** Leaves the reply open. */
+  private static HttpExchange begin(HttpExchange exchange, int status, String body)
+      throws IOException {
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(body.getBytes(UTF_8));
+    exchange.getResponseBody().flush();
+    return exchange;
+  }
+
+  @Test
+  void aSubmissionKeepsItsKeyPastDeadUnsureAndFrozenCoordinators() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    URI unsure =
+        serve(
+            exchange -> {
+              keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+              begin(exchange, 503, "{}").close();
+            });
+    URI frozen = serve(exchange -> begin(exchange, 201, "{\"id\":"));
+    URI healthy =
+        serve(
+            exchange -> {
+              keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+              begin(exchange, 201, "{\"id\":\"q-1\",\"first_epoch\":7}").close();
+            });
+    try (var client = HighwaterClient.connect(List.of(DEAD, unsure, frozen, healthy), "t")) {
+      assertThat(client.submit(QUERY).firstEpoch()).isEqualTo(7);
+      assertThat(keys).hasSizeGreaterThan(1).doesNotContainNull().containsOnly(keys.get(0));
+    }
+  }
+
+  @Test
+  void aRefusalIsFinalButARateLimitIsWaitedOut() throws IOException {
+    AtomicInteger requests = new AtomicInteger();
+    URI server =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add("Retry-After", "0");
+              int status = requests.incrementAndGet() == 1 ? 429 : 422;
+              begin(exchange, status, "{\"detail\":\"too big\"}").close();
+            });
+    try (var client = HighwaterClient.connect(List.of(server), "t")) {
+      assertThatThrownBy(() -> client.submit(QUERY))
+          .isInstanceOfSatisfying(
+              ProblemException.class, problem -> assertThat(problem.status()).isEqualTo(422))
+          .hasMessage("too big");
+    }
+  }
+
+  @Test
+  void givingUpNamesTheCoordinators() {
+    var settings = ClientSettings.of(List.of(DEAD), "t").withPatience(Duration.ofSeconds(1));
+    try (var client = HighwaterClient.connect(settings)) {
+      assertThatThrownBy(client::list)
+          .isInstanceOf(UnavailableException.class)
+          .hasMessageContaining(DEAD.toString());
+    }
+  }
+
+  @Test
+  void aStreamLeavesASilentCoordinatorAndResumesAfterTheLastWholeEvent() throws Exception {
+    URI silent = serve(exchange -> begin(exchange, 200, "id: 1\ndata: one\n\nid: 2\ndata: tw"));
+    URI next =
+        serve(
+            exchange -> {
+              String position = exchange.getRequestHeaders().getFirst("Last-Event-ID");
+              begin(exchange, position == null ? 503 : 200, "id: 2\ndata: " + position + "\n\n");
+            });
+    BlockingQueue<String> heard = new LinkedBlockingQueue<>();
+    try (var client = HighwaterClient.connect(List.of(silent, DEAD, next), "t")) {
+      AnswerStream stream =
+          client.follow(StreamStart.fromEpoch(5), e -> heard.add(new String(e.data(), UTF_8)));
+      assertThat(List.of(heard.take(), heard.take())).containsExactly("one", "1");
+      stream.close();
+      stream.ended().get();
+    }
+  }
+
+  @Test
+  void aStreamEndsRatherThanSkipAGap() throws IOException {
+    URI server = serve(exchange -> begin(exchange, 410, "{\"detail\":\"gone\"}").close());
+    try (var client = HighwaterClient.connect(List.of(server), "t")) {
+      AnswerStream stream = client.follow(StreamStart.fromEpoch(5).after("9"), event -> {});
+      assertThatThrownBy(stream.ended()::join).hasCauseInstanceOf(ProblemException.class);
+    }
+  }
+}
