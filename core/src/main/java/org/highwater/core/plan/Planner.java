@@ -1,5 +1,6 @@
 package org.highwater.core.plan;
 
+import org.highwater.core.bound.PairSampling;
 import org.highwater.core.query.Query;
 
 /** Decides which measurement serves a new query. Deterministic, as every replica runs it. */
@@ -8,14 +9,17 @@ public final class Planner {
 
   /** A measurement of the plan that can serve the query, or a new one with id {@code number}. */
   public static Measurement measurementFor(Query query, long number, Plan plan) {
+    boolean exactPairs =
+        query.measure().isDistinct() && PairSampling.neededBy(query) == PairSampling.EXACT;
     for (PlannedQuery other : plan.queries()) {
       Measurement shared = other.measurement();
       if (shared.filter().equals(query.filter())
           && shared.key().equals(query.key())
-          && shared.measure().equals(query.measure())) {
+          && shared.measure().equals(query.measure())
+          && shared.exactPairs() == exactPairs) {
         return shared;
       }
     }
-    return new Measurement(number, query.filter(), query.key(), query.measure(), false);
+    return new Measurement(number, query.filter(), query.key(), query.measure(), exactPairs);
   }
 }

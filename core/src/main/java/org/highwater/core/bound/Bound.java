@@ -1,0 +1,17 @@
+package org.highwater.core.bound;
+
+/**
+ * Turns what was observed for a key into an interval for its true value. With probability at least
+ * {@code 1 - delta}, for all keys at once: a key observed at {@code x} or more is truly at least
+ * {@code lower(x)}, and one observed at {@code x} or less is truly at most {@code upper(x)}.
+ *
+ * <p>docs/accuracy.md has the proofs.
+ */
+public interface Bound {
+  double lower(long observed);
+
+  double upper(long observed);
+
+  /** A best guess, which rises with the observation and may fall outside the interval. */
+  double estimate(long observed);
+}

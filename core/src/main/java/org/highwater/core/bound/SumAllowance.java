@@ -1,0 +1,87 @@
+package org.highwater.core.bound;
+
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+
+/**
+ * {@link SumBound} run backwards: how much error one switch may add for one query, so that the sum
+ * over all switches stays within the query's epsilon.
+ *
+ * <p>At the central tilt the bound is linear in slack and variance, so the allowed error is a
+ * budget that can be dealt out. A switch earns <em>credit</em> in proportion to its own traffic,
+ * which adds up to the whole wherever the traffic enters, and spends it on slack or on random
+ * rounding, whichever buys more. Only the price of rounding and the gate depend on the network's
+ * traffic, and only through a lower bound on this epoch's threshold, so no forecast can be wrong.
+ */
+public final class SumAllowance {
+  /** Parts of the allowed error. With the tail's part they leave 6% spare. */
+  private static final double CREDIT_PART = 0.55;
+
+  private static final double GATE_PART = 0.09;
+
+  /** Of an absolute threshold's credit, this much is dealt evenly and the rest by traffic. */
+  private static final double EVEN_PART = 0.15;
+
+  private final Threshold threshold;
+  private final double epsilon;
+  private final double envelope;
+  private final double logUnion;
+
+  public SumAllowance(Query query, Envelope envelope) {
+    threshold = query.threshold();
+    epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON);
+    this.envelope = envelope.total();
+    double keysAtThreshold =
+        threshold.isShare()
+            ? 1 / threshold.value()
+            : Math.max(1e3, 4 * envelope.total() / threshold.value());
+    logUnion = Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta());
+  }
+
+  /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
+  public double thresholdAtLeast(double matched, double whole) {
+    return switch (threshold.basis()) {
+      case ABSOLUTE -> threshold.value();
+      case MATCHED -> threshold.value() * matched;
+      case TOTAL -> threshold.value() * whole;
+    };
+  }
+
+  /**
+   * What a switch has earned so far. A slack of {@code d} costs {@code d / 2}.
+   *
+   * @param ownMatched its own matching traffic
+   * @param ownWhole its own whole traffic
+   * @param expectedMatched a high guess at the network's matching traffic for the whole epoch; used
+   *     only for an absolute threshold, and only beyond the envelope
+   */
+  public double credit(double ownMatched, double ownWhole, double expectedMatched, int switches) {
+    double ownPart = thresholdAtLeast(ownMatched, ownWhole);
+    if (!threshold.isShare()) {
+      double all = Math.max(Math.max(envelope, expectedMatched), Math.max(ownMatched, 1));
+      ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
+    }
+    return CREDIT_PART * epsilon * ownPart;
+  }
+
+  /** The credit that one unit of variance costs. Infinite while the threshold may be 0. */
+  public double variancePrice(double thresholdAtLeast) {
+    return logUnion / (2 * SumBound.TAIL_PART * epsilon * thresholdAtLeast);
+  }
+
+  /** Records lighter than this may be sampled up to it before they are counted. */
+  public double gate(double thresholdAtLeast) {
+    return GATE_PART * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
+  }
+
+  /** The quantum that this much credit buys for one random rounding of all keys. */
+  public static double randomQuantum(double credit, double variancePrice) {
+    return 2 * Math.sqrt(credit / variancePrice);
+  }
+
+  /** The local threshold that this much credit buys: counts below it may simply be dropped. */
+  public static double slackFor(double credit) {
+    return 2 * credit;
+  }
+}

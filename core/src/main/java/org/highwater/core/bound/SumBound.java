@@ -1,0 +1,106 @@
+package org.highwater.core.bound;
+
+/**
+ * The bound for bytes and packets.
+ *
+ * <p>A key's reported sum is its true value {@code v}, less at most the slack, plus a zero-mean
+ * term. A Chernoff bound at tilt {@code θ} limits that term to {@code L(v)/θ + θV/2 + βv}:
+ * Hoeffding for roundings and Bennett for the gate. A key gets the share {@code v / mass} of delta,
+ * which covers all keys, unseen ones too, however many there are. The tilt is picked from a fixed
+ * grid after the fact, and pays for that with its own share, so switches may adapt in any way they
+ * like.
+ */
+public final class SumBound implements Bound {
+  /** The central tilt spends this much of the allowed error on {@code L/θ}. */
+  static final double TAIL_PART = 0.30;
+
+  /** Looser requests are served at this, which keeps the lower end of the band away from 0. */
+  static final double LOOSEST_EPSILON = 0.5;
+
+  private static final int GRID_STEPS = 40;
+
+  private final double slack;
+  private final boolean random;
+  private double logUnion;
+  private double tilt;
+  private double offset;
+  private double slope;
+
+  /**
+   * @param mass at least the sum of all keys' true values
+   * @param threshold positive
+   */
+  public SumBound(SumNoise noise, double mass, double threshold, double epsilon, double delta) {
+    slack = noise.slack();
+    random = noise.isRandom();
+    if (!random) {
+      return;
+    }
+    double logMass = Math.log(2 * Math.max(mass, 1)) - Math.log(delta);
+    double logThreshold = Math.log(Math.max(1, Math.min(threshold, mass)));
+    double allowed = Math.min(epsilon, LOOSEST_EPSILON) * threshold;
+    double centralTilt = (logMass + Math.log(2) - logThreshold) / (TAIL_PART * allowed);
+    double gate = noise.gate() > 1 ? noise.gate() : 0;
+    double least = Double.POSITIVE_INFINITY;
+    slope = 1;
+    tilt = centralTilt;
+    for (int step = -GRID_STEPS; step <= GRID_STEPS; step++) {
+      int distance = Math.abs(step);
+      double logShare = Math.log(distance == 0 ? 2 : 4.0 * distance * (distance + 1));
+      double candidate = Math.scalb(centralTilt, step);
+      double candidateSlope = bennettSlope(candidate * gate);
+      double candidateOffset = candidate * noise.variance() / 2;
+      double error =
+          ((logMass + logShare - logThreshold) / candidate
+                  + candidateOffset
+                  + candidateSlope * threshold)
+              / (1 - candidateSlope);
+      if (candidateSlope < 1 && error < least) {
+        least = error;
+        logUnion = logMass + logShare;
+        tilt = candidate;
+        offset = candidateOffset;
+        slope = candidateSlope;
+      }
+    }
+  }
+
+  /** {@code (e^x - 1 - x) / x}, or a hair more where the subtraction would lose its digits. */
+  private static double bennettSlope(double x) {
+    return x < 1e-3 ? x / 2 * (1 + x) : (Math.expm1(x) - x) / x;
+  }
+
+  /** The error apart from {@code βv}, for every key whose true value is at least the one given. */
+  private double margin(double atLeast) {
+    return Math.max(0, logUnion - Math.log(Math.max(1, atLeast))) / tilt + offset;
+  }
+
+  @Override
+  public double lower(long observed) {
+    if (!random) {
+      return observed;
+    }
+    if (slope >= 1) {
+      return 0;
+    }
+    // Each round is valid, and a higher floor on the true value shrinks the next round's margin.
+    double lower = 0;
+    for (int round = 0; round < 3; round++) {
+      lower = Math.max(lower, (observed - margin(lower)) / (1 + slope));
+    }
+    return Math.floor(lower);
+  }
+
+  @Override
+  public double upper(long observed) {
+    if (!random) {
+      return observed + slack;
+    }
+    return slope >= 1 ? 0x1p63 : Math.ceil((observed + slack + margin(observed)) / (1 - slope));
+  }
+
+  @Override
+  public double estimate(long observed) {
+    return Math.rint(observed + slack / 2);
+  }
+}

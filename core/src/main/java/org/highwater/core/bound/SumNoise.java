@@ -1,0 +1,16 @@
+package org.highwater.core.bound;
+
+/**
+ * Everything that contributors did to a sum measurement's counts, as their reports declare it.
+ *
+ * @param slack no key lost more than this to local thresholds
+ * @param variance a quarter of the squared quantum, added up over every random rounding
+ * @param gate the largest weight that a record was sampled up to; 1 or less if none was
+ */
+public record SumNoise(double slack, double variance, double gate) {
+  public static final SumNoise NONE = new SumNoise(0, 0, 0);
+
+  public boolean isRandom() {
+    return variance > 0 || gate > 1;
+  }
+}

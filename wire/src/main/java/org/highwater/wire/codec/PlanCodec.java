@@ -1,0 +1,153 @@
+package org.highwater.wire.codec;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.util.function.Function;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Range;
+import org.highwater.core.query.Threshold;
+
+/** The plan on the wire. A query's name does not travel: switches have no use for it. */
+public final class PlanCodec {
+  private PlanCodec() {}
+
+  /** What a switch that holds the given plan lacks. */
+  public static PlanUpdate update(Plan plan, long heldBaseVersion, long heldVersion) {
+    long since = heldBaseVersion == plan.baseVersion() ? heldVersion : 0;
+    PlanUpdate.Builder update =
+        PlanUpdate.newBuilder()
+            .setVersion(plan.version())
+            .setBaseVersion(plan.baseVersion())
+            .setSinceVersion(since)
+            .setValidFromEpoch(plan.validFromEpoch())
+            .setSecret(plan.secret())
+            .setSwitches(plan.switches());
+    for (PlannedQuery query : plan.queries()) {
+      if (query.changedVersion() > since) {
+        update.addEntries(encode(query));
+      }
+    }
+    return update.build();
+  }
+
+  public static ByteString encode(PlannedQuery planned) {
+    Query query = planned.query();
+    Filter filter = query.filter();
+    return PlanEntry.newBuilder()
+        .setNumber(planned.number())
+        .setMeasurement(planned.measurement().id())
+        .setExactPairs(planned.measurement().exactPairs())
+        .setFirstEpoch(planned.firstEpoch())
+        .setLastEpoch(planned.lastEpoch())
+        .setAddedVersion(planned.addedVersion())
+        .setChangedVersion(planned.changedVersion())
+        .setEnvelopeTotal(planned.envelope().total())
+        .setEnvelopeBusiestSwitch(planned.envelope().busiestSwitch())
+        .addAllKey(map(query.key(), PlanCodec::encodePart))
+        .setMeasure(query.measure().kind().ordinal())
+        .addAllItems(map(query.measure().items(), PlanCodec::encodePart))
+        .setBasis(query.threshold().basis().ordinal())
+        .setThreshold(query.threshold().value())
+        .setEpsilon(query.epsilon())
+        .setDelta(query.delta())
+        .addAllSrcIp(map(filter.srcIp(), PlanCodec::encodePrefix))
+        .addAllDstIp(map(filter.dstIp(), PlanCodec::encodePrefix))
+        .addAllSrcPort(map(filter.srcPort(), PlanCodec::encodeRange))
+        .addAllDstPort(map(filter.dstPort(), PlanCodec::encodeRange))
+        .addAllProto(map(filter.proto(), PlanCodec::encodeRange))
+        .setFlagMask(filter.flagMask())
+        .setFlagValue(filter.flagValue())
+        .build()
+        .toByteString();
+  }
+
+  public static PlannedQuery decode(ByteString bytes) {
+    PlanEntry entry;
+    try {
+      entry = PlanEntry.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new BadFrameException("plan entry: " + e.getMessage());
+    }
+    Filter filter =
+        new Filter(
+            map(entry.getSrcIpList(), PlanCodec::decodePrefix),
+            map(entry.getDstIpList(), PlanCodec::decodePrefix),
+            map(entry.getSrcPortList(), PlanCodec::decodeRange),
+            map(entry.getDstPortList(), PlanCodec::decodeRange),
+            map(entry.getProtoList(), PlanCodec::decodeRange),
+            entry.getFlagMask(),
+            entry.getFlagValue());
+    List<KeyPart> key = map(entry.getKeyList(), PlanCodec::decodePart);
+    Measure measure =
+        new Measure(
+            constant(Measure.Kind.values(), entry.getMeasure()),
+            map(entry.getItemsList(), PlanCodec::decodePart));
+    Threshold threshold =
+        new Threshold(constant(Threshold.Basis.values(), entry.getBasis()), entry.getThreshold());
+    return new PlannedQuery(
+        entry.getNumber(),
+        new Query("", key, measure, filter, threshold, entry.getEpsilon(), entry.getDelta()),
+        new Measurement(entry.getMeasurement(), filter, key, measure, entry.getExactPairs()),
+        new Envelope(entry.getEnvelopeTotal(), entry.getEnvelopeBusiestSwitch()),
+        entry.getFirstEpoch(),
+        entry.getLastEpoch(),
+        entry.getAddedVersion(),
+        entry.getChangedVersion());
+  }
+
+  private static PlanEntry.Part encodePart(KeyPart part) {
+    return PlanEntry.Part.newBuilder()
+        .setField(part.field().ordinal())
+        .setV4Length(part.v4Length())
+        .setV6Length(part.v6Length())
+        .setAsPrefix(part.asPrefix())
+        .build();
+  }
+
+  private static KeyPart decodePart(PlanEntry.Part part) {
+    Field field = constant(Field.values(), part.getField());
+    return new KeyPart(field, part.getV4Length(), part.getV6Length(), part.getAsPrefix());
+  }
+
+  private static PlanEntry.Network encodePrefix(Prefix prefix) {
+    return PlanEntry.Network.newBuilder()
+        .setV6(prefix.v6())
+        .setHigh(prefix.high())
+        .setLow(prefix.low())
+        .setLength(prefix.length())
+        .build();
+  }
+
+  private static Prefix decodePrefix(PlanEntry.Network network) {
+    return new Prefix(network.getV6(), network.getHigh(), network.getLow(), network.getLength());
+  }
+
+  private static int encodeRange(Range range) {
+    return range.low() << 16 | range.high();
+  }
+
+  private static Range decodeRange(int packed) {
+    return new Range(packed >>> 16, packed & 0xffff);
+  }
+
+  private static <T> T constant(T[] values, int ordinal) {
+    if (ordinal < 0 || ordinal >= values.length) {
+      throw new BadFrameException("plan entry: unknown constant " + ordinal);
+    }
+    return values[ordinal];
+  }
+
+  private static <A, B> List<B> map(List<A> list, Function<A, B> function) {
+    return list.stream().map(function).toList();
+  }
+}
