@@ -1,0 +1,32 @@
+package org.highwater.coordinator.admit;
+
+import java.util.Locale;
+
+/** Something that there is only so much of, and that a query can be refused for. */
+public enum Budget {
+  COUNTERS("counters on one switch"),
+  UPLINK("report bytes an epoch from one switch"),
+  /** What a switch can send between an epoch's close and its answer. */
+  CLOSING_BURST("report bytes from one switch after the close"),
+  MERGE("reports an epoch at the coordinators"),
+  ANSWER_KEYS("listed keys an epoch"),
+  /** A query is one entry, and so is each prefix and range of its filter. */
+  PLAN_ENTRIES("entries in the plan"),
+  /** No budget could buy what is asked: the switches' input or the method rules it out. */
+  ACCURACY("epsilon");
+
+  private final String unit;
+
+  Budget(String unit) {
+    this.unit = unit;
+  }
+
+  public String unit() {
+    return unit;
+  }
+
+  /** The name in JSON and in metrics. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}
