@@ -16,6 +16,8 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
 import org.highwater.core.query.Threshold;
+import org.highwater.wire.message.PlanEntry;
+import org.highwater.wire.message.PlanUpdate;
 
 /** The plan on the wire. A query's name does not travel: switches have no use for it. */
 public final class PlanCodec {
