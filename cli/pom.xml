@@ -28,6 +28,17 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <highwater.lib>${project.build.directory}/lib</highwater.lib>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <HIGHWATER_NO_BUILD>1</HIGHWATER_NO_BUILD>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${project.build.directory}/lib</outputDirectory>

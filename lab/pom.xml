@@ -36,4 +36,16 @@
       <artifactId>jmh-core</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../deploy/jvm</directory>
+        <targetPath>jvm</targetPath>
+      </resource>
+    </resources>
+  </build>
 </project>

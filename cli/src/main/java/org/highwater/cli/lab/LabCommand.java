@@ -6,5 +6,9 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lab",
     description = "Start, break and measure test clusters.",
-    subcommands = {})
+    subcommands = {
+      DownCommand.class,
+      CutCommand.class,
+      HealCommand.class,
+    })
 public final class LabCommand {}

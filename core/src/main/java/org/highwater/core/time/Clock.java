@@ -4,9 +4,12 @@ package org.highwater.core.time;
 public interface Clock {
   Clock SYSTEM =
       new Clock() {
+        /** The lab sets this, to give one process of a machine a wrong clock. */
+        private final long offsetMs = Long.getLong("highwater.clock.offsetMs", 0);
+
         @Override
         public long unixMs() {
-          return System.currentTimeMillis();
+          return System.currentTimeMillis() + offsetMs;
         }
 
         @Override

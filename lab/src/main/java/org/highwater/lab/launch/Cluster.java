@@ -1,0 +1,229 @@
+package org.highwater.lab.launch;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A cluster of real processes on this machine, and the faults that it can be put through. Its
+ * processes outlive this JVM unless it is closed. They are addressed by name, such as {@code
+ * coordinator-0}; a switch process is named after its lowest id. Thread-safe.
+ */
+public final class Cluster implements AutoCloseable {
+  private final LabDirectory directory;
+  private final ProcessTable table;
+  private volatile ClusterFile file;
+
+  private Cluster(LabDirectory directory, ClusterFile file) {
+    this.directory = directory;
+    this.table = new ProcessTable(directory.root());
+    this.file = file;
+  }
+
+  /** Starts a new cluster, and returns when every switch is connected. A failure leaves nothing. */
+  public static Cluster up(LabSpec spec) throws IOException {
+    LabDirectory directory = LabDirectory.create(spec.directory);
+    if (!new ProcessTable(directory.root()).running().isEmpty()) {
+      throw new IOException(directory.root() + ": a cluster is already up; run 'lab down' first");
+    }
+    down(directory.root());
+    directory.clear();
+    try {
+      ClusterFile file = new Launch(spec, directory, Slot.claim(directory.root())).run();
+      file.write(directory.root());
+      return new Cluster(directory, file);
+    } catch (IOException | RuntimeException failure) {
+      boolean interrupted = Thread.interrupted();
+      down(directory.root());
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+      throw failure;
+    }
+  }
+
+  /** A cluster that was started earlier, by anyone. */
+  public static Cluster open(Path path) throws IOException {
+    LabDirectory directory = LabDirectory.at(path);
+    return new Cluster(directory, ClusterFile.read(directory.root()));
+  }
+
+  /** Stops whatever runs for this directory and keeps its files. Returns how many processes. */
+  public static int down(Path path) throws IOException {
+    Path root = LabDirectory.at(path).root();
+    int stopped = new ProcessTable(root).stopAll();
+    Optional<Slot> slot = Slot.of(root);
+    if (slot.isPresent()) {
+      new IsolatedNetwork(slot.get()).delete();
+      slot.get().release();
+    }
+    return stopped;
+  }
+
+  public Path directory() {
+    return directory.root();
+  }
+
+  /** An administrator's. */
+  public String token() {
+    return file.token();
+  }
+
+  public List<URI> apis() {
+    return coordinators().stream().map(process -> URI.create(process.api())).toList();
+  }
+
+  public List<LabProcess> processes() {
+    return file.processes();
+  }
+
+  public List<LabProcess> coordinators() {
+    return processes().stream().filter(LabProcess::isCoordinator).toList();
+  }
+
+  public List<LabProcess> switchProcesses() {
+    return processes().stream().filter(process -> !process.isCoordinator()).toList();
+  }
+
+  public LabProcess process(String name) {
+    return processes().stream()
+        .filter(process -> process.name().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException(directory() + " has no process " + name));
+  }
+
+  /** Empty unless it is running or paused. */
+  public Optional<ProcessHandle> handle(String name) {
+    return table.find(name, process(name).pid());
+  }
+
+  /** Since it last started; zero if it is not running. */
+  public Duration cpuTime(String name) {
+    return handle(name).flatMap(process -> process.info().totalCpuDuration()).orElse(Duration.ZERO);
+  }
+
+  /** Zero if it is not running. */
+  public long residentBytes(String name) {
+    return handle(name).map(ProcessTable::residentBytes).orElse(0L);
+  }
+
+  /** The most since it last started; zero if it is not running. */
+  public long peakResidentBytes(String name) {
+    return handle(name).map(ProcessTable::peakResidentBytes).orElse(0L);
+  }
+
+  /** SIGKILL to all at once. Returns when they have ended. */
+  public void kill(String... names) throws IOException {
+    ProcessTable.kill(handles(names));
+  }
+
+  /** SIGTERM. Returns when they have ended. */
+  public void stop(String... names) throws IOException {
+    ProcessTable.stop(handles(names));
+  }
+
+  public void pause(String... names) throws IOException {
+    ProcessTable.signal("STOP", handles(names));
+  }
+
+  public void resume(String... names) throws IOException {
+    ProcessTable.signal("CONT", handles(names));
+  }
+
+  /** Runs their commands again, killing any that still run. Does not wait until they serve. */
+  public synchronized void restart(String... names) throws IOException {
+    kill(names);
+    for (String name : names) {
+      LabProcess process = process(name);
+      replace(process.withPid(ProcessTable.start(process.command(), Path.of(process.log())).pid()));
+    }
+    file.write(directory());
+  }
+
+  /** Sets how far a process's wall clock is ahead from its next {@link #restart} on. */
+  public synchronized void setClockOffset(String name, long offsetMs) {
+    LabProcess process = process(name);
+    replace(process.withCommand(JvmCommands.withClockOffset(process.command(), offsetMs)));
+  }
+
+  /** Kills a coordinator and empties its disk. */
+  public void wipe(String name) throws IOException {
+    if (!process(name).isCoordinator()) {
+      throw new IllegalArgumentException(name + " has no disk");
+    }
+    kill(name);
+    LabDirectory.deleteTree(directory.data(name));
+    Files.createDirectories(directory.data(name));
+  }
+
+  /**
+   * Cuts these processes off from the rest, on top of earlier cuts. Every API stays reachable.
+   *
+   * @param oneWay lose only what the side sends, so that it still hears the rest
+   */
+  public void cut(Collection<String> side, boolean oneWay) throws IOException {
+    List<String> rest =
+        processes().stream().map(LabProcess::name).filter(name -> !side.contains(name)).toList();
+    cut(side, rest, oneWay);
+  }
+
+  /** Cuts two groups off from each other only. */
+  public void cut(Collection<String> side, Collection<String> otherSide, boolean oneWay)
+      throws IOException {
+    network()
+        .orElseThrow(() -> new IOException(directory() + ": a cut needs 'lab up --isolate'"))
+        .cut(addresses(side), addresses(otherSide), oneWay);
+  }
+
+  /** Ends every cut. */
+  public void heal() throws IOException {
+    Optional<IsolatedNetwork> network = network();
+    if (network.isPresent()) {
+      network.get().heal();
+    }
+  }
+
+  /** Waits until every coordinator is ready and sees every switch connected. */
+  public void awaitHealthy() throws IOException {
+    Startup startup =
+        new Startup(
+            coordinators().stream().map(process -> new ApiProbe(process.api(), token())).toList(),
+            line -> {});
+    startup.awaitCoordinators();
+    startup.awaitSwitches(switchProcesses());
+  }
+
+  /** Stops the cluster. */
+  @Override
+  public void close() throws IOException {
+    down(directory());
+  }
+
+  private Optional<IsolatedNetwork> network() {
+    return Slot.of(directory()).map(IsolatedNetwork::new).filter(IsolatedNetwork::exists);
+  }
+
+  private List<String> addresses(Collection<String> names) {
+    return names.stream().map(name -> process(name).address()).distinct().toList();
+  }
+
+  private List<ProcessHandle> handles(String... names) {
+    List<ProcessHandle> handles = new ArrayList<>();
+    for (String name : names) {
+      handle(name).ifPresent(handles::add);
+    }
+    return handles;
+  }
+
+  private void replace(LabProcess changed) {
+    List<LabProcess> all = new ArrayList<>(processes());
+    all.replaceAll(process -> process.name().equals(changed.name()) ? changed : process);
+    file = new ClusterFile(token(), List.copyOf(all));
+  }
+}

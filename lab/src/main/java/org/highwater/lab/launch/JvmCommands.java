@@ -1,0 +1,132 @@
+package org.highwater.lab.launch;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.core.answer.DeviceSet;
+
+/** The command lines of a lab's processes, sized to this machine. */
+final class JvmCommands {
+  private static final String CLOCK_OFFSET = "-Dhighwater.clock.offsetMs=";
+  private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
+  private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
+
+  /** The agent's manifest names all that it needs, so a switch opens no coordinator's jar. */
+  private static final List<String> SWITCH_JARS =
+      List.of("highwater-agent-", "slf4j-simple-", "highwater-lab-");
+
+  private final ProcessTable table;
+  private final Path lib;
+
+  JvmCommands(ProcessTable table) throws IOException {
+    String property = System.getProperty("highwater.lib");
+    if (property == null) {
+      throw new IOException("-Dhighwater.lib must name the directory with Highwater's jars");
+    }
+    this.table = table;
+    this.lib = Path.of(property).toRealPath();
+  }
+
+  /**
+   * @param neighbours how many coordinators share this machine, this one included
+   */
+  List<String> coordinator(
+      String name, Path configuration, int neighbours, int switches, List<String> extraOptions)
+      throws IOException {
+    long mostMb = Math.min(LARGEST_COORDINATOR_HEAP_MB, memoryMb() / 2 / neighbours);
+    List<String> command = java(name, "coordinator");
+    // A heap that has to grow under load collects too often until it has.
+    command.add("-Xms" + Math.min(mostMb, 256 + switches) + "m");
+    command.add("-Xmx" + mostMb + "m");
+    command.addAll(extraOptions);
+    command.addAll(List.of("-cp", lib + File.separator + "*", "org.highwater.cli.Highwater"));
+    command.addAll(List.of("coordinator", "--config", configuration.toString()));
+    return command;
+  }
+
+  /**
+   * @param neighbours how many switch processes share this machine, this one included
+   */
+  List<String> switches(
+      String name,
+      List<Integer> ids,
+      int neighbours,
+      List<Member> members,
+      Path tls,
+      SwitchTraffic traffic,
+      List<String> extraOptions)
+      throws IOException {
+    int cores = Runtime.getRuntime().availableProcessors();
+    int threads = Math.min(ids.size(), Math.max(2, (cores + neighbours - 1) / neighbours));
+    List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
+    if (ids.size() > 1) {
+      command.add("-Xmx" + (128 + HEAP_PER_PACKED_SWITCH_MB * ids.size()) + "m");
+      command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads + 1));
+    }
+    command.addAll(extraOptions);
+    command.addAll(List.of("-cp", switchClassPath(), "org.highwater.lab.launch.LabSwitch"));
+    command.addAll(List.of("--switches", deviceSet(ids).toString(), "--tls", tls.toString()));
+    command.addAll(List.of("--threads", Integer.toString(threads), "--coordinators"));
+    command.add(members.stream().map(Member::switchAddress).collect(Collectors.joining(",")));
+    command.addAll(traffic.arguments());
+    return command;
+  }
+
+  static List<String> withClockOffset(List<String> command, long offsetMs) {
+    List<String> changed = new ArrayList<>(command);
+    changed.removeIf(argument -> argument.startsWith(CLOCK_OFFSET));
+    if (offsetMs != 0) {
+      changed.add(changed.indexOf("-cp"), CLOCK_OFFSET + offsetMs);
+    }
+    return changed;
+  }
+
+  static DeviceSet deviceSet(List<Integer> ids) {
+    BitSet bits = new BitSet();
+    ids.forEach(bits::set);
+    return DeviceSet.copyOf(bits);
+  }
+
+  /** The options are those of deploy/jvm, so that the lab measures what is deployed. */
+  private List<String> java(String name, String options) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(table.marks(name));
+    try (InputStream in = getClass().getResourceAsStream("/jvm/" + options + ".options")) {
+      new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .forEach(command::add);
+    }
+    return command;
+  }
+
+  private String switchClassPath() throws IOException {
+    List<String> jars = new ArrayList<>();
+    for (String prefix : SWITCH_JARS) {
+      try (Stream<Path> files = Files.list(lib)) {
+        files
+            .filter(file -> file.getFileName().toString().startsWith(prefix))
+            .forEach(file -> jars.add(file.toString()));
+      }
+    }
+    return String.join(File.pathSeparator, jars);
+  }
+
+  private static long memoryMb() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
+  }
+}

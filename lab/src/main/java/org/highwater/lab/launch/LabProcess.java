@@ -1,0 +1,60 @@
+package org.highwater.lab.launch;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+
+/**
+ * One process of a lab, as {@code cluster.json} lists it.
+ *
+ * @param role {@code coordinator} or {@code switch}
+ * @param pid as last started by the launcher; {@link Cluster#handle} finds the present one
+ * @param api null for a switch process, like {@code dataDir}
+ * @param switches null for a coordinator
+ * @param address the IP address that it uses
+ * @param log the file that has its output
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record LabProcess(
+    String name,
+    String role,
+    long pid,
+    String api,
+    @JsonProperty("data_dir") String dataDir,
+    List<Integer> switches,
+    String address,
+    String log,
+    List<String> command) {
+  private static final String COORDINATOR = "coordinator";
+
+  static LabProcess coordinator(
+      String name, String api, String address, LabDirectory directory, List<String> command) {
+    String data = directory.data(name).toString();
+    String log = directory.log(name).toString();
+    return new LabProcess(name, COORDINATOR, 0, api, data, null, address, log, command);
+  }
+
+  static LabProcess switches(
+      String name,
+      List<Integer> ids,
+      String address,
+      LabDirectory directory,
+      List<String> command) {
+    String log = directory.log(name).toString();
+    return new LabProcess(name, "switch", 0, null, null, ids, address, log, command);
+  }
+
+  @JsonIgnore
+  public boolean isCoordinator() {
+    return role.equals(COORDINATOR);
+  }
+
+  LabProcess withPid(long pid) {
+    return new LabProcess(name, role, pid, api, dataDir, switches, address, log, command);
+  }
+
+  LabProcess withCommand(List<String> command) {
+    return new LabProcess(name, role, pid, api, dataDir, switches, address, log, command);
+  }
+}

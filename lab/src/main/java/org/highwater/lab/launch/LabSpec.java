@@ -1,0 +1,93 @@
+package org.highwater.lab.launch;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** What {@link Cluster#up} should start. Every setter returns this. */
+public final class LabSpec {
+  final Path directory;
+  final SwitchTraffic traffic;
+  final Map<String, Long> clockOffsetsMs = new HashMap<>();
+  int voters = 3;
+  int nonVoters;
+  int switchesPerProcess = 1;
+  boolean isolate;
+  double headroom = 2;
+  int retentionSeconds = 3600;
+  List<String> coordinatorJvmOptions = List.of();
+  List<String> switchJvmOptions = List.of();
+  Consumer<String> progress = line -> {};
+
+  /** By default: three coordinators, and a process for each switch. */
+  public LabSpec(Path directory, SwitchTraffic traffic) {
+    this.directory = directory;
+    this.traffic = traffic;
+  }
+
+  /** How many vote. */
+  public LabSpec coordinators(int count) {
+    voters = atLeast(1, count, "coordinators");
+    return this;
+  }
+
+  /** How many more only ingest, merge and serve. They are numbered after the voters. */
+  public LabSpec nonVoters(int count) {
+    nonVoters = atLeast(0, count, "non-voters");
+    return this;
+  }
+
+  public LabSpec switchesPerProcess(int count) {
+    switchesPerProcess = atLeast(1, count, "switches per process");
+    return this;
+  }
+
+  /** Gives each process a network namespace, which {@link Cluster#cut} needs. Needs root. */
+  public LabSpec isolate(boolean isolate) {
+    this.isolate = isolate;
+    return this;
+  }
+
+  public LabSpec headroom(double headroom) {
+    this.headroom = headroom;
+    return this;
+  }
+
+  public LabSpec retentionSeconds(int seconds) {
+    retentionSeconds = seconds;
+    return this;
+  }
+
+  /** These come after the launcher's own, and so override them. */
+  public LabSpec coordinatorJvmOptions(List<String> options) {
+    coordinatorJvmOptions = List.copyOf(options);
+    return this;
+  }
+
+  /** These come after the launcher's own, and so override them. */
+  public LabSpec switchJvmOptions(List<String> options) {
+    switchJvmOptions = List.copyOf(options);
+    return this;
+  }
+
+  /** Sets one process's wall clock ahead, or behind if negative. */
+  public LabSpec clockOffset(String process, long offsetMs) {
+    clockOffsetsMs.put(process, offsetMs);
+    return this;
+  }
+
+  /** Is told every few seconds what the launcher is waiting for. */
+  public LabSpec progress(Consumer<String> listener) {
+    progress = listener;
+    return this;
+  }
+
+  private static int atLeast(int least, int value, String what) {
+    if (value < least) {
+      throw new IllegalArgumentException(what + " must be at least " + least);
+    }
+    return value;
+  }
+}

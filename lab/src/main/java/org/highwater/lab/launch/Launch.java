@@ -1,0 +1,128 @@
+package org.highwater.lab.launch;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.identity.AdminToken;
+
+/** Turns a {@link LabSpec} into files and running processes. */
+final class Launch {
+  private static final int MOST_COORDINATORS = Slot.PORTS / Blueprint.PORTS_PER_COORDINATOR;
+
+  private final LabSpec spec;
+  private final LabDirectory directory;
+  private final JvmCommands commands;
+  private final Slot slot;
+  private final IsolatedNetwork network;
+  private final int coordinators;
+
+  Launch(LabSpec spec, LabDirectory directory, Slot slot) throws IOException {
+    this.spec = spec;
+    this.directory = directory;
+    this.commands = new JvmCommands(new ProcessTable(directory.root()));
+    this.slot = slot;
+    this.network = new IsolatedNetwork(slot);
+    this.coordinators = spec.voters + spec.nonVoters;
+    if (coordinators > MOST_COORDINATORS) {
+      throw new IllegalArgumentException(
+          "a lab has at most " + MOST_COORDINATORS + " coordinators");
+    }
+  }
+
+  ClusterFile run() throws IOException {
+    List<Integer> ids = spec.traffic.switchIds();
+    Blueprint blueprint = blueprint(ids);
+    blueprint.issueCertificates(directory.tls());
+    List<LabProcess> processes = new ArrayList<>(planCoordinators(blueprint, ids.size()));
+    processes.addAll(planSwitches(blueprint, ids));
+    List<String> names = processes.stream().map(LabProcess::name).toList();
+    for (String name : spec.clockOffsetsMs.keySet()) {
+      if (!names.contains(name)) {
+        throw new IllegalArgumentException("a clock offset for " + name + ": no such process");
+      }
+    }
+    if (spec.isolate) {
+      network.create(names);
+    }
+
+    Startup startup =
+        new Startup(
+            blueprint.members().stream()
+                .map(member -> new ApiProbe(member.api(), blueprint.token()))
+                .toList(),
+            spec.progress);
+    for (LabProcess coordinator : processes.subList(0, coordinators)) {
+      startup.start(coordinator);
+    }
+    startup.awaitCoordinators();
+    startup.startSwitches(processes.subList(coordinators, processes.size()));
+    return new ClusterFile(blueprint.token(), startup.started());
+  }
+
+  private Blueprint blueprint(List<Integer> ids) {
+    List<Member> members = new ArrayList<>();
+    for (int i = 0; i < coordinators; i++) {
+      int firstPort = slot.firstPort() + i * Blueprint.PORTS_PER_COORDINATOR;
+      members.add(Blueprint.member(i, address(i), firstPort, i < spec.voters));
+    }
+    return new Blueprint(
+        members,
+        JvmCommands.deviceSet(ids).toString(),
+        AdminToken.generate(),
+        spec.headroom,
+        spec.retentionSeconds);
+  }
+
+  private List<LabProcess> planCoordinators(Blueprint blueprint, int switches) throws IOException {
+    List<LabProcess> planned = new ArrayList<>();
+    for (Member member : blueprint.members()) {
+      String name = member.name();
+      String host = Blueprint.host(member);
+      blueprint.writeConfiguration(
+          directory.configuration(name), member, host, directory.tls(), directory.data(name));
+      Blueprint.markNew(directory.data(name));
+      List<String> command =
+          commands.coordinator(
+              name,
+              directory.configuration(name),
+              coordinators,
+              switches,
+              spec.coordinatorJvmOptions);
+      planned.add(
+          LabProcess.coordinator(name, member.api(), host, directory, place(name, command)));
+    }
+    return planned;
+  }
+
+  private List<LabProcess> planSwitches(Blueprint blueprint, List<Integer> ids) throws IOException {
+    List<List<Integer>> groups = Packing.of(ids, spec.switchesPerProcess);
+    List<LabProcess> planned = new ArrayList<>();
+    for (List<Integer> group : groups) {
+      String name = Packing.name(group);
+      List<String> command =
+          commands.switches(
+              name,
+              group,
+              groups.size(),
+              blueprint.members(),
+              directory.tls(),
+              spec.traffic,
+              spec.switchJvmOptions);
+      String address = address(coordinators + planned.size());
+      planned.add(LabProcess.switches(name, group, address, directory, place(name, command)));
+    }
+    return planned;
+  }
+
+  private String address(int index) {
+    return spec.isolate ? network.address(index) : "127.0.0.1";
+  }
+
+  /** Gives a command its clock and its network. */
+  private List<String> place(String name, List<String> command) throws IOException {
+    List<String> timed =
+        JvmCommands.withClockOffset(command, spec.clockOffsetsMs.getOrDefault(name, 0L));
+    return spec.isolate ? network.enter(name, timed) : timed;
+  }
+}
