@@ -1,0 +1,70 @@
+// The shape of a query. Field names, numbers and addresses are all just words here: they are told
+// apart afterwards, where a mistake can be explained better than by "unexpected token".
+grammar QueryLanguage;
+
+options { caseInsensitive = true; }
+
+single : query ';'? EOF ;
+
+script : (query (';' query?)*)? EOF ;
+
+query
+    : SELECT key=words
+      (FROM source=WORD)?
+      (WHERE condition (AND condition)*)?
+      HAVING measure ('>' | '>=') threshold=amount (OF basis=WORD)?
+      WITHIN epsilon=amount
+      (DELTA delta=amount)?
+      (NAMED name=STRING)?
+    ;
+
+words : WORD (',' WORD)* ;
+
+condition : field=WORD test ;
+
+test
+    : (op=('=' | '!=' | '<>') | NOT? IN) values                  # oneOf
+    | op=('<' | '<=' | '>' | '>=') WORD                          # comparison
+    | BETWEEN low=WORD AND high=WORD                             # between
+    | HAS (flag | '(' flag (',' flag)* ')')                      # namedFlags
+    | '&' mask=WORD '=' bits=WORD                                # maskedFlags
+    ;
+
+values : value | '(' value (',' value)* ')' ;
+
+value : low=WORD ('-' high=WORD)? ;
+
+flag : NOT? WORD ;
+
+measure
+    : SUM '(' WORD ')'                                           # sum
+    | WORD                                                       # bareSum
+    | COUNT '(' DISTINCT words ')'                               # distinct
+    ;
+
+amount : WORD percent='%'? ;
+
+SELECT : 'select' ;
+FROM : 'from' ;
+WHERE : 'where' ;
+AND : 'and' ;
+NOT : 'not' ;
+IN : 'in' ;
+BETWEEN : 'between' ;
+HAS : 'has' ;
+HAVING : 'having' ;
+SUM : 'sum' ;
+COUNT : 'count' ;
+DISTINCT : 'distinct' ;
+OF : 'of' ;
+WITHIN : 'within' ;
+DELTA : 'delta' ;
+NAMED : 'named' ;
+
+WORD : [a-z0-9_.:/]+ | [0-9.]+ 'e' [+-] [0-9]+ ;
+STRING : '\'' (~['\r\n] | '\'\'')* '\'' ;
+COMMENT : '--' ~[\r\n]* -> skip ;
+SPACE : [ \t\r\n\u00a0\ufeff]+ -> skip ;
+
+// So that the lexer never fails, and every error is reported by the parser, in order.
+STRAY : . ;

@@ -1,0 +1,42 @@
+package org.highwater.language;
+
+import java.util.List;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.highwater.core.query.Query;
+import org.highwater.language.grammar.QueryLanguageLexer;
+import org.highwater.language.grammar.QueryLanguageParser;
+
+/**
+ * The query language. It can say every query that JSON can, and no other:
+ *
+ * <pre>SELECT src_ip WHERE proto = tcp HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%</pre>
+ */
+public final class QueryText {
+  private QueryText() {}
+
+  /**
+   * @throws QueryTextException at the first mistake
+   */
+  public static Query parse(String text) {
+    return Translation.toQuery(parser(text).single().query());
+  }
+
+  /** Any number of queries, separated by semicolons. */
+  public static List<Query> parseAll(String text) {
+    return parser(text).script().query().stream().map(Translation::toQuery).toList();
+  }
+
+  /** One line, which {@link #parse} reads back to an equal query. */
+  public static String print(Query query) {
+    return Printer.print(query);
+  }
+
+  private static QueryLanguageParser parser(String text) {
+    var lexer = new QueryLanguageLexer(CharStreams.fromString(text));
+    var parser = new QueryLanguageParser(new CommonTokenStream(lexer));
+    parser.removeErrorListeners();
+    parser.addErrorListener(new SyntaxErrors());
+    return parser;
+  }
+}

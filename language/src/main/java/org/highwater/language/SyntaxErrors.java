@@ -1,0 +1,102 @@
+package org.highwater.language;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.antlr.v4.runtime.BaseErrorListener;
+import org.antlr.v4.runtime.Parser;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Recognizer;
+import org.antlr.v4.runtime.Token;
+import org.highwater.language.grammar.QueryLanguageParser;
+
+/** Stops at the first syntax error, and says it in an operator's words rather than a parser's. */
+final class SyntaxErrors extends BaseErrorListener {
+  private static final String VALUE = "a name or value";
+
+  @Override
+  public void syntaxError(
+      Recognizer<?, ?> recognizer,
+      Object offending,
+      int line,
+      int column,
+      String message,
+      RecognitionException cause) {
+    Parser parser = (Parser) recognizer;
+    Token found = (Token) offending;
+    List<String> expected =
+        (cause == null ? parser.getExpectedTokens() : cause.getExpectedTokens())
+            .toList().stream().map(SyntaxErrors::describe).sorted().toList();
+    throw new QueryTextException(
+        "text",
+        found,
+        "expected " + Spelling.either(expected) + " but found " + Spelling.quote(found),
+        habit(found, expected)
+            .or(() -> misspeltKeyword(found, expected))
+            .orElseGet(() -> example(expected, parser.getRuleInvocationStack())));
+  }
+
+  private static String describe(int type) {
+    if (type == Token.EOF) {
+      return "the end";
+    }
+    String keyword = QueryLanguageParser.VOCABULARY.getSymbolicName(type);
+    return switch (type) {
+      case QueryLanguageParser.WORD -> VALUE;
+      case QueryLanguageParser.STRING -> "a name in quotes";
+      default ->
+          keyword != null
+              ? keyword
+              : QueryLanguageParser.VOCABULARY.getLiteralName(type).replace('\'', '"');
+    };
+  }
+
+  /** What people bring along from SQL and from other filter languages. */
+  private static Optional<String> habit(Token found, List<String> expected) {
+    boolean quoted = found.getType() == QueryLanguageParser.STRING;
+    return Optional.ofNullable(
+        switch (quoted ? "'" : found.getText().toUpperCase(Locale.ROOT)) {
+          case "OR", "|" ->
+              "List one field's choices with IN, as in dst_port IN (80, 443);"
+                  + " choices across fields take a query each.";
+          case "GROUP" -> "Leave out GROUP BY: the fields after SELECT are the key.";
+          case "ORDER", "LIMIT" -> "Leave it out: an answer lists all keys, the largest first.";
+          case "*" ->
+              expected.contains("DISTINCT")
+                  ? "To count packets, write SUM(packets)."
+                  : "Name a field, such as src_ip.";
+          case "SUM", "COUNT" ->
+              "Put the measure after HAVING only: SELECT src_ip HAVING SUM(bytes) > 1G.";
+          case "'", "\"" ->
+              expected.contains(VALUE)
+                  ? "Write values without quotes."
+                  : "Only a query's name takes quotes, single ones: NAMED 'scanners'.";
+          default -> null;
+        });
+  }
+
+  private static Optional<String> misspeltKeyword(Token found, List<String> expected) {
+    if (found.getType() != QueryLanguageParser.WORD || !found.getText().matches("[a-zA-Z]+")) {
+      return Optional.empty();
+    }
+    List<String> keywords = expected.stream().filter(word -> word.matches("[A-Z]+")).toList();
+    return Spelling.nearest(found.getText(), keywords).map(word -> "Did you mean " + word + "?");
+  }
+
+  private static String example(List<String> expected, List<String> rules) {
+    if (expected.contains("WITHIN")) {
+      return "After the threshold, say how accurate the answer must be, as in WITHIN 10%.";
+    }
+    if (expected.contains("HAVING")) {
+      return "Separate fields with commas and conditions with AND, then add a threshold,"
+          + " as in HAVING SUM(bytes) > 1%.";
+    }
+    if (rules.contains("condition")) {
+      return "A condition reads like proto = tcp or dst_port IN (53, 8000-8080).";
+    }
+    if (rules.contains("measure") || expected.contains("\">\"")) {
+      return "A threshold reads like SUM(bytes) > 1G or COUNT(DISTINCT dst_ip) > 2000.";
+    }
+    return "A query reads like SELECT dst_ip/24 HAVING SUM(bytes) > 1% WITHIN 10% NAMED 'big'.";
+  }
+}

@@ -1,0 +1,53 @@
+package org.highwater.language;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.antlr.v4.runtime.Token;
+
+/** The names that are not keywords: fields, protocols and TCP flags. */
+final class Vocabulary {
+  static final List<String> KEY_FIELDS =
+      List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto");
+  static final List<String> FILTER_FIELDS =
+      List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto", "tcp_flags");
+
+  /** By bit, from the lowest. */
+  static final List<String> FLAGS = List.of("fin", "syn", "rst", "psh", "ack", "urg", "ece", "cwr");
+
+  static final SortedMap<String, Integer> PROTOCOLS =
+      new TreeMap<>(
+          Map.of(
+              "icmp", 1, "igmp", 2, "tcp", 6, "udp", 17, "gre", 47, "esp", 50, "ah", 51, "icmpv6",
+              58, "ospf", 89, "sctp", 132));
+
+  /** What Akvorado, nfdump and sFlow-RT call our fields, without case or underscores. */
+  private static final Map<String, String> ELSEWHERE =
+      Map.of(
+          "srcaddr", "src_ip",
+          "dstaddr", "dst_ip",
+          "ipsource", "src_ip",
+          "ipdestination", "dst_ip",
+          "src", "src_ip",
+          "dst", "dst_ip",
+          "sport", "src_port",
+          "dport", "dst_port",
+          "port", "src_port or dst_port",
+          "protocol", "proto");
+
+  private Vocabulary() {}
+
+  /** Checks that {@code name}, which is all or the start of {@code token}, is among the fields. */
+  static void requireField(String name, List<String> fields, String path, Token token) {
+    if (fields.contains(name)) {
+      return;
+    }
+    String ours = ELSEWHERE.get(name.replace("_", ""));
+    throw new QueryTextException(
+        path,
+        token,
+        Spelling.quote(token) + " is not a field that can be used here",
+        ours == null ? Spelling.suggest(name, fields) : "Did you mean " + ours + "?");
+  }
+}
