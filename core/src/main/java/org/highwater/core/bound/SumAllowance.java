@@ -36,7 +36,10 @@ public final class SumAllowance {
         threshold.isShare()
             ? 1 / threshold.value()
             : Math.max(1e3, 4 * envelope.total() / threshold.value());
-    logUnion = Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta());
+    logUnion =
+        Math.max(
+            SumBound.LEAST_LOG_UNION,
+            Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta()));
   }
 
   /** The threshold, from lower bounds on the network's matching and whole traffic so far. */

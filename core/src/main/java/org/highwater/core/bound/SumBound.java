@@ -17,6 +17,9 @@ public final class SumBound implements Bound {
   /** Looser requests are served at this, which keeps the lower end of the band away from 0. */
   static final double LOOSEST_EPSILON = 0.5;
 
+  /** A large delta is planned for as if its logarithm were this, or tiny keys could not be told. */
+  static final double LEAST_LOG_UNION = 11;
+
   private static final int GRID_STEPS = 40;
 
   private final double slack;
@@ -39,7 +42,8 @@ public final class SumBound implements Bound {
     double logMass = Math.log(2 * Math.max(mass, 1)) - Math.log(delta);
     double logThreshold = Math.log(Math.max(1, Math.min(threshold, mass)));
     double allowed = Math.min(epsilon, LOOSEST_EPSILON) * threshold;
-    double centralTilt = (logMass + Math.log(2) - logThreshold) / (TAIL_PART * allowed);
+    double centralTilt =
+        Math.max(LEAST_LOG_UNION, logMass + Math.log(2) - logThreshold) / (TAIL_PART * allowed);
     double gate = noise.gate() > 1 ? noise.gate() : 0;
     double least = Double.POSITIVE_INFINITY;
     slope = 1;
@@ -55,6 +59,10 @@ public final class SumBound implements Bound {
                   + candidateOffset
                   + candidateSlope * threshold)
               / (1 - candidateSlope);
+      double smallestKeysMargin = (logMass + logShare) / candidate + candidateOffset;
+      if (smallestKeysMargin + slack / 2 > 0.9 * threshold) {
+        error = Math.max(error, smallestKeysMargin);
+      }
       if (candidateSlope < 1 && error < least) {
         least = error;
         logUnion = logMass + logShare;
