@@ -12,6 +12,7 @@ public final class Templates {
   public static final int FIRST_DATA_SET = 256;
 
   private static final int ENTERPRISE = 0x8000;
+  private static final int INTERFACE_SCOPE = 2;
 
   private final int maxWeight;
   private final Map<Long, Template> byDomainAndId = new HashMap<>();
@@ -104,12 +105,16 @@ public final class Templates {
       if (at + size > end) {
         throw new Damage(start, "template " + id + " is longer than its set");
       }
-      elements[i] = i < scopes ? null : Element.numbered(u16(bytes, at));
+      elements[i] = i < scopes ? scope(u16(bytes, at)) : Element.numbered(u16(bytes, at));
       lengths[i] = u16(bytes, at + 2);
       at += size;
     }
     add(new Template(id, options, elements, lengths), start);
     return at;
+  }
+
+  private static Element scope(int netflowScope) {
+    return netflowScope == INTERFACE_SCOPE ? Element.INGRESS_INTERFACE : null;
   }
 
   private void add(Template template, int offset) {

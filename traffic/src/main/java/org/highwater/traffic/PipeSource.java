@@ -1,0 +1,171 @@
+package org.highwater.traffic;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StreamDecoder;
+import org.highwater.traffic.decode.Window;
+import org.highwater.traffic.live.PipeInput;
+import org.highwater.traffic.live.RecordQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A trace that is still being written, as by {@code tcpdump -U -w -}. Its records are in time
+ * order, so nothing is held back, and a full queue makes the writer wait rather than lose any.
+ */
+final class PipeSource implements RecordSource {
+  private static final Logger LOG = LoggerFactory.getLogger(PipeSource.class);
+
+  /** Opening a named pipe waits for its writer, so the reading thread does it. */
+  interface Opener {
+    InputStream open() throws IOException;
+  }
+
+  private final String name;
+  private final SourceOptions options;
+  private final int delayMs;
+  private final Clock clock;
+  private final Counters counters = new Counters();
+  private final RecordQueue queue;
+
+  private PipeInput input;
+  private TraceException failure;
+  private boolean closed;
+
+  // The capture covers the epochs strictly between these.
+  private long firstEpoch = Long.MAX_VALUE;
+  private long lastEpoch = Long.MAX_VALUE;
+
+  private long latestMs;
+  private long promisedMs;
+  private long spoiledThrough;
+
+  PipeSource(String name, Opener opener, SourceOptions options, int delayMs, Clock clock) {
+    this.name = name;
+    this.options = options;
+    this.delayMs = delayMs;
+    this.clock = clock;
+    this.queue = new RecordQueue(options.queueRecords());
+    Thread reader = new Thread(() -> run(opener), "traffic-pipe");
+    // A read of a pipe cannot be interrupted.
+    reader.setDaemon(true);
+    reader.start();
+  }
+
+  @Override
+  public synchronized void read(RecordBatch batch) {
+    queue.poll(0, batch);
+    notifyAll();
+    if (batch.size == 0 && failure != null) {
+      throw failure;
+    }
+  }
+
+  @Override
+  public synchronized long completeUntilMs(long nowMs) {
+    if (queue.lowestLane() == Long.MAX_VALUE) {
+      boolean capturing = input != null && lastEpoch == Long.MAX_VALUE;
+      promisedMs = Math.max(promisedMs, (capturing ? input.drainedMs(nowMs) : nowMs) - delayMs);
+    }
+    return promisedMs;
+  }
+
+  @Override
+  public synchronized Fidelity fidelity(long epoch) {
+    boolean complete = epoch > firstEpoch && epoch < lastEpoch && epoch > spoiledThrough;
+    counters.add(Counter.EPOCHS_INCOMPLETE, complete ? 0 : 1);
+    return new Fidelity(complete, 1);
+  }
+
+  @Override
+  public Map<String, Long> counters() {
+    return counters.snapshot();
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  private void run(Opener opener) {
+    RecordBatch batch = new RecordBatch();
+    TraceException problem = null;
+    try (PipeInput pipe = new PipeInput(opener.open(), clock)) {
+      try {
+        decode(pipe, batch);
+      } finally {
+        pass(batch);
+      }
+    } catch (Damage damage) {
+      problem = new TraceException(name, damage.offset(), damage.getMessage());
+    } catch (IOException | RuntimeException e) {
+      problem = new TraceException(name, 0, "cannot be read: " + e);
+    }
+    end(problem);
+  }
+
+  private void decode(PipeInput pipe, RecordBatch batch) throws IOException {
+    Window window = new Window(pipe, Long.MAX_VALUE);
+    EdgeInterfaces edges = options.edges();
+    StreamDecoder decoder = Traces.decoder(window, counters, edges);
+    if (decoder == null) {
+      return;
+    }
+    begin(pipe);
+    while (decoder.step(batch)) {
+      if ((batch.isFull() || !decoder.isStepBuffered()) && !pass(batch)) {
+        return;
+      }
+    }
+  }
+
+  private synchronized void begin(PipeInput pipe) {
+    input = pipe;
+    firstEpoch = Epochs.at(clock.unixMs());
+  }
+
+  /** Returns false once the source is closed. */
+  private synchronized boolean pass(RecordBatch batch) {
+    for (int row = 0; row < batch.size && !closed; row++) {
+      long timeMs = batch.timeMs[row] += options.shiftMs();
+      latestMs = Math.max(latestMs, timeMs);
+      if (Epochs.at(timeMs) < Epochs.at(promisedMs)) {
+        // The writer buffers for longer than the delay, so the open epoch will be short too.
+        counters.add(Counter.RECORDS_LATE);
+        spoiledThrough = Epochs.at(promisedMs);
+      } else {
+        enqueue(batch, row);
+      }
+    }
+    batch.size = 0;
+    return !closed;
+  }
+
+  private void enqueue(RecordBatch batch, int row) {
+    while (!closed && !queue.offer(0, batch, row)) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        closed = true;
+      }
+    }
+  }
+
+  /** A capture that has stopped is not an idle link. */
+  private synchronized void end(TraceException problem) {
+    failure = problem;
+    lastEpoch = Epochs.at(Math.max(latestMs, promisedMs));
+    if (problem == null && !closed) {
+      LOG.warn("{} has ended; this switch contributes to no further epoch", name);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package org.highwater.traffic.export;
+
+/**
+ * Finds gaps in IPFIX and NetFlow v9 sequence numbers. A repeat, a swap and a restart are gaps too:
+ * each could make a count wrong.
+ *
+ * <p>NetFlow numbers datagrams. IPFIX numbers the records sent before a message, but exporters
+ * differ: some leave options records out, and softflowd includes the message's own. Accepting any
+ * of these at every message would let some losses pass, so a way of counting is ruled out for good
+ * by the first message that contradicts it.
+ */
+final class FlowSequence {
+  private static final int ALL_WAYS = 0b1111;
+
+  private int ways = ALL_WAYS;
+  private boolean known;
+  private int last;
+  private int lastFlows;
+  private int lastOptions;
+
+  boolean followsDatagram(int sequence) {
+    boolean follows = !known || sequence == last + 1;
+    known = true;
+    last = sequence;
+    return follows;
+  }
+
+  boolean followsRecords(int sequence, int flows, int options) {
+    int step = sequence - last;
+    int agreeing =
+        (step == lastFlows + lastOptions ? 1 : 0)
+            | (step == lastFlows ? 2 : 0)
+            | (step == flows + options ? 4 : 0)
+            | (step == flows ? 8 : 0);
+    boolean follows = !known || (ways & agreeing) != 0;
+    if (known) {
+      // A gap shows that a way may have been ruled out by an earlier, unseen one.
+      ways = follows ? ways & agreeing : ALL_WAYS;
+    }
+    known = true;
+    last = sequence;
+    lastFlows = flows;
+    lastOptions = options;
+    return follows;
+  }
+
+  /** After a message whose records could not be counted, which was itself a loss. */
+  void forget() {
+    known = false;
+  }
+}

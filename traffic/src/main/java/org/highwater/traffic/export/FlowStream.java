@@ -1,0 +1,162 @@
+package org.highwater.traffic.export;
+
+import static org.highwater.traffic.decode.Bytes.i32;
+import static org.highwater.traffic.decode.Bytes.u16;
+import static org.highwater.traffic.decode.Bytes.u32;
+
+import java.net.InetSocketAddress;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.ipfix.Element;
+import org.highwater.traffic.ipfix.IpfixDecoder;
+import org.highwater.traffic.ipfix.Template;
+import org.highwater.traffic.ipfix.Templates;
+
+/** IPFIX (RFC 7011) or NetFlow v9 (RFC 3954) from one observation domain. */
+final class FlowStream implements ExportStream {
+  private static final int NETFLOW = 9;
+  private static final int NETFLOW_HEADER = 20;
+  private static final int MAX_TEMPLATE_BYTES = 128 << 10;
+  private static final int EGRESS = 1;
+
+  private final EdgeInterfaces edges;
+  private final Counters counters;
+  private final Templates templates = new Templates(MAX_TEMPLATE_BYTES);
+  private final SamplingRates rates = new SamplingRates();
+  private final FlowClock clock = new FlowClock();
+  private final FlowSequence sequence = new FlowSequence();
+  private final RecordBatch one;
+
+  // Of the datagram being read.
+  private int flows;
+  private int options;
+  private boolean counted;
+  private boolean traffic;
+
+  FlowStream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
+    this.one = one;
+    this.edges = edges;
+    this.counters = counters;
+  }
+
+  static StreamId identify(InetSocketAddress sender, byte[] datagram, int length) {
+    int version = length < 2 ? 0 : u16(datagram, 0);
+    if (version != NETFLOW && version != IpfixDecoder.VERSION) {
+      throw new Damage(0, "version " + version + " is neither IPFIX nor NetFlow v9");
+    }
+    int header = version == NETFLOW ? NETFLOW_HEADER : IpfixDecoder.MESSAGE_HEADER;
+    if (length < header) {
+      throw new Damage(0, "the header is cut short");
+    }
+    return new StreamId(
+        sender.getAddress(), version << 16 | sender.getPort(), u32(datagram, header - 4));
+  }
+
+  @Override
+  public boolean read(byte[] datagram, int length, ExportSink sink) {
+    flows = 0;
+    options = 0;
+    counted = true;
+    traffic = false;
+    if (u16(datagram, 0) == NETFLOW) {
+      readNetflow(datagram, length, sink);
+    } else {
+      readIpfix(datagram, length, sink);
+    }
+    return traffic;
+  }
+
+  private void readNetflow(byte[] datagram, int length, ExportSink sink) {
+    if (!sequence.followsDatagram(i32(datagram, 12))) {
+      sink.lose(Counter.SEQUENCE_GAPS);
+    }
+    clock.beginNetflow(u32(datagram, 8), u32(datagram, 4));
+    readSets(true, datagram, NETFLOW_HEADER, length, sink);
+  }
+
+  private void readIpfix(byte[] datagram, int length, ExportSink sink) {
+    if (u16(datagram, 2) != length) {
+      throw new Damage(2, "a message of " + u16(datagram, 2) + " bytes came in " + length);
+    }
+    clock.beginIpfix(u32(datagram, 4));
+    readSets(false, datagram, IpfixDecoder.MESSAGE_HEADER, length, sink);
+    if (!counted) {
+      sequence.forget();
+    } else if (!sequence.followsRecords(i32(datagram, 8), flows, options)) {
+      sink.lose(Counter.SEQUENCE_GAPS);
+    }
+  }
+
+  private void readSets(boolean netflow, byte[] datagram, int start, int end, ExportSink sink) {
+    int at = start;
+    while (at + IpfixDecoder.SET_HEADER <= end && i32(datagram, at) != 0) {
+      int id = u16(datagram, at);
+      int body = at + IpfixDecoder.SET_HEADER;
+      int setEnd = at + u16(datagram, at + 2);
+      if (setEnd < body || setEnd > end) {
+        throw new Damage(at, "a set does not fit its message");
+      }
+      if (id >= Templates.FIRST_DATA_SET) {
+        readRecords(templates.get(id), datagram, body, setEnd, sink);
+      } else if (netflow && id <= 1) {
+        templates.readNetflow(id == 1, datagram, body, setEnd);
+      } else if (!netflow && (id == 2 || id == 3)) {
+        templates.readIpfix(id == 3, datagram, body, setEnd);
+      }
+      at = setEnd;
+    }
+  }
+
+  private void readRecords(Template template, byte[] bytes, int start, int end, ExportSink sink) {
+    if (template == null) {
+      counted = false;
+      sink.lose(Counter.SETS_WITHOUT_TEMPLATE);
+      return;
+    }
+    if (!template.isOptions() && !template.describesTraffic()) {
+      // Records without addresses are about something else: interfaces, VLANs, MAC addresses.
+      if (template.hasAddresses()) {
+        sink.lose(Counter.SETS_UNUSABLE);
+      } else {
+        counters.add(Counter.SETS_UNUSABLE);
+      }
+    }
+    int at = start;
+    while (at + template.shortestRecord() <= end) {
+      int next = template.locate(bytes, at, end);
+      if (template.isOptions()) {
+        options++;
+        rates.learn(template, bytes, at);
+        clock.learn(template, bytes, at);
+      } else {
+        flows++;
+        if (template.describesTraffic()) {
+          traffic = true;
+          readFlow(template, bytes, at, sink);
+        }
+      }
+      at = next;
+    }
+  }
+
+  private void readFlow(Template template, byte[] bytes, int at, ExportSink sink) {
+    if (!edges.isAll() && !template.has(Element.INGRESS_INTERFACE)) {
+      sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
+    } else if (!edges.isAll() && !entersAtEdge(template, bytes, at)) {
+      counters.add(Counter.RECORDS_NOT_EDGE);
+    } else {
+      one.size = 0;
+      template.append(bytes, at, clock.endMs(template, bytes, at), one);
+      sink.record(one, rates.of(template, bytes, at));
+    }
+  }
+
+  /** A flow that was seen leaving was also seen entering, if the edge is watched as it must be. */
+  private boolean entersAtEdge(Template template, byte[] bytes, int at) {
+    return edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, at))
+        && template.value(Element.DIRECTION, bytes, at) != EGRESS;
+  }
+}

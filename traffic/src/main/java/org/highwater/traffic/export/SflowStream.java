@@ -1,0 +1,165 @@
+package org.highwater.traffic.export;
+
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.packet.FrameParser;
+import org.highwater.traffic.packet.FrameParser.Outcome;
+import org.highwater.traffic.packet.LinkType;
+
+/** sFlow version 5 from one sub-agent. Each flow sample is one packet, and has no time. */
+final class SflowStream implements ExportStream {
+  private static final int FLOW_SAMPLE = 1;
+  private static final int EXPANDED_FLOW_SAMPLE = 3;
+  private static final int RAW_HEADER = 1;
+  private static final int SAMPLED_IPV4 = 3;
+  private static final int SAMPLED_IPV6 = 4;
+  private static final int MAX_SAMPLERS = 1024;
+
+  private final EdgeInterfaces edges;
+  private final Counters counters;
+  private final FlowSequence sequence = new FlowSequence();
+  private final Map<Long, Long> dropsBySampler = new HashMap<>();
+  private final RecordBatch one;
+
+  SflowStream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
+    this.one = one;
+    this.edges = edges;
+    this.counters = counters;
+  }
+
+  static StreamId identify(InetSocketAddress sender, byte[] datagram, int length) {
+    Xdr xdr = new Xdr(datagram, length);
+    return new StreamId(sender.getAddress(), readAgent(xdr), xdr.u32());
+  }
+
+  private static long readAgent(Xdr xdr) {
+    long version = xdr.u32();
+    if (version != 5) {
+      throw new Damage(0, "version " + version + " is not sFlow v5");
+    }
+    long family = xdr.u32();
+    if (family > 2) {
+      throw new Damage(4, "the agent's address has the unknown type " + family);
+    }
+    return family == 0 ? 0 : family == 1 ? xdr.u32() : 31 * xdr.i64() + xdr.i64();
+  }
+
+  @Override
+  public boolean read(byte[] datagram, int length, ExportSink sink) {
+    Xdr xdr = new Xdr(datagram, length);
+    readAgent(xdr);
+    xdr.skip(4); // sub-agent
+    if (!sequence.followsDatagram((int) xdr.u32())) {
+      sink.lose(Counter.SEQUENCE_GAPS);
+    }
+    xdr.skip(4); // uptime
+    boolean traffic = false;
+    for (long samples = xdr.u32(); samples > 0; samples--) {
+      long type = xdr.u32();
+      int outer = xdr.enter();
+      if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
+        traffic = true;
+        readSample(xdr, type == EXPANDED_FLOW_SAMPLE, sink);
+      }
+      xdr.leave(outer);
+    }
+    return traffic;
+  }
+
+  private void readSample(Xdr xdr, boolean expanded, ExportSink sink) {
+    xdr.skip(4); // sequence
+    long sampler = expanded ? xdr.i64() : split(xdr.u32(), 24);
+    long rate = xdr.u32();
+    xdr.skip(4); // pool
+    checkDrops(sampler, xdr.u32(), sink);
+    long input = expanded ? xdr.i64() : split(xdr.u32(), 30);
+    xdr.skip(expanded ? 8 : 4); // output
+    if (!edges.isAll() && input == 0) {
+      sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
+    } else if (!edges.isAll() && !entersAtEdge(sampler, input)) {
+      counters.add(Counter.RECORDS_NOT_EDGE);
+    } else {
+      Outcome outcome = readPacket(xdr);
+      switch (outcome) {
+        case RECORD ->
+            sink.record(one, rate > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) rate);
+        case NOT_IP -> outcome.count(counters);
+        case DAMAGED -> sink.lose(Counter.FRAMES_DAMAGED);
+        case UNKNOWN_LINK -> sink.lose(Counter.FRAMES_UNKNOWN_LINK);
+      }
+    }
+  }
+
+  /** Gives a compact (type, index) word its expanded form. Type 0 means an ifIndex. */
+  private static long split(long word, int indexBits) {
+    return word >>> indexBits << 32 | word & (1L << indexBits) - 1;
+  }
+
+  /** A sampler on another port saw the packet leave, and would count it a second time. */
+  private boolean entersAtEdge(long sampler, long input) {
+    boolean onOnePort = sampler != 0 && sampler >>> 32 == 0;
+    return edges.contains(input) && (!onOnePort || sampler == input);
+  }
+
+  /** The agent counts the samples that it took but had no room to send. */
+  private void checkDrops(long sampler, long drops, ExportSink sink) {
+    Long before = dropsBySampler.get(sampler);
+    if (before == null ? drops != 0 : drops != before) {
+      sink.lose(Counter.EXPORTER_DROPS);
+      if (before != null || dropsBySampler.size() < MAX_SAMPLERS) {
+        dropsBySampler.put(sampler, drops);
+      }
+    }
+  }
+
+  /** A sample may describe its packet in several ways. The first that gives a record counts. */
+  private Outcome readPacket(Xdr xdr) {
+    one.size = 0;
+    Outcome outcome = Outcome.UNKNOWN_LINK;
+    for (long records = xdr.u32(); records > 0 && outcome != Outcome.RECORD; records--) {
+      long format = xdr.u32();
+      int outer = xdr.enter();
+      if (format == RAW_HEADER) {
+        outcome = readRawHeader(xdr);
+      } else if (format == SAMPLED_IPV4 || format == SAMPLED_IPV6) {
+        outcome = readFields(xdr, format == SAMPLED_IPV6);
+      }
+      xdr.leave(outer);
+    }
+    return outcome;
+  }
+
+  private Outcome readRawHeader(Xdr xdr) {
+    LinkType link =
+        switch ((int) xdr.u32()) {
+          case 1 -> LinkType.ETHERNET;
+          case 7, 14 -> LinkType.PPP;
+          case 11, 12 -> LinkType.RAW_IP;
+          case 13 -> LinkType.MPLS;
+          default -> LinkType.UNKNOWN;
+        };
+    xdr.skip(8); // frame length, bytes stripped
+    long length = xdr.u32();
+    int at = xdr.skip(length);
+    return FrameParser.parse(link, xdr.bytes, at, at + (int) length, ExportSink.NO_TIME, one);
+  }
+
+  private Outcome readFields(Xdr xdr, boolean v6) {
+    long length = xdr.u32();
+    int proto = (int) xdr.u32();
+    long srcHigh = v6 ? xdr.i64() : 0;
+    long srcLow = v6 ? xdr.i64() : xdr.u32();
+    long dstHigh = v6 ? xdr.i64() : 0;
+    long dstLow = v6 ? xdr.i64() : xdr.u32();
+    long header = Header.of(v6, (int) xdr.u32(), (int) xdr.u32(), proto, (int) xdr.u32());
+    one.add(ExportSink.NO_TIME, srcHigh, srcLow, dstHigh, dstLow, header, 1, length);
+    return Outcome.RECORD;
+  }
+}

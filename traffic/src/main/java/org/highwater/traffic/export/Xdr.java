@@ -1,0 +1,51 @@
+package org.highwater.traffic.export;
+
+import org.highwater.traffic.decode.Bytes;
+import org.highwater.traffic.decode.Damage;
+
+/** A cursor over nested XDR structures, which cannot read past the end of the one it is in. */
+final class Xdr {
+  final byte[] bytes;
+  private int at;
+  private int end;
+
+  Xdr(byte[] bytes, int length) {
+    this.bytes = bytes;
+    this.end = length;
+  }
+
+  long u32() {
+    return Bytes.u32(bytes, skip(4));
+  }
+
+  long i64() {
+    return Bytes.i64(bytes, skip(8));
+  }
+
+  /** Returns where the skipped bytes begin. */
+  int skip(long count) {
+    require(count);
+    at += (int) count;
+    return at - (int) count;
+  }
+
+  /** Reads a length and keeps to that many bytes. Returns what {@link #leave} needs. */
+  int enter() {
+    long length = u32();
+    require(length);
+    int outerEnd = end;
+    end = at + (int) length;
+    return outerEnd;
+  }
+
+  void leave(int outerEnd) {
+    at = end;
+    end = outerEnd;
+  }
+
+  private void require(long count) {
+    if (count > end - at) {
+      throw new Damage(at, "a structure is longer than the one around it");
+    }
+  }
+}
