@@ -1,5 +1,6 @@
 package org.highwater.cli;
 
+import org.highwater.cli.cert.CertCommand;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.lab.LabCommand;
 import picocli.CommandLine;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      CertCommand.class,
       LabCommand.class,
       CommandLine.HelpCommand.class,
     })

@@ -2,6 +2,10 @@ package org.highwater.identity;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import org.bouncycastle.crypto.digests.SHA256Digest;
@@ -14,6 +18,15 @@ public final class AdminToken {
     byte[] secret = new byte[24];
     new SecureRandom().nextBytes(secret);
     return "hw_" + HexFormat.of().formatHex(secret);
+  }
+
+  /** Also writes it to a new file that only its owner can read. */
+  public static String generateInto(Path file) throws IOException {
+    String token = generate();
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.writeString(file, token + "\n");
+    return token;
   }
 
   /** In hex. */

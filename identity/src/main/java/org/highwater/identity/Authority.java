@@ -137,6 +137,21 @@ public final class Authority {
         KeyPurposeId.id_kp_clientAuth);
   }
 
+  /**
+   * Replaces one of this authority's certificates, and its key, with new ones for the same node.
+   */
+  public Credentials rotate(Path certificateFile) throws IOException {
+    NodeCertificate old = NodeCertificate.read(certificateFile);
+    if (!Pem.readCertificate(certificateFile).getIssuer().equals(certificate.getSubject())) {
+      throw new IOException(certificateFile + ": issued by another authority");
+    }
+    Path into = certificateFile.toAbsolutePath().getParent();
+    return switch (old.identity().role()) {
+      case SWITCH -> issueSwitch(old.identity().switchId(), into);
+      case COORDINATOR -> issueCoordinator(old.identity().name(), old.hosts(), into);
+    };
+  }
+
   private Credentials issue(
       String role, String name, Collection<String> hosts, Path into, KeyPurposeId... purposes)
       throws IOException {

@@ -45,6 +45,22 @@ class AuthorityTest {
   }
 
   @Test
+  void rotationChangesTheSerialAndKeepsTheNames() throws Exception {
+    Authority authority = Authority.create(directory);
+    Path file =
+        authority.issueCoordinator("east-1", List.of("::1", "east"), directory).certificate();
+    NodeCertificate before = NodeCertificate.read(file);
+
+    authority.rotate(file);
+
+    NodeCertificate after = NodeCertificate.read(file);
+    assertThat(after.identity().serial()).isNotEqualTo(before.identity().serial());
+    assertThat(after.hosts()).isEqualTo(before.hosts()).hasSize(2);
+    assertThatThrownBy(() -> Authority.create(directory.resolve("other")).rotate(file))
+        .hasMessageContaining("another authority");
+  }
+
+  @Test
   void neverReplacesAnAuthority() throws Exception {
     Authority.create(directory);
     assertThatThrownBy(() -> Authority.create(directory)).hasMessageContaining("already here");

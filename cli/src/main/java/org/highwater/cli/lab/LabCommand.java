@@ -7,8 +7,10 @@ import picocli.CommandLine.Command;
     name = "lab",
     description = "Start, break and measure test clusters.",
     subcommands = {
+      UpCommand.class,
       DownCommand.class,
       CutCommand.class,
       HealCommand.class,
+      FleetCommand.class,
     })
 public final class LabCommand {}

@@ -92,10 +92,8 @@ record Blueprint(
     CoordinatorConfig.load(file);
   }
 
-  /** Lets the coordinator with this empty data directory form a new cluster. */
-  static void markNew(Path dataDir) throws IOException {
-    Files.createDirectories(dataDir);
-    Files.createFile(dataDir.resolve("form-cluster"));
+  List<ApiProbe> probes() {
+    return members.stream().map(member -> new ApiProbe(member.api(), token)).toList();
   }
 
   private static Map<String, Object> describe(Member member) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import org.highwater.lab.traffic.Workload;
 
 /**
  * A cluster of real processes on this machine, and the faults that it can be put through. Its
@@ -73,6 +74,11 @@ public final class Cluster implements AutoCloseable {
   /** An administrator's. */
   public String token() {
     return file.token();
+  }
+
+  /** Empty if the switches replay traces. */
+  public Optional<Workload> workload() {
+    return Optional.ofNullable(file.workload()).map(Workload::parse);
   }
 
   public List<URI> apis() {
@@ -224,6 +230,6 @@ public final class Cluster implements AutoCloseable {
   private void replace(LabProcess changed) {
     List<LabProcess> all = new ArrayList<>(processes());
     all.replaceAll(process -> process.name().equals(changed.name()) ? changed : process);
-    file = new ClusterFile(token(), List.copyOf(all));
+    file = new ClusterFile(token(), file.workload(), List.copyOf(all));
   }
 }

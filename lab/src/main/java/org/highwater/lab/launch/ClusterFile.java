@@ -1,5 +1,6 @@
 package org.highwater.lab.launch;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
@@ -9,8 +10,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 
-/** {@code cluster.json}: how tools find a cluster. Only its owner may read it, for the token. */
-record ClusterFile(String token, List<LabProcess> processes) {
+/**
+ * {@code cluster.json}: how tools find a cluster. Only its owner may read it, for the token.
+ *
+ * @param workload null unless the traffic is generated
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record ClusterFile(String token, String workload, List<LabProcess> processes) {
   static final String NAME = "cluster.json";
   static final ObjectMapper JSON =
       new ObjectMapper()
@@ -22,8 +28,12 @@ record ClusterFile(String token, List<LabProcess> processes) {
   }
 
   void write(Path directory) throws IOException {
-    Path draft = Files.createTempFile(directory, "cluster", ".new");
-    Files.write(draft, JSON.writeValueAsBytes(this));
-    Files.move(draft, directory.resolve(NAME), StandardCopyOption.ATOMIC_MOVE);
+    writePrivately(directory.resolve(NAME), this);
+  }
+
+  static void writePrivately(Path file, Object value) throws IOException {
+    Path draft = Files.createTempFile(file.getParent(), "json", ".new");
+    Files.write(draft, JSON.writeValueAsBytes(value));
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
   }
 }

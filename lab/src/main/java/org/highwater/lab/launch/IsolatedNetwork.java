@@ -24,12 +24,14 @@ final class IsolatedNetwork {
   private final String prefix;
   private final String router;
   private final String subnet;
+  private final String gateway;
   private final String hostLink;
 
   IsolatedNetwork(Slot slot) {
     prefix = "highwater-" + slot.number() + "-";
     router = prefix + "router";
     subnet = "127." + (100 + slot.number());
+    gateway = subnet + ".0.254";
     hostLink = "highwater" + slot.number();
   }
 
@@ -74,9 +76,7 @@ final class IsolatedNetwork {
 
     inside(
         router,
-        "cd %s; for on in all/forwarding all/route_localnet all/proxy_arp; do echo 1 >$on; done\n"
-                .formatted(SETTINGS)
-            + "for delay in ../neigh/*/proxy_delay; do echo 0 >$delay; done\n"
+        "echo 1 | tee %1$sall/forwarding %1$sall/route_localnet\n".formatted(SETTINGS)
             + batch(routes.toString()));
     Programs.run(attach(hostLink, host), "sh", "-e");
     for (int i = 0; i < processes.size(); i++) {
@@ -122,20 +122,26 @@ final class IsolatedNetwork {
     }
   }
 
-  private static String route(String link, String address) {
-    return "link set %s up\nroute add %s/32 dev %s\n".formatted(link, address, link);
+  private String route(String link, String address) {
+    return """
+        addr add %3$s/32 dev %1$s scope link
+        link set %1$s up
+        route add %2$s/32 dev %1$s
+        """
+        .formatted(link, address, gateway);
   }
 
-  /** The route is in the local table, to come before the one that keeps all of 127/8 at home. */
+  /** The routes are in the local table, to come before the one that keeps all of 127/8 at home. */
   private String attach(String link, String address) throws IOException {
     return "echo 1 >%s%s/route_localnet\n".formatted(SETTINGS, link)
         + batch(
             """
             addr add %2$s/32 dev %1$s scope link
             link set %1$s up
-            route add %3$s.0.0/16 dev %1$s src %2$s table local
+            route add %4$s/32 dev %1$s table local
+            route add %3$s.0.0/16 via %4$s dev %1$s src %2$s table local
             """
-                .formatted(link, address, subnet));
+                .formatted(link, address, subnet, gateway));
   }
 
   private static String drop(Collection<String> from, Collection<String> to) {

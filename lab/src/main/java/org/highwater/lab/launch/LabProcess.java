@@ -3,7 +3,9 @@ package org.highwater.lab.launch;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.nio.file.Path;
 import java.util.List;
+import org.highwater.coordinator.catalog.Member;
 
 /**
  * One process of a lab, as {@code cluster.json} lists it.
@@ -27,6 +29,7 @@ public record LabProcess(
     String log,
     List<String> command) {
   private static final String COORDINATOR = "coordinator";
+  private static final String SWITCH = "switch";
 
   static LabProcess coordinator(
       String name, String api, String address, LabDirectory directory, List<String> command) {
@@ -36,13 +39,19 @@ public record LabProcess(
   }
 
   static LabProcess switches(
-      String name,
-      List<Integer> ids,
-      String address,
-      LabDirectory directory,
-      List<String> command) {
-    String log = directory.log(name).toString();
-    return new LabProcess(name, "switch", 0, null, null, ids, address, log, command);
+      String name, List<Integer> ids, String address, Path log, List<String> command) {
+    return new LabProcess(name, SWITCH, 0, null, null, ids, address, log.toString(), command);
+  }
+
+  /** A coordinator of a fleet, which only its own machine can start. */
+  static LabProcess elsewhere(Member member) {
+    return new LabProcess(
+        member.name(), COORDINATOR, 0, member.api(), null, null, null, null, List.of());
+  }
+
+  /** All the switches of a fleet, however its machines divide them. */
+  static LabProcess elsewhere(List<Integer> ids) {
+    return new LabProcess("switches", SWITCH, 0, null, null, ids, null, null, List.of());
   }
 
   @JsonIgnore

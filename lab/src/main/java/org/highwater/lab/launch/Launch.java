@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.coordinator.catalog.Member;
+import org.highwater.coordinator.config.NewCluster;
 import org.highwater.identity.AdminToken;
 
 /** Turns a {@link LabSpec} into files and running processes. */
@@ -32,6 +33,9 @@ final class Launch {
 
   ClusterFile run() throws IOException {
     List<Integer> ids = spec.traffic.switchIds();
+    if (spec.traffic instanceof SwitchTraffic.Replayed replayed) {
+      TraceFiles.check(replayed.directory());
+    }
     Blueprint blueprint = blueprint(ids);
     blueprint.issueCertificates(directory.tls());
     List<LabProcess> processes = new ArrayList<>(planCoordinators(blueprint, ids.size()));
@@ -46,18 +50,15 @@ final class Launch {
       network.create(names);
     }
 
-    Startup startup =
-        new Startup(
-            blueprint.members().stream()
-                .map(member -> new ApiProbe(member.api(), blueprint.token()))
-                .toList(),
-            spec.progress);
+    Startup startup = new Startup(blueprint.probes(), spec.progress);
     for (LabProcess coordinator : processes.subList(0, coordinators)) {
       startup.start(coordinator);
     }
     startup.awaitCoordinators();
     startup.startSwitches(processes.subList(coordinators, processes.size()));
-    return new ClusterFile(blueprint.token(), startup.started());
+    String workload =
+        spec.traffic instanceof SwitchTraffic.Generated generated ? generated.workload() : null;
+    return new ClusterFile(blueprint.token(), workload, startup.started());
   }
 
   private Blueprint blueprint(List<Integer> ids) {
@@ -81,7 +82,7 @@ final class Launch {
       String host = Blueprint.host(member);
       blueprint.writeConfiguration(
           directory.configuration(name), member, host, directory.tls(), directory.data(name));
-      Blueprint.markNew(directory.data(name));
+      NewCluster.allowIn(directory.data(name));
       List<String> command =
           commands.coordinator(
               name,
@@ -110,7 +111,8 @@ final class Launch {
               spec.traffic,
               spec.switchJvmOptions);
       String address = address(coordinators + planned.size());
-      planned.add(LabProcess.switches(name, group, address, directory, place(name, command)));
+      planned.add(
+          LabProcess.switches(name, group, address, directory.log(name), place(name, command)));
     }
     return planned;
   }

@@ -23,11 +23,11 @@ final class Startup {
   private static final String ERROR_PREFIX = "highwater: ";
   private static final Duration STALL = Duration.ofSeconds(120);
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
-  private static final int POLL_MS = 100;
 
   private final List<ApiProbe> probes;
   private final Consumer<String> progress;
   private final Map<LabProcess, Process> started = new LinkedHashMap<>();
+  private int pollMs = 100;
   private int fewestAwaited;
   private long advancedAt;
   private long reportedAt = System.nanoTime();
@@ -35,6 +35,12 @@ final class Startup {
   Startup(List<ApiProbe> probes, Consumer<String> progress) {
     this.probes = probes;
     this.progress = progress;
+  }
+
+  /** For when many machines ask the same coordinators. */
+  Startup askingSeldom() {
+    pollMs = 1_000;
+    return this;
   }
 
   /** Every process started so far, with its pid. */
@@ -48,6 +54,18 @@ final class Startup {
     }
     Process process = ProcessTable.start(planned.command(), Path.of(planned.log()));
     started.put(planned.withPid(process.pid()), process);
+  }
+
+  /** Returns those that are ready. */
+  List<ApiProbe> awaitAnyCoordinator() throws IOException {
+    fewestAwaited = Integer.MAX_VALUE;
+    while (true) {
+      List<ApiProbe> ready = probes.stream().filter(ApiProbe::isReady).toList();
+      if (!ready.isEmpty()) {
+        return ready;
+      }
+      pause(1, "a coordinator to be ready");
+    }
   }
 
   void awaitCoordinators() throws IOException {
@@ -119,7 +137,7 @@ final class Startup {
       reportedAt = now;
       progress.accept("waiting for " + what);
     }
-    Programs.sleep(POLL_MS);
+    Programs.sleep(pollMs);
   }
 
   private static String whyEnded(LabProcess process, int exitCode) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.highwater.lab.traffic.Workload;
 
 /** What a lab's switches measure, which also says which switches there are. */
 public sealed interface SwitchTraffic {
@@ -33,6 +34,10 @@ public sealed interface SwitchTraffic {
    * @param workload a workload's text form
    */
   record Generated(String workload, int switches) implements SwitchTraffic {
+    public Generated(Workload workload) {
+      this(workload.toString(), workload.switches());
+    }
+
     @Override
     public List<Integer> switchIds() {
       return IntStream.range(0, switches).boxed().toList();

@@ -1,4 +1,4 @@
-package org.highwater.coordinator.config;
+package org.highwater.wire.config;
 
 import java.io.IOException;
 import java.io.Reader;
@@ -26,8 +26,8 @@ import org.yaml.snakeyaml.nodes.Tag;
  * @param node null if the file does not have it
  * @param mark its position, or that of the nearest enclosing value
  */
-record Setting(Path file, String path, Node node, Mark mark) {
-  static Setting read(Path file) {
+public record Setting(Path file, String path, Node node, Mark mark) {
+  public static Setting read(Path file) {
     try (Reader reader = Files.newBufferedReader(file)) {
       Node root = new Yaml().compose(reader);
       if (root == null) {
@@ -43,12 +43,12 @@ record Setting(Path file, String path, Node node, Mark mark) {
     }
   }
 
-  boolean isPresent() {
+  public boolean isPresent() {
     return node != null && !node.getTag().equals(Tag.NULL);
   }
 
   /** Refuses any other key, and any key that is given twice. */
-  Setting allowing(String... keys) {
+  public Setting allowing(String... keys) {
     Set<String> seen = new HashSet<>();
     for (NodeTuple entry : entries()) {
       Setting key = new Setting(file, path, entry.getKeyNode(), entry.getKeyNode().getStartMark());
@@ -62,7 +62,7 @@ record Setting(Path file, String path, Node node, Mark mark) {
     return this;
   }
 
-  Setting get(String key) {
+  public Setting get(String key) {
     String inner = path.isEmpty() ? key : path + "." + key;
     for (NodeTuple entry : entries()) {
       if (entry.getKeyNode() instanceof ScalarNode name && name.getValue().equals(key)) {
@@ -72,7 +72,7 @@ record Setting(Path file, String path, Node node, Mark mark) {
     return new Setting(file, inner, null, mark);
   }
 
-  List<Setting> items() {
+  public List<Setting> items() {
     if (!(required() instanceof SequenceNode list)) {
       throw wrong("expected a list");
     }
@@ -81,11 +81,11 @@ record Setting(Path file, String path, Node node, Mark mark) {
         .toList();
   }
 
-  <T> T or(T absent, Function<Setting, T> reader) {
+  public <T> T or(T absent, Function<Setting, T> reader) {
     return isPresent() ? reader.apply(this) : absent;
   }
 
-  String text() {
+  public String text() {
     if (!(required() instanceof ScalarNode scalar)) {
       throw wrong("expected a single value");
     }
@@ -93,22 +93,23 @@ record Setting(Path file, String path, Node node, Mark mark) {
   }
 
   /** The parser's {@link IllegalArgumentException} becomes a complaint about this value. */
-  <T> T parsed(String expected, Function<String, T> parser) {
+  public <T> T parsed(String expected, Function<String, T> parser) {
+    String text = text();
     try {
-      return parser.apply(text());
+      return parser.apply(text);
     } catch (IllegalArgumentException e) {
-      throw wrong("expected " + expected + ", not \"" + text() + "\"");
+      throw wrong("expected " + expected + ", not \"" + text + "\"");
     }
   }
 
-  boolean flag() {
+  public boolean flag() {
     if (!text().matches("true|false")) {
       throw wrong("expected true or false, not \"" + text() + "\"");
     }
     return text().equals("true");
   }
 
-  int integer(int absent, int least) {
+  public int integer(int absent, int least) {
     int value = or(absent, self -> parsed("a whole number", Integer::parseInt));
     if (value < least) {
       throw wrong("must be at least " + least);
@@ -116,7 +117,7 @@ record Setting(Path file, String path, Node node, Mark mark) {
     return value;
   }
 
-  double number(double absent, double least) {
+  public double number(double absent, double least) {
     double value = or(absent, self -> parsed("a number", Double::parseDouble));
     if (!(value >= least) || Double.isInfinite(value)) {
       throw wrong("must be at least " + least);
@@ -125,11 +126,11 @@ record Setting(Path file, String path, Node node, Mark mark) {
   }
 
   /** Relative to the file that names it. */
-  Path location() {
+  public Path location() {
     return parsed("a path", file.toAbsolutePath()::resolveSibling).normalize();
   }
 
-  Path readableFile() {
+  public Path readableFile() {
     Path location = location();
     if (!Files.isReadable(location) || Files.isDirectory(location)) {
       throw wrong("cannot read " + location);
@@ -137,7 +138,7 @@ record Setting(Path file, String path, Node node, Mark mark) {
     return location;
   }
 
-  ConfigException wrong(String problem) {
+  public ConfigException wrong(String problem) {
     String position = mark == null ? "" : ":" + (mark.getLine() + 1) + ":" + (mark.getColumn() + 1);
     String subject = path.isEmpty() ? "" : path + ": ";
     return new ConfigException(file + position + ": " + subject + oneLine(problem));

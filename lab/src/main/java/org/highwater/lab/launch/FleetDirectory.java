@@ -1,0 +1,91 @@
+package org.highwater.lab.launch;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.coordinator.config.Addresses;
+import org.highwater.identity.AdminToken;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * The files of a lab that spans many machines. It is prepared once and copied to each of them, to
+ * any path; none of them writes to it. {@link Cluster#open} reads its token and API addresses.
+ */
+public final class FleetDirectory {
+  private static final String BLUEPRINT = "fleet.json";
+
+  private final LabDirectory directory;
+  private final Blueprint blueprint;
+  private final Workload workload;
+
+  private FleetDirectory(LabDirectory directory, Blueprint blueprint, Workload workload) {
+    this.directory = directory;
+    this.blueprint = blueprint;
+    this.workload = workload;
+  }
+
+  /**
+   * @param voters {@code host:port} each; a coordinator takes that port and the next three
+   */
+  public static FleetDirectory prepare(
+      Path path,
+      List<String> voters,
+      List<String> nonVoters,
+      Workload workload,
+      double headroom,
+      int retentionSeconds)
+      throws IOException {
+    List<Member> members = new ArrayList<>();
+    voters.forEach(address -> members.add(member(members.size(), address, true)));
+    nonVoters.forEach(address -> members.add(member(members.size(), address, false)));
+    List<Integer> ids = new SwitchTraffic.Generated(workload).switchIds();
+    Blueprint blueprint =
+        new Blueprint(
+            members,
+            JvmCommands.deviceSet(ids).toString(),
+            AdminToken.generate(),
+            headroom,
+            retentionSeconds);
+
+    LabDirectory directory = LabDirectory.create(path);
+    directory.clear();
+    blueprint.issueCertificates(directory.tls());
+    ClusterFile.writePrivately(directory.root().resolve(BLUEPRINT), blueprint);
+    List<LabProcess> processes = new ArrayList<>();
+    members.forEach(member -> processes.add(LabProcess.elsewhere(member)));
+    processes.add(LabProcess.elsewhere(ids));
+    new ClusterFile(blueprint.token(), workload.toString(), processes).write(directory.root());
+    return new FleetDirectory(directory, blueprint, workload);
+  }
+
+  public static FleetDirectory open(Path path) throws IOException {
+    LabDirectory directory = LabDirectory.at(path);
+    byte[] json = Files.readAllBytes(directory.root().resolve(BLUEPRINT));
+    return new FleetDirectory(
+        directory,
+        ClusterFile.JSON.readValue(json, Blueprint.class),
+        Workload.parse(ClusterFile.read(directory.root()).workload()));
+  }
+
+  public Workload workload() {
+    return workload;
+  }
+
+  Blueprint blueprint() {
+    return blueprint;
+  }
+
+  Path tls() {
+    return directory.tls();
+  }
+
+  private static Member member(int index, String address, boolean voter) {
+    InetSocketAddress parsed = Addresses.hostAndPort(address);
+    String host = address.substring(0, address.lastIndexOf(':'));
+    return Blueprint.member(index, host, parsed.getPort(), voter);
+  }
+}
