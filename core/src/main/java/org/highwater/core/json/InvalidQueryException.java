@@ -9,9 +9,14 @@ public class InvalidQueryException extends IllegalArgumentException {
    * @param field a path such as {@code filter.src_port[1]}, or {@code query} for the whole
    */
   public InvalidQueryException(String field, String problem) {
-    super(field + ": " + problem);
-    this.field = field;
-    this.problem = problem;
+    super(printable(field + ": " + problem));
+    this.field = printable(field);
+    this.problem = printable(problem);
+  }
+
+  /** Messages quote the input, and end up in logs and on terminals. */
+  private static String printable(String text) {
+    return text.replaceAll("\\p{Cc}", "?");
   }
 
   public String field() {
