@@ -47,6 +47,15 @@ public final class AddressPlan {
     return firstOctet >= 192;
   }
 
+  /** The popularity rank, from 0, of the customer's busiest /24 among all destinations. */
+  public static int bestRankOf(int customer) {
+    int rank = 0;
+    while ((destinationNetwork(rank, 0) & 0xfeff_0000) != (CUSTOMER_BASE | customer << 16)) {
+      rank++;
+    }
+    return rank;
+  }
+
   static int regionalBlock(int region) {
     return (32 << 24) + (region << 16);
   }

@@ -69,9 +69,13 @@ final class Background {
     return startMs + (index * msPerRecord >>> 48);
   }
 
-  /** No record before this one is stamped at or after the time. */
+  /** The first record that is stamped at or after the time, which lies in this epoch. */
   long indexAt(long unixMs) {
-    return Math.max(0, unixMs - startMs) * records / Epochs.LENGTH_MS;
+    long index = (unixMs - startMs) * records / Epochs.LENGTH_MS;
+    while (index < records && timeMs(index) < unixMs) {
+      index++;
+    }
+    return index;
   }
 
   /**

@@ -28,6 +28,10 @@ final class GeneratedSource implements RecordSource {
   @Override
   public void read(RecordBatch batch) {
     batch.size = 0;
+    if (entered && nextIndex == background.records()) {
+      epoch++;
+      entered = false;
+    }
     if (epoch > lastEpoch) {
       return;
     }
@@ -41,10 +45,6 @@ final class GeneratedSource implements RecordSource {
         background.append(batch, nextIndex, count);
         nextIndex += count;
       }
-    }
-    if (nextIndex == background.records()) {
-      epoch++;
-      entered = false;
     }
   }
 

@@ -1,0 +1,58 @@
+package org.highwater.lab.oracle;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+
+/** The contract's three clauses on accuracy, and the exactness of {@code total}. */
+public final class Clauses {
+  private Clauses() {}
+
+  /** Empty if the answer is true to the bound that it states. */
+  public static List<String> faults(Answer answer, Truth truth) {
+    List<String> faults = faultsAmong(answer, truth, key -> true);
+    if (!Objects.equals(answer.total(), truth.total())) {
+      faults.add(0, "total is " + answer.total() + " but should be " + truth.total());
+    }
+    return faults;
+  }
+
+  /** For a truth that is known only for some keys. */
+  static List<String> faultsAmong(Answer answer, Truth truth, Predicate<List<Object>> known) {
+    List<String> faults = new ArrayList<>();
+    double threshold = truth.threshold();
+    Set<List<Object>> listed = new HashSet<>();
+    for (ListedKey entry : answer.keys()) {
+      listed.add(entry.key());
+      Long value = truth.values().get(entry.key());
+      if (!known.test(entry.key())) {
+        continue;
+      }
+      if (value == null) {
+        faults.add(entry.key() + " is not a key of this query as the contract writes it");
+      } else if (value < (1 - answer.epsilon()) * threshold) {
+        faults.add(entry.key() + " is listed at " + relative(value, answer, threshold));
+      } else if (value < entry.lower() || value > entry.upper()) {
+        faults.add(
+            "%s is %d, outside [%s, %s]"
+                .formatted(entry.key(), value, entry.lower(), entry.upper()));
+      }
+    }
+    for (List<Object> key : truth.keysAbove(1 + answer.epsilon())) {
+      if (known.test(key) && !listed.contains(key)) {
+        faults.add(key + " is left out at " + relative(truth.values().get(key), answer, threshold));
+      }
+    }
+    return faults;
+  }
+
+  private static String relative(long value, Answer answer, double threshold) {
+    return "%d, %.4f times the threshold, with epsilon %s"
+        .formatted(value, value / threshold, answer.epsilon());
+  }
+}

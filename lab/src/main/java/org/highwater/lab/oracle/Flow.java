@@ -1,0 +1,56 @@
+package org.highwater.lab.oracle;
+
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+
+/**
+ * The record that the oracle is looking at. Unlike in the product, an IPv4 address is held in the
+ * <i>top</i> bits of its high word, so that a prefix of either family is a run of leading bits.
+ */
+final class Flow {
+  boolean v6;
+  long srcHigh;
+  long srcLow;
+  long dstHigh;
+  long dstLow;
+  int srcPort;
+  int dstPort;
+  int proto;
+  int flags;
+  long packets;
+  long bytes;
+
+  void load(RecordBatch batch, int row) {
+    long header = batch.header[row];
+    v6 = Header.isV6(header);
+    srcHigh = v6 ? batch.srcHigh[row] : batch.srcLow[row] << 32;
+    srcLow = v6 ? batch.srcLow[row] : 0;
+    dstHigh = v6 ? batch.dstHigh[row] : batch.dstLow[row] << 32;
+    dstLow = v6 ? batch.dstLow[row] : 0;
+    srcPort = Header.srcPort(header);
+    dstPort = Header.dstPort(header);
+    proto = Header.proto(header);
+    flags = proto == 6 ? Header.tcpFlags(header) : 0;
+    packets = batch.packets[row];
+    bytes = batch.bytes[row];
+  }
+
+  /** A copy of the fields that a key can have. */
+  Flow keyFields() {
+    Flow copy = new Flow();
+    copy.v6 = v6;
+    copy.srcHigh = srcHigh;
+    copy.srcLow = srcLow;
+    copy.dstHigh = dstHigh;
+    copy.dstLow = dstLow;
+    copy.srcPort = srcPort;
+    copy.dstPort = dstPort;
+    copy.proto = proto;
+    return copy;
+  }
+
+  /** The first {@code bits} bits of a word; all of them from 64 up, and none from 0 down. */
+  static long leading(long word, int bits) {
+    return bits >= 64 ? word : bits <= 0 ? 0 : word >>> 64 - bits << 64 - bits;
+  }
+}

@@ -1,0 +1,148 @@
+package org.highwater.lab.oracle;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Query;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * Counts the traffic itself, to say what an answer should have been. It shares no filtering or
+ * counting code with the product. It works on all cores, through the common pool.
+ */
+public final class Oracle {
+  private static final int THREADS = Runtime.getRuntime().availableProcessors();
+
+  private final Replay traffic;
+  private final double expectedRecords;
+
+  /** An answer, and the query that it is an answer to. */
+  public record Claim(Query query, Answer answer) {}
+
+  /** A claim that is wrong, and the ways in which it is. */
+  public record Wrong(Claim claim, List<String> faults) {
+    @Override
+    public String toString() {
+      Answer answer = claim.answer();
+      return "q-%d (%s) epoch %d revision %d: %s"
+          .formatted(
+              answer.query(),
+              claim.query().name(),
+              answer.epoch(),
+              answer.revision(),
+              String.join("; ", faults.subList(0, Math.min(3, faults.size()))));
+    }
+  }
+
+  /** Answers that one replay can serve. */
+  record Scope(long epoch, DeviceSet contributors) {}
+
+  /**
+   * @param expectedRecords roughly how many an epoch has; sizes tables, and never changes a result
+   */
+  public Oracle(Replay traffic, double expectedRecords) {
+    this.traffic = traffic;
+    this.expectedRecords = expectedRecords;
+  }
+
+  public static Oracle of(Workload workload) {
+    return new Oracle(Replay.of(workload), workload.nominalRecords());
+  }
+
+  /** Holds each claim to the traffic. See {@link AnswerForm} for what needs no traffic. */
+  public List<Wrong> check(List<Claim> claims) {
+    List<Wrong> wrong = new ArrayList<>();
+    byScope(claims)
+        .forEach(
+            (scope, group) -> {
+              List<Question> questions =
+                  group.stream().map(c -> Question.about(c.query(), c.answer())).toList();
+              List<Truth> truths = truths(scope.epoch(), scope.contributors(), questions);
+              for (int i = 0; i < group.size(); i++) {
+                List<String> faults = Clauses.faults(group.get(i).answer(), truths.get(i));
+                if (!faults.isEmpty()) {
+                  wrong.add(new Wrong(group.get(i), faults));
+                }
+              }
+            });
+    return wrong;
+  }
+
+  /** One truth for each question, from two passes over the contributors' records. */
+  public List<Truth> truths(long epoch, DeviceSet contributors, List<Question> questions) {
+    List<Tally> tallies =
+        questions.stream().map(question -> new Tally(question, THREADS, expectedRecords)).toList();
+    Pass pass = new Pass(tallies, questions);
+    pass.run(epoch, contributors, true);
+    tallies.parallelStream().forEach(t -> t.chooseBuckets(pass.bytes.sum(), pass.packets.sum()));
+    pass.run(epoch, contributors, false);
+    return tallies.parallelStream().map(Tally::truth).toList();
+  }
+
+  static Map<Scope, List<Claim>> byScope(List<Claim> claims) {
+    return claims.stream()
+        .collect(
+            Collectors.groupingBy(c -> new Scope(c.answer().epoch(), c.answer().contributors())));
+  }
+
+  private final class Pass {
+    private final Tally[] tallies;
+    private final Shortlist shortlist;
+    private final LongAdder bytes = new LongAdder();
+    private final LongAdder packets = new LongAdder();
+
+    Pass(List<Tally> tallies, List<Question> questions) {
+      this.tallies = tallies.toArray(Tally[]::new);
+      this.shortlist = new Shortlist(questions.stream().map(q -> q.query().filter()).toList());
+    }
+
+    void run(long epoch, DeviceSet contributors, boolean first) {
+      Queue<Replay.Piece> pieces = new ConcurrentLinkedQueue<>();
+      contributors.stream().forEach(device -> pieces.addAll(traffic.pieces(device, epoch)));
+      IntStream.range(0, THREADS)
+          .parallel()
+          .forEach(
+              thread -> {
+                Flow[] flows = new Flow[RecordBatch.CAPACITY];
+                Arrays.setAll(flows, row -> new Flow());
+                for (Replay.Piece piece = pieces.poll(); piece != null; piece = pieces.poll()) {
+                  piece.play(batch -> take(thread, flows, batch, first));
+                }
+              });
+    }
+
+    private void take(int thread, Flow[] flows, RecordBatch batch, boolean first) {
+      long batchBytes = 0;
+      long batchPackets = 0;
+      for (int row = 0; row < batch.size; row++) {
+        Flow flow = flows[row];
+        flow.load(batch, row);
+        batchBytes += flow.bytes;
+        batchPackets += flow.packets;
+        for (int list = 0; list < Shortlist.LISTS; list++) {
+          for (int index : shortlist.list(list, flow)) {
+            tallies[index].take(thread, flow);
+          }
+        }
+      }
+      for (int index : shortlist.unfiled()) {
+        for (int row = 0; row < batch.size; row++) {
+          tallies[index].take(thread, flows[row]);
+        }
+      }
+      if (first) {
+        bytes.add(batchBytes);
+        packets.add(batchPackets);
+      }
+    }
+  }
+}

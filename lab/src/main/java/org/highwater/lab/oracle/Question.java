@@ -1,0 +1,20 @@
+package org.highwater.lab.oracle;
+
+import java.util.List;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.query.Query;
+
+/**
+ * What the oracle is asked.
+ *
+ * @param keys whose true values are wanted even if they are below the threshold
+ */
+public record Question(Query query, List<List<Object>> keys) {
+  public static Question of(Query query) {
+    return new Question(query, List.of());
+  }
+
+  public static Question about(Query query, Answer answer) {
+    return new Question(query, answer.keys().stream().map(Answer.ListedKey::key).toList());
+  }
+}

@@ -1,0 +1,21 @@
+package org.highwater.lab.oracle;
+
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What is really so, for one query, epoch and set of contributors.
+ *
+ * @param total the sum that a share is taken of; null for an absolute threshold
+ * @param values of every key at or above the threshold, and of every key that was asked about. A
+ *     key that was asked about is absent only if it is not written as the contract says
+ */
+public record Truth(Long total, double threshold, Map<List<Object>, Long> values) {
+  /** The keys whose true value is above this multiple, at least 1, of the threshold. */
+  public List<List<Object>> keysAbove(double multiple) {
+    return values.entrySet().stream()
+        .filter(entry -> entry.getValue() > multiple * threshold)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+}
