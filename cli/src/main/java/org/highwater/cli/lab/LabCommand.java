@@ -12,5 +12,6 @@ import picocli.CommandLine.Command;
       CutCommand.class,
       HealCommand.class,
       FleetCommand.class,
+      GenerateCommand.class,
     })
 public final class LabCommand {}

@@ -3,7 +3,6 @@ package org.highwater.lab.mix;
 import static org.highwater.lab.traffic.Services.TCP;
 import static org.highwater.lab.traffic.Services.UDP;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
