@@ -1,6 +1,7 @@
 package org.highwater.cli;
 
 import org.highwater.cli.cert.CertCommand;
+import org.highwater.cli.demo.DemoCommand;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.lab.LabCommand;
 import picocli.CommandLine;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      DemoCommand.class,
       CertCommand.class,
       LabCommand.class,
       CommandLine.HelpCommand.class,

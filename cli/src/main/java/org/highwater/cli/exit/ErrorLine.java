@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
 import org.highwater.traffic.TraceException;
+import org.highwater.wire.config.ConfigException;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ParameterException;
@@ -29,6 +30,9 @@ public final class ErrorLine
       failure.printStackTrace(err);
     }
     err.flush();
+    if (failure instanceof ConfigException) {
+      return ExitCode.USAGE;
+    }
     return failure instanceof CommandException known ? known.exitCode() : ExitCode.SOFTWARE;
   }
 

@@ -2,6 +2,7 @@ package org.highwater.coordinator.config;
 
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import org.highwater.wire.config.Addresses;
 import org.highwater.wire.config.Setting;
 
 /**

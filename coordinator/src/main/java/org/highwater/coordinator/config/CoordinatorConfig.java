@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.wire.config.Addresses;
 import org.highwater.wire.config.ConfigException;
 import org.highwater.wire.config.Setting;
 import org.highwater.wire.tls.Credentials;

@@ -40,11 +40,7 @@ public final class Cluster implements AutoCloseable {
       file.write(directory.root());
       return new Cluster(directory, file);
     } catch (IOException | RuntimeException failure) {
-      boolean interrupted = Thread.interrupted();
       down(directory.root());
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
       throw failure;
     }
   }
@@ -65,6 +61,12 @@ public final class Cluster implements AutoCloseable {
       slot.get().release();
     }
     return stopped;
+  }
+
+  /** Stops whatever runs for this directory, and deletes it with everything in it. */
+  public static void erase(Path path) throws IOException {
+    down(path);
+    LabDirectory.deleteTree(path);
   }
 
   public Path directory() {

@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.coordinator.catalog.Member;
-import org.highwater.coordinator.config.Addresses;
 import org.highwater.identity.AdminToken;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.wire.config.Addresses;
 
 /**
  * The files of a lab that spans many machines. It is prepared once and copied to each of them, to

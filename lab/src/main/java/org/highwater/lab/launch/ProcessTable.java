@@ -131,7 +131,7 @@ final class ProcessTable {
         if (System.nanoTime() - deadline > 0) {
           return false;
         }
-        Programs.sleep(10);
+        Programs.sleepThroughInterrupts(10);
       }
     }
     return true;

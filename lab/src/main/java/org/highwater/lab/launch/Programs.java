@@ -8,6 +8,8 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Runs the system's programs to their end. */
@@ -48,6 +50,11 @@ final class Programs {
     } finally {
       Files.delete(inputFile);
     }
+  }
+
+  /** For cleaning up, which is what an interrupt leads to and so must not be cut short by one. */
+  static void sleepThroughInterrupts(long ms) {
+    new CompletableFuture<Void>().completeOnTimeout(null, ms, TimeUnit.MILLISECONDS).join();
   }
 
   static void sleep(long ms) throws InterruptedIOException {

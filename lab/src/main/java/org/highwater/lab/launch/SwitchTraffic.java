@@ -1,7 +1,9 @@
 package org.highwater.lab.launch;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.lab.traffic.Workload;
@@ -46,6 +48,34 @@ public sealed interface SwitchTraffic {
     @Override
     public List<String> arguments() {
       return List.of("--workload", workload);
+    }
+  }
+
+  /** Generated traffic whose workload is in a file, and can be changed while the lab runs. */
+  record Scripted(Path script, int switches) implements SwitchTraffic {
+    /** A switch peeks into the next epoch, so a change is only sure to reach the one after. */
+    public static final int NOTICE_EPOCHS = 2;
+
+    public static Scripted create(Path script, Workload workload) throws IOException {
+      Scripted traffic = new Scripted(script.toAbsolutePath(), workload.switches());
+      Files.createDirectories(traffic.script().getParent());
+      traffic.change(workload);
+      return traffic;
+    }
+
+    public void change(Workload workload) throws IOException {
+      Path draft = script.resolveSibling(script.getFileName() + ".new");
+      Files.move(Files.writeString(draft, workload + "\n"), script, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public List<Integer> switchIds() {
+      return IntStream.range(0, switches).boxed().toList();
+    }
+
+    @Override
+    public List<String> arguments() {
+      return List.of("--script", script.toString());
     }
   }
 }

@@ -1,4 +1,4 @@
-package org.highwater.coordinator.config;
+package org.highwater.wire.config;
 
 import java.net.InetSocketAddress;
 import java.net.URI;
