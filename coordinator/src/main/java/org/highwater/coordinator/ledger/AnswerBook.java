@@ -1,0 +1,254 @@
+package org.highwater.coordinator.ledger;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.highwater.coordinator.ledger.message.AnswerHead;
+import org.highwater.coordinator.ledger.message.Bundle;
+import org.highwater.coordinator.ledger.message.EpochSpan;
+import org.highwater.coordinator.ledger.message.Publish;
+import org.highwater.coordinator.ledger.message.SavedAnswers;
+import org.highwater.coordinator.store.Changes;
+import org.highwater.coordinator.store.Keys;
+import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.store.Table;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
+
+/**
+ * The published answers, by key and in the order of the stream, until their retention ends. Any
+ * thread may call the public methods.
+ */
+public final class AnswerBook {
+  /** An epoch stays open to revisions for this long after its close, and after its last answer. */
+  private static final long SETTLE_MS = 61_000;
+
+  /** Which answers a stream wants. */
+  public interface Selection {
+    boolean includes(long query, long epoch);
+  }
+
+  /** The selected events up to and including a position. */
+  public record Page(List<StreamEvent> events, long throughPosition) {}
+
+  private final Store store;
+  private final Tail tail;
+  private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
+  private volatile long lastPosition;
+  private volatile long goneThroughPosition;
+  private volatile long oldestEpoch;
+  private volatile long highestEpoch;
+  final Revisions revisions;
+
+  AnswerBook(Store store, SavedAnswers saved) {
+    this.store = store;
+    lastPosition = saved.getLastPosition();
+    goneThroughPosition = saved.getGoneThroughPosition();
+    oldestEpoch = saved.getOldestEpoch();
+    highestEpoch = saved.getHighestEpoch();
+    saved.getSpansList().forEach(span -> spans.put(span.getEpoch(), span));
+    revisions = new Revisions(saved);
+    tail = new Tail(lastPosition + 1);
+  }
+
+  /** Answers of earlier epochs are past retention. Rises before anything is deleted. */
+  public long oldestEpoch() {
+    return oldestEpoch;
+  }
+
+  /** The newest epoch with any answer; 0 if there has been none. */
+  public long highestEpoch() {
+    return highestEpoch;
+  }
+
+  public long lastPosition() {
+    return lastPosition;
+  }
+
+  /** Every event after this position is still kept. Rises before anything is deleted. */
+  public long goneThroughPosition() {
+    return goneThroughPosition;
+  }
+
+  /** A position before every answer, past or future, of this epoch and later ones. */
+  public long positionBefore(long epoch) {
+    long position = lastPosition;
+    for (EpochSpan span : spans.tailMap(epoch).values()) {
+      position = Math.min(position, span.getFirstPosition() - 1);
+    }
+    return position;
+  }
+
+  /** Null if there is none. Reads the disk. */
+  public byte[] read(long query, long epoch, long revision) {
+    return store.get(Table.ANSWERS, Keys.of(epoch, query, revision));
+  }
+
+  /** Null if there is none. Reads the disk. */
+  public byte[] readLatest(long query, long epoch) {
+    byte[] latest = null;
+    byte[] next;
+    for (int revision = 0; (next = read(query, epoch, revision)) != null; revision++) {
+      latest = next;
+    }
+    return latest;
+  }
+
+  /** From memory. Ends where it began if nothing is new, or if what follows is only on disk. */
+  public Page recentAfter(long position, Selection selection, int maxBytes) {
+    List<StreamEvent> events = new ArrayList<>();
+    long last = lastPosition;
+    StreamEvent event;
+    for (long bytes = 0; position < last && bytes < maxBytes; position++) {
+      if ((event = tail.at(position + 1)) == null) {
+        break;
+      }
+      if (selection.includes(event.query(), event.epoch())) {
+        events.add(event);
+        bytes += event.json().length;
+      }
+    }
+    return new Page(events, position);
+  }
+
+  /** From disk. Empty if an event that may have been wanted is past retention. */
+  public Optional<Page> storedAfter(long position, Selection selection, int maxBytes) {
+    List<byte[]> keys = new ArrayList<>();
+    long wanted = Math.min(lastPosition - position, 2048);
+    store.scan(
+        Table.POSITIONS,
+        Keys.of(position + 1),
+        (row, key) ->
+            Keys.part(row, 0) == position + 1 + keys.size()
+                && keys.add(key)
+                && keys.size() < wanted);
+    List<StreamEvent> events = new ArrayList<>();
+    long through = position;
+    long bytes = 0;
+    for (byte[] key : keys) {
+      through++;
+      long epoch = Keys.part(key, 0);
+      long query = Keys.part(key, 1);
+      if (selection.includes(query, epoch)) {
+        byte[] json = store.get(Table.ANSWERS, key);
+        if (json == null) {
+          return Optional.empty();
+        }
+        events.add(new StreamEvent(through, query, epoch, json));
+        if ((bytes += json.length) >= maxBytes) {
+          break;
+        }
+      }
+    }
+    return keys.isEmpty() && wanted > 0 ? Optional.empty() : Optional.of(new Page(events, through));
+  }
+
+  /** Keeps the answers that the rules allow, and says how many those were. */
+  int publish(Publish publish, QueryBook queries, long nowMs) {
+    List<StreamEvent> events = new ArrayList<>();
+    Changes changes = new Changes();
+    Map<String, DeviceSet> sets = new HashMap<>();
+    for (Bundle bundle : publish.getBundlesList()) {
+      byte[] unpacked = null;
+      int end = 0;
+      for (AnswerHead head : bundle.getHeadsList()) {
+        int start = end;
+        end += head.getJsonBytes();
+        DeviceSet contributors =
+            sets.computeIfAbsent(
+                bundle.getContributorSets(head.getContributors()), DeviceSet::parse);
+        StoredQuery query = queries.find(head.getQuery()).orElse(null);
+        if (query != null && revisions.accept(query.planned(), head, contributors)) {
+          // Only now, since the slower merger's copy is usually turned down whole.
+          unpacked = unpacked == null ? Bundles.unpack(bundle) : unpacked;
+          byte[] json = Arrays.copyOfRange(unpacked, start, end);
+          long position = lastPosition + events.size() + 1;
+          byte[] key = Keys.of(head.getEpoch(), head.getQuery(), head.getRevision());
+          changes.put(Table.ANSWERS, key, json).put(Table.POSITIONS, Keys.of(position), key);
+          events.add(new StreamEvent(position, head.getQuery(), head.getEpoch(), json));
+        }
+      }
+    }
+    if (!events.isEmpty()) {
+      store.write(changes);
+      events.forEach(event -> note(event, nowMs));
+      lastPosition += events.size();
+    }
+    return events.size();
+  }
+
+  /** Closes epochs to revisions, but never one that still lacks an answer. */
+  void settle(Plan plan, long nowMs) {
+    long limit = Math.min(Epochs.at(nowMs - SETTLE_MS), revisions.firstUnpublishedEpoch(plan));
+    revisions.settleBelow(
+        firstWrittenSince(nowMs - SETTLE_MS, revisions.settledBelowEpoch(), limit));
+  }
+
+  /** Drops the settled epochs that closed, and got their last answer, before this time. */
+  void expire(long beforeMs) {
+    long limit = Math.min(Epochs.at(beforeMs), revisions.settledBelowEpoch());
+    oldestEpoch = firstWrittenSince(beforeMs, oldestEpoch, limit);
+    Map<Long, EpochSpan> expired = spans.headMap(oldestEpoch);
+    if (!expired.isEmpty()) {
+      for (EpochSpan span : expired.values()) {
+        goneThroughPosition = Math.max(goneThroughPosition, span.getLastPosition());
+      }
+      expired.clear();
+      long keptAfter = Math.min(goneThroughPosition, positionBefore(oldestEpoch));
+      store.write(
+          new Changes()
+              .dropBelow(Table.ANSWERS, oldestEpoch)
+              .dropBelow(Table.POSITIONS, keptAfter + 1));
+    }
+  }
+
+  /** A lost cluster may have published earlier epochs, so this one never will. */
+  void restartAt(long epoch) {
+    revisions.settleBelow(epoch);
+    oldestEpoch = Math.max(oldestEpoch, epoch);
+  }
+
+  SavedAnswers save() {
+    SavedAnswers.Builder saved =
+        SavedAnswers.newBuilder()
+            .setLastPosition(lastPosition)
+            .setGoneThroughPosition(goneThroughPosition)
+            .setOldestEpoch(oldestEpoch)
+            .setHighestEpoch(highestEpoch)
+            .addAllSpans(spans.values());
+    revisions.saveTo(saved);
+    return saved.build();
+  }
+
+  /** The first epoch in {@code [from, limit)} that got an answer since then, or else the end. */
+  private long firstWrittenSince(long sinceMs, long from, long limit) {
+    if (limit <= from) {
+      return from;
+    }
+    return spans.subMap(from, limit).values().stream()
+        .filter(span -> span.getLastWrittenMs() >= sinceMs)
+        .mapToLong(EpochSpan::getEpoch)
+        .findFirst()
+        .orElse(limit);
+  }
+
+  private void note(StreamEvent event, long nowMs) {
+    EpochSpan before = spans.get(event.epoch());
+    spans.put(
+        event.epoch(),
+        EpochSpan.newBuilder()
+            .setEpoch(event.epoch())
+            .setFirstPosition(before == null ? event.position() : before.getFirstPosition())
+            .setLastPosition(event.position())
+            .setLastWrittenMs(nowMs)
+            .build());
+    highestEpoch = Math.max(highestEpoch, event.epoch());
+    tail.add(event);
+  }
+}

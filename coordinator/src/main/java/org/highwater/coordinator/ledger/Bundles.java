@@ -1,0 +1,58 @@
+package org.highwater.coordinator.ledger;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.coordinator.ledger.message.AnswerHead;
+import org.highwater.coordinator.ledger.message.Bundle;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+
+/** Answers as they travel through the log: rendered once, by their merger, and compressed. */
+final class Bundles {
+  /** A bundle ends with the answer that takes its JSON past this size. */
+  private static final int FULL_BYTES = 1 << 20;
+
+  private static final int ZSTD_LEVEL = 1;
+
+  private Bundles() {}
+
+  static List<Bundle> pack(List<Answer> answers) {
+    List<Bundle> bundles = new ArrayList<>();
+    for (int next = 0; next < answers.size(); ) {
+      Bundle.Builder bundle = Bundle.newBuilder();
+      Map<String, Integer> sets = new LinkedHashMap<>();
+      ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
+      while (next < answers.size() && json.size() < FULL_BYTES) {
+        Answer answer = answers.get(next++);
+        byte[] rendered = AnswerJson.write(answer);
+        json.writeBytes(rendered);
+        bundle.addHeads(
+            AnswerHead.newBuilder()
+                .setQuery(answer.query())
+                .setEpoch(answer.epoch())
+                .setRevision(answer.revision())
+                .setContributors(
+                    sets.computeIfAbsent(answer.contributors().toString(), set -> sets.size()))
+                .setJsonBytes(rendered.length));
+      }
+      byte[] packed = Zstd.compress(json.toByteArray(), ZSTD_LEVEL);
+      bundles.add(
+          bundle
+              .addAllContributorSets(sets.keySet())
+              .setPackedJson(UnsafeByteOperations.unsafeWrap(packed))
+              .build());
+    }
+    return bundles;
+  }
+
+  /** Every answer's JSON, back to back in the order of the heads. */
+  static byte[] unpack(Bundle bundle) {
+    int size = bundle.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum();
+    return Zstd.decompress(bundle.getPackedJson().toByteArray(), size);
+  }
+}

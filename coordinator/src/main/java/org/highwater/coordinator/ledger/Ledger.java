@@ -1,0 +1,201 @@
+package org.highwater.coordinator.ledger;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.highwater.coordinator.catalog.AnswerLog.Published;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.ledger.message.Backup;
+import org.highwater.coordinator.ledger.message.Bundle;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.Outcome;
+import org.highwater.coordinator.ledger.message.Publish;
+import org.highwater.coordinator.ledger.message.Snapshot;
+import org.highwater.coordinator.log.ReplicatedState;
+import org.highwater.coordinator.store.Store;
+
+/**
+ * The state that the log's commands build. The log's thread applies; any thread may read, and sees
+ * only what is committed, though perhaps not all of it yet.
+ */
+public final class Ledger implements ReplicatedState {
+  private static final String SNAPSHOT_FILE = "ledger.pb";
+  private static final byte[] NO_REPLY = {};
+
+  private final Store store;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Counter kept;
+  private final Counter turnedDown;
+  private final Timer applying;
+  private final Timer saving;
+  private volatile Books books;
+  private volatile Catalog catalog = Catalog.EMPTY;
+
+  public Ledger(Store store, MeterRegistry metrics) {
+    this.store = store;
+    books = new Books(Snapshot.getDefaultInstance(), store);
+    kept =
+        Counter.builder("highwater.answers.published")
+            .description("Answers and revisions that the log kept")
+            .register(metrics);
+    turnedDown =
+        Counter.builder("highwater.answers.turned.down")
+            .description("Proposed answers that came second, or outside their query's lifetime")
+            .register(metrics);
+    applying =
+        Timer.builder("highwater.ledger.apply").description("Applying a command").register(metrics);
+    saving =
+        Timer.builder("highwater.ledger.snapshot")
+            .description("Writing a snapshot, during which nothing is applied")
+            .register(metrics);
+    Gauge.builder("highwater.plan.queries", () -> catalog.plan().queries().size())
+        .description("Queries in the plan, with those cancelled in about the last minute")
+        .register(metrics);
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public boolean isFormed() {
+    return catalog != Catalog.EMPTY;
+  }
+
+  public QueryBook queries() {
+    return books.queries;
+  }
+
+  public AnswerBook answers() {
+    return books.answers;
+  }
+
+  public TokenBook tokens() {
+    return books.tokens;
+  }
+
+  public AuditBook audit() {
+    return books.audit;
+  }
+
+  /** Why commands cannot be applied, if they cannot. */
+  public Optional<String> trouble() {
+    return store.trouble();
+  }
+
+  /** The oldest epoch that any query lacks an answer for; {@code Long.MAX_VALUE} if none will. */
+  public long firstUnpublishedEpoch() {
+    return books.answers.revisions.firstUnpublishedEpoch(catalog.plan());
+  }
+
+  long firstUnpublishedEpoch(long number) {
+    Books current = books;
+    return current
+        .queries
+        .find(number)
+        .map(query -> current.answers.revisions.firstUnpublishedEpoch(query.planned()))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  Published latest(long query, long epoch) {
+    return books.answers.revisions.latest(query, epoch);
+  }
+
+  /** Calls the listener whenever there may be new answers, on the log's thread: keep it short. */
+  public void onPublished(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public synchronized Backup backup() {
+    return books.backup();
+  }
+
+  @Override
+  public synchronized byte[] apply(long index, byte[] bytes) {
+    Timer.Sample sample = Timer.start();
+    try {
+      return apply(Command.parseFrom(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException("entry " + index + " of the log is not a command", e);
+    } finally {
+      sample.stop(applying);
+    }
+  }
+
+  private byte[] apply(Command command) {
+    if (!books.isFormed()) {
+      if (!command.hasForm()) {
+        return new Refusal(Outcome.Code.CONFLICT, "not formed yet").outcome().toByteArray();
+      }
+      books = Books.formed(command.getForm(), command.getStampMs(), store);
+      refreshCatalog();
+    }
+    books.timeMs = Math.max(books.timeMs, command.getStampMs());
+    switch (command.getKindCase()) {
+      case FORM -> {}
+      case PUBLISH -> publish(command.getPublish(), command.getStampMs());
+      case TICK -> {
+        books.tick(command.getStampMs(), command.getTick().getRetentionMs());
+        refreshCatalog();
+      }
+      // Skipping it would leave this replica different from the others.
+      case KIND_NOT_SET -> throw new IllegalStateException("a command of a newer version: upgrade");
+      default -> {
+        Outcome outcome = new Requests(books).apply(command);
+        refreshCatalog();
+        return outcome.toByteArray();
+      }
+    }
+    return NO_REPLY;
+  }
+
+  private void publish(Publish publish, long stampMs) {
+    int count = books.answers.publish(publish, books.queries, stampMs);
+    if (count > 0) {
+      listeners.forEach(Runnable::run);
+    }
+    kept.increment(count);
+    turnedDown.increment(
+        publish.getBundlesList().stream().mapToInt(Bundle::getHeadsCount).sum() - count);
+  }
+
+  @Override
+  public synchronized void saveTo(Path directory) throws IOException {
+    Timer.Sample sample = Timer.start();
+    Files.createDirectories(directory.toAbsolutePath().getParent());
+    store.checkpointTo(directory);
+    try (FileOutputStream file = new FileOutputStream(directory.resolve(SNAPSHOT_FILE).toFile());
+        FileChannel folder = FileChannel.open(directory)) {
+      file.write(books.save().toByteArray());
+      file.getFD().sync();
+      folder.force(true);
+    }
+    sample.stop(saving);
+  }
+
+  @Override
+  public synchronized void loadFrom(Path directory) throws IOException {
+    Snapshot snapshot = Snapshot.parseFrom(Files.readAllBytes(directory.resolve(SNAPSHOT_FILE)));
+    store.loadCheckpoint(directory);
+    books = new Books(snapshot, store);
+    refreshCatalog();
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Keeps the old object if nothing changed, since a new one sets others to work. */
+  private void refreshCatalog() {
+    Catalog fresh = books.isFormed() ? books.cluster.catalog(books.queries.plan()) : Catalog.EMPTY;
+    if (!fresh.equals(catalog)) {
+      catalog = fresh;
+    }
+  }
+}

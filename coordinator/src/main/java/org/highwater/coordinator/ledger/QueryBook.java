@@ -1,0 +1,255 @@
+package org.highwater.coordinator.ledger;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.highwater.coordinator.ledger.message.Outcome.Code;
+import org.highwater.coordinator.ledger.message.Receipt;
+import org.highwater.coordinator.ledger.message.Role;
+import org.highwater.coordinator.ledger.message.SavedQueries;
+import org.highwater.coordinator.ledger.message.Submit;
+import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+
+/** The queries, and the plan that follows from them. Any thread may call the public methods. */
+public final class QueryBook {
+  /** The lost cluster may have given out ids after its backup was taken. None may be reused. */
+  private static final long NUMBERS_SKIPPED_ON_RESTORE = 10_000_000;
+
+  /** What one owner's standing queries add up to. */
+  public record Usage(int queries, double share) {}
+
+  private record RetryKey(String owner, String idempotencyKey) {
+    static RetryKey of(Receipt receipt) {
+      return new RetryKey(receipt.getOwner(), receipt.getIdempotencyKey());
+    }
+  }
+
+  private final Map<Long, StoredQuery> byNumber = new ConcurrentSkipListMap<>();
+  private final Map<RetryKey, Long> byRetryKey = new ConcurrentHashMap<>();
+  private final long secret;
+  private long version;
+  private long baseVersion;
+  private long validFromEpoch;
+  private int switches;
+  private volatile long lastNumber;
+  private Plan plan;
+
+  QueryBook(SavedQueries saved, int switches) {
+    this.switches = switches;
+    secret = saved.getSecret();
+    version = saved.getVersion();
+    baseVersion = saved.getBaseVersion();
+    validFromEpoch = saved.getValidFromEpoch();
+    lastNumber = saved.getLastNumber();
+    saved.getQueriesList().forEach(query -> put(StoredQuery.load(query)));
+    replan();
+  }
+
+  public Optional<StoredQuery> find(long number) {
+    return Optional.ofNullable(byNumber.get(number));
+  }
+
+  public Optional<StoredQuery> submittedWith(String owner, String idempotencyKey) {
+    return Optional.ofNullable(byRetryKey.get(new RetryKey(owner, idempotencyKey)))
+        .flatMap(this::find);
+  }
+
+  /** Whether a query with this number is cancelled and past retention. */
+  public boolean isForgotten(long number) {
+    return number <= lastNumber && !byNumber.containsKey(number);
+  }
+
+  /** By rising number, with the cancelled ones that are still kept. */
+  public List<StoredQuery> all() {
+    return List.copyOf(byNumber.values());
+  }
+
+  public Usage usageOf(String owner) {
+    int queries = 0;
+    double share = 0;
+    for (StoredQuery query : byNumber.values()) {
+      if (query.isStanding() && query.receipt().getOwner().equals(owner)) {
+        queries++;
+        share += query.receipt().getShare();
+      }
+    }
+    return new Usage(queries, share);
+  }
+
+  /** Why this token may not add a query that books this share; empty if it may. */
+  public Optional<String> quotaObjection(Token token, double share) {
+    if (token.getUnlimited()) {
+      return Optional.empty();
+    }
+    Usage usage = usageOf(token.getOwner());
+    if (usage.queries() >= token.getMaxQueries()) {
+      return Optional.of(
+          token.getOwner() + " may have at most " + token.getMaxQueries() + " standing queries");
+    }
+    if (usage.share() + share > token.getMaxShare()) {
+      return Optional.of(
+          String.format(
+              Locale.ROOT,
+              "%s may book %.2f%% of the fleet and has booked %.2f%%; this query needs %.2f%%",
+              token.getOwner(),
+              100 * token.getMaxShare(),
+              100 * usage.share(),
+              100 * share));
+    }
+    return Optional.empty();
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  /** Returns the earlier query if this is a retry. */
+  StoredQuery submit(Submit submit, Token token, long firstEpoch, long nowMs) {
+    Query query = QueryJson.parse(submit.getQueryJson().toByteArray());
+    Receipt receipt =
+        submit.getReceipt().toBuilder().setOwner(token.getOwner()).setSubmittedAtMs(nowMs).build();
+    Optional<StoredQuery> earlier = submittedWith(token.getOwner(), receipt.getIdempotencyKey());
+    if (earlier.isPresent()) {
+      if (!earlier.get().planned().query().equals(query)) {
+        throw new Refusal(Code.CONFLICT, "this Idempotency-Key was used for a different query");
+      }
+      return earlier.get();
+    }
+    Optional<String> objection = quotaObjection(token, receipt.getShare());
+    if (objection.isPresent()) {
+      throw new Refusal(Code.OVER_QUOTA, objection.get());
+    }
+    long number = lastNumber + 1;
+    raiseVersion(nowMs);
+    PlannedQuery planned =
+        new PlannedQuery(
+            number,
+            query,
+            Planner.measurementFor(query, number, plan),
+            new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch()),
+            Math.max(firstEpoch, validFromEpoch),
+            PlannedQuery.STANDING,
+            version,
+            version);
+    StoredQuery stored = new StoredQuery(planned, receipt, 0);
+    put(stored);
+    // Only now, or a reader could take the new query for a forgotten one.
+    lastNumber = number;
+    replan();
+    return stored;
+  }
+
+  StoredQuery cancel(long number, Token token, long lastEpoch, long nowMs) {
+    StoredQuery query = byNumber.get(number);
+    String id = QueryIds.of(number);
+    if (query == null) {
+      throw isForgotten(number)
+          ? new Refusal(Code.GONE, id + " was cancelled and is past retention")
+          : new Refusal(Code.NOT_FOUND, "no query " + id);
+    }
+    String owner = query.receipt().getOwner();
+    if (token.getRole() != Role.ADMINISTRATOR && !owner.equals(token.getOwner())) {
+      throw new Refusal(Code.FORBIDDEN, id + " belongs to " + owner);
+    }
+    if (query.isStanding()) {
+      raiseVersion(nowMs);
+      long notBefore = Math.max(query.planned().firstEpoch() - 1, validFromEpoch);
+      query = query.cancelled(Math.max(lastEpoch, notBefore), version, nowMs);
+      put(query);
+      replan();
+    }
+    return query;
+  }
+
+  void setSwitches(int count, long nowMs) {
+    if (count != switches) {
+      switches = count;
+      raiseVersion(nowMs);
+      replan();
+    }
+  }
+
+  /** Takes out of the plan the cancelled queries whose answers can no longer change. */
+  void retireBelow(long settledBelowEpoch, long nowMs) {
+    plan.queries().stream()
+        .mapToLong(PlannedQuery::lastEpoch)
+        .filter(last -> last < settledBelowEpoch)
+        .max()
+        .ifPresent(
+            last -> {
+              validFromEpoch = last + 1;
+              raiseVersion(nowMs);
+              replan();
+            });
+  }
+
+  /** Forgets the cancelled queries that have no answer left, with their idempotency keys. */
+  void forget(long oldestEpoch, long cancelledBeforeMs) {
+    for (StoredQuery query : byNumber.values()) {
+      if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
+          && query.cancelledAtMs() < cancelledBeforeMs) {
+        byNumber.remove(query.number());
+        byRetryKey.remove(RetryKey.of(query.receipt()));
+      }
+    }
+  }
+
+  void requireUnused() {
+    if (lastNumber != 0) {
+      throw new Refusal(Code.CONFLICT, "a backup can only go into a cluster that has had no query");
+    }
+  }
+
+  /** The backup's standing queries start again, under their old ids, in a plan of a new base. */
+  void restore(SavedQueries saved, List<StoredQuery> queries, long firstEpoch, long nowMs) {
+    version = Math.max(version, saved.getVersion());
+    raiseVersion(nowMs);
+    baseVersion = version;
+    queries.stream()
+        .filter(StoredQuery::isStanding)
+        .forEach(query -> put(query.restarted(firstEpoch, version)));
+    lastNumber = saved.getLastNumber() + NUMBERS_SKIPPED_ON_RESTORE;
+    replan();
+  }
+
+  SavedQueries save() {
+    return SavedQueries.newBuilder()
+        .setVersion(version)
+        .setBaseVersion(baseVersion)
+        .setValidFromEpoch(validFromEpoch)
+        .setSecret(secret)
+        .setLastNumber(lastNumber)
+        .addAllQueries(byNumber.values().stream().map(StoredQuery::save).toList())
+        .build();
+  }
+
+  private void put(StoredQuery query) {
+    byNumber.put(query.number(), query);
+    if (!query.receipt().getIdempotencyKey().isEmpty()) {
+      byRetryKey.put(RetryKey.of(query.receipt()), query.number());
+    }
+  }
+
+  private void raiseVersion(long nowMs) {
+    version = Math.max(version + 1, nowMs);
+  }
+
+  private void replan() {
+    List<PlannedQuery> planned =
+        byNumber.values().stream()
+            .map(StoredQuery::planned)
+            .filter(query -> query.lastEpoch() >= validFromEpoch)
+            .toList();
+    plan = new Plan(version, baseVersion, validFromEpoch, secret, switches, planned);
+  }
+}

@@ -1,0 +1,152 @@
+package org.highwater.coordinator.ledger;
+
+import java.util.List;
+import java.util.Locale;
+import org.highwater.coordinator.ledger.message.AuditEntry;
+import org.highwater.coordinator.ledger.message.Backup;
+import org.highwater.coordinator.ledger.message.Caller;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.Outcome;
+import org.highwater.coordinator.ledger.message.Outcome.Code;
+import org.highwater.coordinator.ledger.message.Role;
+import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Applies the commands that people give: each once, with the rights that its token has at that
+ * point of the log, and with an entry in the audit log.
+ */
+final class Requests {
+  /** How long a new query's plan has to reach every switch. */
+  private static final long NOTICE_MS = 2_500;
+
+  private final Books books;
+
+  Requests(Books books) {
+    this.books = books;
+  }
+
+  Outcome apply(Command command) {
+    Caller caller = command.getCaller();
+    Outcome outcome = books.outcomeOf(caller.getRequest());
+    if (outcome != null) {
+      return outcome;
+    }
+    Token token = books.tokens.withId(caller.getToken()).orElse(null);
+    try {
+      authorise(token, command);
+      outcome = carryOut(command, token);
+    } catch (Refusal refusal) {
+      outcome = refusal.outcome();
+    } catch (IllegalArgumentException e) {
+      // Every replica gets the same exception, and would get it again at each restart.
+      outcome = new Refusal(Code.CONFLICT, "not a valid command: " + e.getMessage()).outcome();
+    }
+    outcome = outcome.toBuilder().setRequest(caller.getRequest()).build();
+    books.remember(outcome);
+    if (outcome.getCode() != Code.OVERBOOKED) {
+      books.audit.add(
+          AuditEntry.newBuilder()
+              .setTimeMs(books.timeMs)
+              .setOwner(token == null ? "" : token.getOwner())
+              .setToken(caller.getToken())
+              .setAddress(caller.getAddress())
+              .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))
+              .setSubject(subject(command, outcome))
+              .setCode(outcome.getCode()));
+    }
+    return outcome;
+  }
+
+  private void authorise(Token token, Command command) {
+    if (token == null || !TokenBook.isValid(token, command.getStampMs())) {
+      throw new Refusal(Code.UNAUTHENTICATED, "this token is revoked or has expired");
+    }
+    Role needed = command.hasSubmit() || command.hasCancel() ? Role.OPERATOR : Role.ADMINISTRATOR;
+    if (token.getRole().compareTo(needed) < 0) {
+      throw new Refusal(
+          Code.FORBIDDEN, "this needs the role " + needed.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private Outcome carryOut(Command command, Token token) {
+    long nowMs = books.timeMs;
+    switch (command.getKindCase()) {
+      case SUBMIT -> {
+        return about(books.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs));
+      }
+      case CANCEL -> {
+        return about(books.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
+      }
+      case ISSUE_TOKEN -> books.tokens.issue(command.getIssueToken());
+      case REVOKE_TOKEN -> books.tokens.revoke(command.getRevokeToken(), nowMs);
+      case ENROL -> books.cluster.enrol(command.getEnrol());
+      case RETIRE -> books.cluster.retire(command.getRetire());
+      case PUT_MEMBER -> books.cluster.put(command.getPutMember());
+      case REMOVE_MEMBER -> books.cluster.remove(command.getRemoveMember());
+      case REVOKE_CERTIFICATE -> books.cluster.revoke(command.getRevokeCertificate());
+      case RESTORE -> restore(command.getRestore(), firstEpoch(command));
+      default -> throw new IllegalStateException("not a request: " + command.getKindCase());
+    }
+    books.queries.setSwitches(books.cluster.enrolled().size(), nowMs);
+    return Outcome.getDefaultInstance();
+  }
+
+  private void restore(Backup backup, long firstEpoch) {
+    books.queries.requireUnused();
+    List<StoredQuery> queries =
+        backup.getQueries().getQueriesList().stream().map(StoredQuery::load).toList();
+    books.cluster.restore(backup.getCluster());
+    books.tokens.restore(backup.getTokensList());
+    books.answers.restartAt(firstEpoch);
+    books.queries.restore(backup.getQueries(), queries, firstEpoch, books.timeMs);
+  }
+
+  /** The first to start after the notice, and never one that is known to have begun. */
+  private long firstEpoch(Command command) {
+    long afterNotice = Epochs.at(presentMs(command) + NOTICE_MS - 1) + 1;
+    return Math.max(
+        Math.max(afterNotice, books.answers.highestEpoch() + 2),
+        books.answers.revisions.settledBelowEpoch());
+  }
+
+  private long lastEpoch(Command command) {
+    return Math.max(Epochs.at(presentMs(command)), books.answers.highestEpoch());
+  }
+
+  /**
+   * The ledger's time, which corrects a command that was slow to commit. It is followed only so far
+   * that one stamp from a fast clock cannot put first epochs more than 10 s away.
+   */
+  private long presentMs(Command command) {
+    return Math.min(books.timeMs, command.getStampMs() + 2_000);
+  }
+
+  private static Outcome about(StoredQuery query) {
+    return Outcome.newBuilder()
+        .setNumber(query.number())
+        .setLastEpoch(query.planned().lastEpoch())
+        .build();
+  }
+
+  private static String subject(Command command, Outcome outcome) {
+    return switch (command.getKindCase()) {
+      case SUBMIT -> outcome.getNumber() == 0 ? "" : QueryIds.of(outcome.getNumber());
+      case CANCEL -> QueryIds.of(command.getCancel());
+      case ISSUE_TOKEN -> {
+        Token issued = command.getIssueToken();
+        String role = issued.getRole().name().toLowerCase(Locale.ROOT);
+        yield issued.getId() + " for " + issued.getOwner() + " as " + role;
+      }
+      case REVOKE_TOKEN -> command.getRevokeToken();
+      case ENROL -> command.getEnrol();
+      case RETIRE -> command.getRetire();
+      case PUT_MEMBER -> command.getPutMember().getName();
+      case REMOVE_MEMBER -> command.getRemoveMember();
+      case REVOKE_CERTIFICATE -> command.getRevokeCertificate();
+      case RESTORE -> "the backup of " + command.getRestore().getTakenAtMs();
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,75 @@
+package org.highwater.coordinator.ledger;
+
+import org.highwater.coordinator.ledger.message.Receipt;
+import org.highwater.coordinator.ledger.message.SavedQuery;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
+import org.highwater.wire.codec.PlanCodec;
+
+/**
+ * An acknowledged query.
+ *
+ * @param cancelledAtMs 0 while it stands
+ */
+public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledAtMs) {
+  public long number() {
+    return planned.number();
+  }
+
+  public boolean isStanding() {
+    return planned.lastEpoch() == PlannedQuery.STANDING;
+  }
+
+  StoredQuery cancelled(long lastEpoch, long version, long nowMs) {
+    return new StoredQuery(
+        copy(planned, planned.query(), planned.firstEpoch(), lastEpoch, planned.addedVersion(), version),
+        receipt,
+        nowMs);
+  }
+
+  StoredQuery restarted(long firstEpoch, long version) {
+    return new StoredQuery(
+        copy(planned, planned.query(), firstEpoch, PlannedQuery.STANDING, version, version),
+        receipt,
+        0);
+  }
+
+  SavedQuery save() {
+    return SavedQuery.newBuilder()
+        .setPlanned(PlanCodec.encode(planned))
+        .setName(planned.query().name())
+        .setReceipt(receipt)
+        .setCancelledAtMs(cancelledAtMs)
+        .build();
+  }
+
+  static StoredQuery load(SavedQuery saved) {
+    PlannedQuery planned = PlanCodec.decode(saved.getPlanned());
+    Query nameless = planned.query();
+    Query query =
+        new Query(
+            saved.getName(),
+            nameless.key(),
+            nameless.measure(),
+            nameless.filter(),
+            nameless.threshold(),
+            nameless.epsilon(),
+            nameless.delta());
+    return new StoredQuery(
+        copy(
+            planned,
+            query,
+            planned.firstEpoch(),
+            planned.lastEpoch(),
+            planned.addedVersion(),
+            planned.changedVersion()),
+        saved.getReceipt(),
+        saved.getCancelledAtMs());
+  }
+
+  private static PlannedQuery copy(
+      PlannedQuery of, Query query, long firstEpoch, long lastEpoch, long added, long changed) {
+    return new PlannedQuery(
+        of.number(), query, of.measurement(), of.envelope(), firstEpoch, lastEpoch, added, changed);
+  }
+}

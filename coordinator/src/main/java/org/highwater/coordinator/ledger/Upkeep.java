@@ -1,0 +1,68 @@
+package org.highwater.coordinator.ledger;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.Form;
+import org.highwater.coordinator.ledger.message.SavedCluster;
+import org.highwater.coordinator.ledger.message.Tick;
+import org.highwater.coordinator.log.ReplicatedLog;
+import org.highwater.core.time.Epochs;
+
+/**
+ * The commands that nobody asks for: forming the cluster, and a tick each epoch. Run it a few times
+ * a second, from one thread.
+ */
+public final class Upkeep implements Runnable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Ticks fall in mid-epoch, out of the way of the answers. */
+  private static final long TICK_OFFSET_MS = 2_000;
+
+  private final CoordinatorConfig config;
+  private final Ledger ledger;
+  private final ReplicatedLog log;
+  private final LongSupplier clusterTimeMs;
+  private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
+  private long tickedEpoch;
+
+  public Upkeep(
+      CoordinatorConfig config, Ledger ledger, ReplicatedLog log, LongSupplier clusterTimeMs) {
+    this.config = config;
+    this.ledger = ledger;
+    this.log = log;
+    this.clusterTimeMs = clusterTimeMs;
+  }
+
+  @Override
+  public void run() {
+    if (!pending.isDone() || !log.inTouch()) {
+      return;
+    }
+    long nowMs = clusterTimeMs.getAsLong();
+    Command.Builder command = Command.newBuilder().setStampMs(nowMs);
+    long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
+    if (!ledger.isFormed() && config.adminTokenSha256() != null) {
+      command.setForm(form());
+    } else if (epoch != tickedEpoch && log.leader().filter(config.name()::equals).isPresent()) {
+      tickedEpoch = epoch;
+      command.setTick(Tick.newBuilder().setRetentionMs(config.retentionSeconds() * 1000L));
+    } else {
+      return;
+    }
+    pending = log.append(command.build().toByteArray(), TIMEOUT);
+  }
+
+  private Form.Builder form() {
+    return Form.newBuilder()
+        .setSecret(new SecureRandom().nextLong())
+        .setAdminTokenSha256(config.adminTokenSha256())
+        .setCluster(
+            SavedCluster.newBuilder()
+                .setEnrolled(config.switches().toString())
+                .addAllMembers(config.coordinators().stream().map(ClusterBook::saved).toList()));
+  }
+}

@@ -1,0 +1,25 @@
+package org.highwater.coordinator.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes that take effect together. */
+public final class Changes {
+  record Put(Table table, byte[] key, byte[] value) {}
+
+  record DropBelow(Table table, long firstKept) {}
+
+  final List<Put> puts = new ArrayList<>();
+  final List<DropBelow> drops = new ArrayList<>();
+
+  public Changes put(Table table, byte[] key, byte[] value) {
+    puts.add(new Put(table, key, value));
+    return this;
+  }
+
+  /** Drops every row whose key starts with a number below this one. */
+  public Changes dropBelow(Table table, long firstKept) {
+    drops.add(new DropBelow(table, firstKept));
+    return this;
+  }
+}

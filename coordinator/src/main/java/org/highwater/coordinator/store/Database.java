@@ -1,0 +1,92 @@
+package org.highwater.coordinator.store;
+
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One open RocksDB, with its tuning. Its memory is capped at about 110 MB: the cache, which also
+ * holds the indexes, and three write buffers for each table.
+ */
+final class Database implements AutoCloseable {
+  private static final long MB = 1 << 20;
+
+  static {
+    RocksDB.loadLibrary();
+  }
+
+  private final List<AbstractNativeReference> settings = new ArrayList<>();
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  final RocksDB rocks;
+
+  /** The replicated log is the write-ahead log. */
+  final WriteOptions unlogged = owned(new WriteOptions().setDisableWAL(true));
+
+  Database(Path directory) throws RocksDBException {
+    Cache cache = owned(new LRUCache(48 * MB));
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (Table table : Table.values()) {
+      descriptors.add(
+          new ColumnFamilyDescriptor(
+              table.name().getBytes(StandardCharsets.US_ASCII),
+              tuned(cache, table == Table.ANSWERS ? 16 * MB : 2 * MB)));
+    }
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuned(cache, MB)));
+    DBOptions options =
+        owned(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            // The directory is thrown away at the next start.
+            .setAvoidFlushDuringShutdown(true)
+            .setAllowFAllocate(false)
+            .setMaxOpenFiles(512)
+            .setMaxManifestFileSize(4 * MB)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(MB)
+            .setKeepLogFileNum(2);
+    rocks = RocksDB.open(options, directory.toString(), descriptors, families);
+  }
+
+  ColumnFamilyHandle family(Table table) {
+    return families.get(table.ordinal());
+  }
+
+  private ColumnFamilyOptions tuned(Cache cache, long writeBufferBytes) {
+    return owned(new ColumnFamilyOptions())
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxWriteBufferNumber(3)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setTargetFileSizeBase(writeBufferBytes)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(16 * 1024)
+                .setCacheIndexAndFilterBlocks(true));
+  }
+
+  private <T extends AbstractNativeReference> T owned(T setting) {
+    settings.add(setting);
+    return setting;
+  }
+
+  @Override
+  public void close() {
+    families.forEach(ColumnFamilyHandle::close);
+    rocks.close();
+    settings.forEach(AbstractNativeReference::close);
+  }
+}
