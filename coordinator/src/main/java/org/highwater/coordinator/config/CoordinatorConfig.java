@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.highwater.coordinator.admit.AdmissionSettings;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.wire.config.Addresses;
@@ -31,7 +32,7 @@ public record CoordinatorConfig(
     String adminTokenSha256,
     ApiConfig api,
     int retentionSeconds,
-    double headroom) {
+    AdmissionSettings admission) {
 
   /** Answers must outlive the minute in which they can still be revised. */
   private static final int LEAST_RETENTION_SECONDS = 60;
@@ -59,7 +60,6 @@ public record CoordinatorConfig(
       throw root.get("name").wrong("\"" + name + "\" is not among the coordinators");
     }
     Setting tls = root.get("tls").allowing("authority", "certificate", "key");
-    Setting admission = root.get("admission").allowing("headroom");
     return new CoordinatorConfig(
         name,
         root.get("data_dir").location(),
@@ -74,7 +74,7 @@ public record CoordinatorConfig(
         root.get("admin_token_sha256").or(null, CoordinatorConfig::sha256),
         ApiConfig.read(root.get("api")),
         root.get("retention_seconds").integer(3600, LEAST_RETENTION_SECONDS),
-        admission.get("headroom").number(2, 1));
+        admission(root.get("admission")));
   }
 
   public Member self() {
@@ -85,6 +85,23 @@ public record CoordinatorConfig(
   public InetSocketAddress bindAddress(String address) {
     InetSocketAddress named = Addresses.hostAndPort(address);
     return new InetSocketAddress(listen != null ? listen : named.getHostString(), named.getPort());
+  }
+
+  private static AdmissionSettings admission(Setting admission) {
+    admission.allowing("headroom", "expected_load", "merge_reports_per_second");
+    Setting load =
+        admission
+            .get("expected_load")
+            .allowing("total_records_per_second", "busiest_records_per_second");
+    return new AdmissionSettings(
+        admission.get("headroom").number(2, 1),
+        new AdmissionSettings.ExpectedLoad(
+            load.get("total_records_per_second").number(0, 0),
+            load.get("busiest_records_per_second").number(0, 0)),
+        (long)
+            admission
+                .get("merge_reports_per_second")
+                .number(AdmissionSettings.DEFAULT_MERGE_REPORTS_PER_SECOND, 1));
   }
 
   private static List<Member> members(Setting list) {

@@ -29,6 +29,9 @@ public final class AnswerBook {
   /** An epoch stays open to revisions for this long after its close, and after its last answer. */
   private static final long SETTLE_MS = 61_000;
 
+  /** So that a tick from a clock that is wildly wrong can neither settle nor drop much. */
+  private static final int EPOCHS_PER_TICK = 4;
+
   /** Which answers a stream wants. */
   public interface Selection {
     boolean includes(long query, long epoch);
@@ -186,14 +189,16 @@ public final class AnswerBook {
   /** Closes epochs to revisions, but never one that still lacks an answer. */
   void settle(Plan plan, long nowMs) {
     long limit = Math.min(Epochs.at(nowMs - SETTLE_MS), revisions.firstUnpublishedEpoch(plan));
-    revisions.settleBelow(
-        firstWrittenSince(nowMs - SETTLE_MS, revisions.settledBelowEpoch(), limit));
+    long settled = revisions.settledBelowEpoch();
+    limit = Math.min(limit, Math.max(highestEpoch + 1, settled + EPOCHS_PER_TICK));
+    revisions.settleBelow(firstWrittenSince(nowMs - SETTLE_MS, settled, limit));
   }
 
   /** Drops the settled epochs that closed, and got their last answer, before this time. */
   void expire(long beforeMs) {
     long limit = Math.min(Epochs.at(beforeMs), revisions.settledBelowEpoch());
-    oldestEpoch = firstWrittenSince(beforeMs, oldestEpoch, limit);
+    long spared = spans.keySet().stream().skip(EPOCHS_PER_TICK).findFirst().orElse(limit);
+    oldestEpoch = firstWrittenSince(beforeMs, oldestEpoch, Math.min(limit, spared));
     Map<Long, EpochSpan> expired = spans.headMap(oldestEpoch);
     if (!expired.isEmpty()) {
       for (EpochSpan span : expired.values()) {
@@ -246,7 +251,7 @@ public final class AnswerBook {
             .setEpoch(event.epoch())
             .setFirstPosition(before == null ? event.position() : before.getFirstPosition())
             .setLastPosition(event.position())
-            .setLastWrittenMs(nowMs)
+            .setLastWrittenMs(before == null ? nowMs : Math.max(nowMs, before.getLastWrittenMs()))
             .build());
     highestEpoch = Math.max(highestEpoch, event.epoch());
     tail.add(event);

@@ -15,8 +15,6 @@ import org.highwater.core.time.Epochs;
 
 /** The whole of the ledger's state. Loading a snapshot replaces this object. */
 final class Books {
-  static final int BACKUP_FORMAT = 1;
-
   /** Copies of a command follow it within seconds; this many requests take far longer. */
   private static final int OUTCOMES_KEPT = 20_000;
 
@@ -44,6 +42,7 @@ final class Books {
     // Starting from the time puts every stream position of an earlier cluster in the past, where a
     // client that resumes is told of the gap. It stays below 2^53, which browsers can count to.
     long position = stampMs * 1000;
+    long minuteAgo = Epochs.at(stampMs - 60_000);
     Snapshot first =
         Snapshot.newBuilder()
             .setTimeMs(stampMs)
@@ -53,10 +52,10 @@ final class Books {
                     .setSecret(form.getSecret())
                     .setVersion(stampMs)
                     .setBaseVersion(stampMs)
-                    .setValidFromEpoch(Epochs.at(stampMs - 2 * Epochs.LATE_REPORT_MS)))
+                    .setValidFromEpoch(minuteAgo))
             .setAnswers(
                 SavedAnswers.newBuilder()
-                    .setLastPosition(position)
+                    .setSettledBelowEpoch(minuteAgo).setLastPosition(position)
                     .setGoneThroughPosition(position))
             .addTokens(
                 Token.newBuilder()
@@ -108,7 +107,7 @@ final class Books {
   Backup backup() {
     SavedQueries saved = queries.save();
     return Backup.newBuilder()
-        .setFormat(BACKUP_FORMAT)
+        .setFormat(Ledger.BACKUP_FORMAT)
         .setTakenAtMs(timeMs)
         .setCluster(cluster.save())
         .setQueries(

@@ -29,6 +29,8 @@ import org.highwater.coordinator.store.Store;
  * only what is committed, though perhaps not all of it yet.
  */
 public final class Ledger implements ReplicatedState {
+  public static final int BACKUP_FORMAT = 1;
+
   private static final String SNAPSHOT_FILE = "ledger.pb";
   private static final byte[] NO_REPLY = {};
 

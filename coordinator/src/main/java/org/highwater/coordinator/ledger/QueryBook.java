@@ -129,6 +129,9 @@ public final class QueryBook {
     if (objection.isPresent()) {
       throw new Refusal(Code.OVER_QUOTA, objection.get());
     }
+    if (!Bookings.of(submit).holds(plan, other -> byNumber.get(other).cost())) {
+      throw new Refusal(Code.OVERBOOKED, "other queries took the room");
+    }
     long number = lastNumber + 1;
     raiseVersion(nowMs);
     PlannedQuery planned =

@@ -28,6 +28,15 @@ final class Requests {
   }
 
   Outcome apply(Command command) {
+    Outcome outcome = decide(command);
+    return books
+        .queries
+        .find(outcome.getNumber())
+        .map(query -> outcome.toBuilder().setQuery(query.save()).build())
+        .orElse(outcome);
+  }
+
+  private Outcome decide(Command command) {
     Caller caller = command.getCaller();
     Outcome outcome = books.outcomeOf(caller.getRequest());
     if (outcome != null) {
@@ -124,10 +133,7 @@ final class Requests {
   }
 
   private static Outcome about(StoredQuery query) {
-    return Outcome.newBuilder()
-        .setNumber(query.number())
-        .setLastEpoch(query.planned().lastEpoch())
-        .build();
+    return Outcome.newBuilder().setNumber(query.number()).build();
   }
 
   private static String subject(Command command, Outcome outcome) {

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.ledger;
 
+import org.highwater.coordinator.admit.Cost;
 import org.highwater.coordinator.ledger.message.Receipt;
 import org.highwater.coordinator.ledger.message.SavedQuery;
 import org.highwater.core.plan.PlannedQuery;
@@ -18,6 +19,11 @@ public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledA
 
   public boolean isStanding() {
     return planned.lastEpoch() == PlannedQuery.STANDING;
+  }
+
+  /** What it added to the plan's cost when it was admitted. */
+  public Cost cost() {
+    return Bookings.cost(receipt.getCostList());
   }
 
   StoredQuery cancelled(long lastEpoch, long version, long nowMs) {
@@ -43,7 +49,7 @@ public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledA
         .build();
   }
 
-  static StoredQuery load(SavedQuery saved) {
+  public static StoredQuery load(SavedQuery saved) {
     PlannedQuery planned = PlanCodec.decode(saved.getPlanned());
     Query nameless = planned.query();
     Query query =

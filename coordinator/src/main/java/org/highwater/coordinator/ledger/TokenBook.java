@@ -40,7 +40,7 @@ public final class TokenBook {
     return "t-" + sha256.substring(0, 12);
   }
 
-  Optional<Token> withId(String id) {
+  public Optional<Token> withId(String id) {
     return Optional.ofNullable(byId.get(id));
   }
 

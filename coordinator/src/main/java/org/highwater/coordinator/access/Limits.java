@@ -1,0 +1,57 @@
+package org.highwater.coordinator.access;
+
+import io.github.bucket4j.Bucket;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.highwater.coordinator.ledger.message.Token;
+
+/** What each token may ask of this one coordinator. Safe for any thread. */
+public final class Limits {
+  private static final int BURST_SECONDS = 5;
+
+  private record Allowance(Bucket requests, Semaphore streams) {}
+
+  private final int requestsPerSecond;
+  private final int streams;
+
+  /** Only valid tokens get here, so this is no larger than the ledger's list. */
+  private final Map<String, Allowance> byToken = new ConcurrentHashMap<>();
+
+  public Limits(int requestsPerSecond, int streams) {
+    this.requestsPerSecond = requestsPerSecond;
+    this.streams = streams;
+  }
+
+  public boolean tryRequest(Token token) {
+    return token.getUnlimited() || of(token).requests().tryConsume(1);
+  }
+
+  /** If true, call {@link #closeStream} exactly once. */
+  public boolean tryOpenStream(Token token) {
+    return token.getUnlimited() || of(token).streams().tryAcquire();
+  }
+
+  public void closeStream(Token token) {
+    if (!token.getUnlimited()) {
+      of(token).streams().release();
+    }
+  }
+
+  private Allowance of(Token token) {
+    return byToken.computeIfAbsent(
+        token.getId(),
+        id ->
+            new Allowance(
+                Bucket.builder()
+                    .withNanosecondPrecision()
+                    .addLimit(
+                        limit ->
+                            limit
+                                .capacity((long) BURST_SECONDS * requestsPerSecond)
+                                .refillGreedy(requestsPerSecond, Duration.ofSeconds(1)))
+                    .build(),
+                new Semaphore(streams)));
+  }
+}

@@ -1,0 +1,122 @@
+package org.highwater.coordinator.api;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.vertx.core.Context;
+import io.vertx.core.DeploymentOptions;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.highwater.coordinator.access.Limits;
+import org.highwater.coordinator.config.ApiConfig;
+
+/** Serves the HTTP API and the console. {@link Endpoints} lists what there is. */
+public final class ApiServer implements AutoCloseable {
+  private static final int WORKERS = 64;
+  private static final int WAITING_REQUESTS = 2_048;
+
+  /** Also ends a stream whose client has stopped reading. */
+  private static final int IDLE_SECONDS = 300;
+
+  private final Backend backend;
+  private final ApiConfig config;
+  private final int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+  private final Vertx vertx =
+      Vertx.vertx(
+          new VertxOptions()
+              .setEventLoopPoolSize(loops)
+              .setWorkerPoolSize(1)
+              .setFileSystemOptions(
+                  new FileSystemOptions()
+                      .setClassPathResolvingEnabled(false)
+                      .setFileCachingEnabled(false)));
+  private final ThreadPoolExecutor workers =
+      new ThreadPoolExecutor(
+          WORKERS,
+          WORKERS,
+          1,
+          TimeUnit.MINUTES,
+          new ArrayBlockingQueue<>(WAITING_REQUESTS),
+          new DefaultThreadFactory("api-worker", true));
+
+  /** For streams that are behind. Each has at most one read waiting here. */
+  private final ExecutorService diskReaders =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("api-stream-reader", true));
+
+  private final Limits limits;
+  private final StreamMeters meters;
+
+  private ApiServer(Backend backend) {
+    this.backend = backend;
+    config = backend.config().api();
+    limits = new Limits(config.requestsPerSecond(), config.streamsPerToken());
+    meters = StreamMeters.in(backend.metrics());
+    workers.allowCoreThreadTimeOut(true);
+  }
+
+  public static ApiServer start(Backend backend) throws IOException {
+    ApiServer server = new ApiServer(backend);
+    try {
+      join(
+          server.vertx.deployVerticle(
+              () -> server::listen, new DeploymentOptions().setInstances(server.loops)));
+      return server;
+    } catch (CompletionException e) {
+      server.close();
+      String address = server.config.listen().getHostString() + ":" + server.config.listen().getPort();
+      throw new IOException(
+          "cannot serve the API on " + address + ": " + e.getCause().getMessage(), e.getCause());
+    }
+  }
+
+  @Override
+  public void close() {
+    join(vertx.close());
+    workers.shutdownNow();
+    diskReaders.shutdownNow();
+  }
+
+  /** Once for each event loop; they share the port. */
+  private Future<?> listen(Context loop) {
+    Streams streams = new Streams(loop, backend, limits, diskReaders, meters);
+    Dispatcher dispatcher = new Dispatcher(backend, new Gate(backend, limits), workers);
+    return vertx
+        .createHttpServer(options())
+        .exceptionHandler(failure -> backend.metrics().counter("highwater.api.failed.connections").increment())
+        .requestHandler(dispatcher.router(vertx, Endpoints.of(backend, streams)))
+        .listen(config.listen().getPort(), config.listen().getAddress().getHostAddress());
+  }
+
+  private HttpServerOptions options() {
+    HttpServerOptions options =
+        new HttpServerOptions()
+            .setHttp2ClearTextEnabled(false)
+            .setHandle100ContinueAutomatically(true)
+            .setMaxInitialLineLength(32 * 1024)
+            .setAcceptBacklog(1_024)
+            .setIdleTimeout(IDLE_SECONDS);
+    if (config.certificate() != null) {
+      options
+          .setSsl(true)
+          .setUseAlpn(false)
+          .setKeyCertOptions(
+              new PemKeyCertOptions()
+                  .setCertPath(config.certificate().toString())
+                  .setKeyPath(config.key().toString()));
+    }
+    return options;
+  }
+
+  private static void join(Future<?> future) {
+    future.toCompletionStage().toCompletableFuture().join();
+  }
+}

@@ -1,0 +1,89 @@
+package org.highwater.coordinator.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.highwater.coordinator.catalog.Fleet.Device;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.SwitchCensus;
+
+/** The switches, as this coordinator sees them now. */
+final class Devices {
+  private final Backend backend;
+
+  Devices(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply list(Call call) {
+    return matching(id -> true);
+  }
+
+  Reply some(Call call) {
+    return matching(ids(call)::contains);
+  }
+
+  static DeviceSet ids(Call call) {
+    try {
+      return DeviceSet.parse(call.path().get("ids"));
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed("ids", "must be switch ids such as 7 or 0-15,20");
+    }
+  }
+
+  private Reply matching(IntPredicate wanted) {
+    return Reply.json(
+        Json.written(
+            json -> {
+              json.writeStartObject();
+              json.writeArrayFieldStart("devices");
+              for (Device device : backend.fleet().devices()) {
+                if (wanted.test(device.id())) {
+                  write(json, device);
+                }
+              }
+              json.writeEndArray();
+              json.writeEndObject();
+            }));
+  }
+
+  private static void write(JsonGenerator json, Device device) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("id", device.id());
+    json.writeBooleanField("connected", device.connected());
+    json.writeStringField("home", device.home());
+    json.writeNumberField("clock_offset_ms", device.clockOffsetMs());
+    json.writeNumberField("counters_peak", device.countersPeak());
+    json.writeNumberField("upstream_bits_per_second_peak", device.upstreamBitsPerSecondPeak());
+    json.writeNumberField("upstream_bytes_total", device.upstreamBytesTotal());
+    if (device.census() != null) {
+      json.writeFieldName("census");
+      write(json, device.census());
+    }
+    json.writeObjectFieldStart("events");
+    for (Map.Entry<String, Long> count : device.counters().entrySet()) {
+      if (count.getValue() != 0) {
+        json.writeNumberField(count.getKey(), count.getValue());
+      }
+    }
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private static void write(JsonGenerator json, SwitchCensus census) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("epoch", census.epoch());
+    json.writeNumberField("plan_version", census.planVersion());
+    json.writeNumberField("records", census.records());
+    json.writeNumberField("packets", census.packets());
+    json.writeNumberField("bytes", census.bytes());
+    json.writeNumberField("counters_peak", census.countersPeak());
+    json.writeNumberField("counters_needed", census.countersNeeded());
+    json.writeNumberField("report_bytes", census.reportBytes());
+    json.writeNumberField("sampled_pairs", census.sampledPairs());
+    json.writeNumberField("throttled", census.throttled());
+    json.writeNumberField("sampling_rate", census.samplingRate());
+    json.writeEndObject();
+  }
+}

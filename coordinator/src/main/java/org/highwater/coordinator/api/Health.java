@@ -1,0 +1,103 @@
+package org.highwater.coordinator.api;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import org.highwater.coordinator.admit.Capacity;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.catalog.Fleet;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.coordinator.ledger.AnswerBook;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+
+/** How this coordinator is doing. None of it needs a majority, since it matters most without. */
+final class Health {
+  private final Backend backend;
+
+  Health(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply ready(Call call) {
+    if (!backend.inTouch()) {
+      return backend.notReady();
+    }
+    return Reply.json(Json.object().put("ready", true));
+  }
+
+  Reply metrics(Call call) {
+    return Reply.of(
+        "text/plain; version=0.0.4; charset=utf-8",
+        backend.metrics().scrape().getBytes(StandardCharsets.UTF_8));
+  }
+
+  Reply status(Call call) {
+    Catalog catalog = backend.ledger().catalog();
+    AnswerBook answers = backend.ledger().answers();
+    long nowMs = backend.fleet().clusterTimeMs();
+    long unpublished = backend.ledger().firstUnpublishedEpoch();
+    ObjectNode json =
+        Json.object()
+            .put("name", backend.config().name())
+            .put("ready", backend.inTouch())
+            .put("waiting_for", backend.waitingFor().orElse(null))
+            .put("leader", backend.log().leader().orElse(null))
+            .put("time_ms", nowMs)
+            .put("epoch", Epochs.at(nowMs))
+            .put("oldest_epoch", answers.oldestEpoch())
+            .put("newest_published_epoch", answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
+            .put("unpublished_epochs", Math.max(0, Epochs.at(nowMs) - unpublished))
+            .put("plan_version", catalog.plan().version())
+            .put("standing_queries", catalog.plan().activeIn(PlannedQuery.STANDING).size());
+    json.putObject("switches")
+        .put("ids", catalog.enrolled().toString())
+        .put("enrolled", catalog.enrolled().size())
+        .put(
+            "connected",
+            backend.fleet().devices().stream().filter(Fleet.Device::connected).count());
+    addCoordinators(json.putArray("coordinators"), catalog);
+    return Reply.json(json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
+  }
+
+  private void addCoordinators(ArrayNode list, Catalog catalog) {
+    List<Fleet.Peer> peers = backend.fleet().peers();
+    for (Member member :
+        catalog.members().isEmpty() ? backend.config().coordinators() : catalog.members()) {
+      Optional<Fleet.Peer> peer =
+          peers.stream().filter(one -> one.name().equals(member.name())).findAny();
+      list.add(
+          Membership.view(member)
+              .put("leader", backend.log().leader().filter(member.name()::equals).isPresent())
+              .put("reachable", peer.map(Fleet.Peer::reachable).orElse(false))
+              .put("clock_offset_ms", peer.map(Fleet.Peer::clockOffsetMs).orElse(null))
+              .put("home_to_switches", peer.map(Fleet.Peer::switches).orElse(0)));
+    }
+  }
+
+  private static ObjectNode view(Capacity capacity) {
+    ObjectNode json =
+        Json.object()
+            .put("epoch", orNull(capacity.epoch()))
+            .put("queries", capacity.queries())
+            .put("measurements", capacity.measurements());
+    ArrayNode budgets = json.putArray("budgets");
+    for (Capacity.Use use : capacity.budgets()) {
+      budgets
+          .addObject()
+          .put("budget", use.budget().label())
+          .put("unit", use.budget().unit())
+          .put("limit", use.limit())
+          .put("reserved", use.reserved())
+          .put("measured", orNull(use.measured()))
+          .put("device", orNull(use.device()));
+    }
+    return json;
+  }
+
+  private static Long orNull(long value) {
+    return value < 0 ? null : value;
+  }
+}

@@ -1,0 +1,95 @@
+package org.highwater.coordinator.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import org.highwater.coordinator.admit.Budget;
+import org.highwater.coordinator.admit.Cost;
+import org.highwater.coordinator.admit.Verdict;
+import org.highwater.coordinator.ledger.StoredQuery;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+import org.highwater.language.QueryText;
+
+/** Queries and verdicts as the API shows them. */
+final class QueryViews {
+  private QueryViews() {}
+
+  /** Only what never changes, so that a retry gets the same bytes. */
+  static ObjectNode admitted(StoredQuery stored) {
+    Query query = stored.planned().query();
+    ObjectNode json =
+        Json.object()
+            .put("id", QueryIds.of(stored.number()))
+            .put("first_epoch", stored.planned().firstEpoch())
+            .put("name", query.name())
+            .put("owner", stored.receipt().getOwner())
+            .put("submitted_at_ms", stored.receipt().getSubmittedAtMs());
+    json.setAll(forms(query));
+    return json.setAll(price(query, stored.planned().envelope(), stored.cost()));
+  }
+
+  static ObjectNode current(StoredQuery stored) {
+    ObjectNode json = admitted(stored).put("state", state(stored));
+    return stored.isStanding()
+        ? json
+        : json.put("last_epoch", stored.planned().lastEpoch())
+            .put("cancelled_at_ms", stored.cancelledAtMs());
+  }
+
+  static String state(StoredQuery stored) {
+    return stored.isStanding() ? "standing" : "cancelled";
+  }
+
+  static ObjectNode verdict(Query query, Verdict verdict) {
+    ObjectNode json = forms(query).setAll(price(query, verdict.envelope(), verdict.cost()));
+    if (verdict instanceof Verdict.Refused refused) {
+      json.put("detail", refused.detail())
+          .put("budget", refused.budget().label())
+          .put("unit", refused.budget().unit())
+          .put("needed", refused.needed())
+          .put("available", refused.available());
+      ObjectNode offer = json.putObject("offer");
+      refused
+          .offeredEpsilon()
+          .ifPresent(
+              epsilon ->
+                  offer
+                      .put("epsilon", epsilon)
+                      .set("with_epsilon", forms(query.withEpsilon(epsilon))));
+      refused
+          .offeredThreshold()
+          .ifPresent(
+              value -> {
+                ObjectNode offered = forms(query.withThreshold(value));
+                offer.set("threshold", offered.at("/query/threshold"));
+                offer.set("with_threshold", offered);
+              });
+    }
+    return json;
+  }
+
+  private static ObjectNode forms(Query query) {
+    return Json.object().put("text", QueryText.print(query)).set("query", QueryJson.write(query));
+  }
+
+  private static ObjectNode price(Query query, Envelope envelope, Cost cost) {
+    String unit =
+        switch (query.measure().kind()) {
+          case BYTES -> "bytes";
+          case PACKETS -> "packets";
+          case DISTINCT -> "pairs";
+        };
+    ObjectNode json = Json.object();
+    json.putObject("envelope")
+        .put("total", envelope.total())
+        .put("busiest_switch", envelope.busiestSwitch())
+        .put("unit", unit);
+    ObjectNode amounts = json.putObject("cost");
+    long[] byBudget = cost.toArray();
+    for (int budget = 0; budget < byBudget.length; budget++) {
+      amounts.put(Budget.values()[budget].label(), byBudget[budget]);
+    }
+    return json;
+  }
+}

@@ -1,0 +1,137 @@
+package org.highwater.coordinator.api;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Counter;
+import java.util.Optional;
+import org.highwater.coordinator.admit.Capacity;
+import org.highwater.coordinator.admit.Cost;
+import org.highwater.coordinator.admit.Verdict;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.ledger.Bookings;
+import org.highwater.coordinator.ledger.StoredQuery;
+import org.highwater.coordinator.ledger.message.Outcome;
+import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+
+/** A query's way in: assessed here, then booked through the log. */
+final class Submissions {
+  /** Each lost race means that another query got in, so only the last few to fit lose several. */
+  private static final int ASSESSMENTS = 12;
+
+  private static final int MAX_KEY_CHARS = 255;
+
+  private final Backend backend;
+  private final Counter reassessed;
+
+  Submissions(Backend backend) {
+    this.backend = backend;
+    reassessed =
+        Counter.builder("highwater.submissions.reassessed")
+            .description("Submissions assessed again because others took the room first")
+            .register(backend.metrics());
+  }
+
+  /**
+   * An admission may rest on a stale plan, since the ledger checks the booking. A refusal may not:
+   * room may have been freed, or this may be a retry of a query that is already saved.
+   */
+  Reply submit(Call call) {
+    Query query = QueryBody.parse(call);
+    String key = idempotencyKey(call);
+    boolean caughtUp = false;
+    Catalog assessed = null;
+    Verdict verdict = null;
+    for (int round = 0; round < ASSESSMENTS; round++) {
+      Catalog catalog = backend.ledger().catalog();
+      Optional<StoredQuery> earlier =
+          backend.ledger().queries().submittedWith(call.token().getOwner(), key);
+      if (earlier.isPresent()) {
+        return repeated(earlier.get(), query);
+      }
+      if (catalog != assessed || verdict instanceof Verdict.Admitted) {
+        verdict = backend.admission().assess(query, catalog);
+        assessed = catalog;
+      }
+      if (verdict instanceof Verdict.Admitted admitted) {
+        double share = share(call.token(), admitted.cost(), catalog);
+        Outcome outcome = backend.request(call, Bookings.submit(query, admitted, key, share));
+        if (outcome.getCode() != Outcome.Code.OVERBOOKED) {
+          return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
+        }
+        reassessed.increment();
+      } else if (caughtUp) {
+        throw refusal(query, (Verdict.Refused) verdict);
+      }
+      backend.catchUp();
+      caughtUp = true;
+    }
+    throw new Problem(
+        Problem.Kind.UNAVAILABLE, "nothing was saved: other queries kept taking the room");
+  }
+
+  Reply explain(Call call) {
+    Query query = QueryBody.parse(call);
+    backend.catchUp();
+    Catalog catalog = backend.ledger().catalog();
+    Verdict verdict = backend.admission().assess(query, catalog);
+    ObjectNode json = QueryViews.verdict(query, verdict);
+    if (verdict instanceof Verdict.Refused) {
+      return Reply.json(json.put("verdict", "does_not_fit"));
+    }
+    Optional<String> objection =
+        backend
+            .ledger()
+            .queries()
+            .quotaObjection(call.token(), share(call.token(), verdict.cost(), catalog));
+    objection.ifPresent(detail -> json.put("detail", detail));
+    return Reply.json(json.put("verdict", objection.isPresent() ? "over_quota" : "fits"));
+  }
+
+  /** The largest part of any budget. */
+  private double share(Token token, Cost cost, Catalog catalog) {
+    if (token.getUnlimited()) {
+      return 0;
+    }
+    long[] amounts = cost.toArray();
+    double share = 0;
+    for (Capacity.Use use : backend.admission().capacity(catalog).budgets()) {
+      if (use.budget().ordinal() < amounts.length && use.limit() > 0) {
+        share = Math.max(share, (double) amounts[use.budget().ordinal()] / use.limit());
+      }
+    }
+    return share;
+  }
+
+  private Problem refusal(Query query, Verdict.Refused refused) {
+    Counter.builder("highwater.submissions.refused")
+        .description("Queries that did not fit, by the budget that was short")
+        .tag("budget", refused.budget().label())
+        .register(backend.metrics())
+        .increment();
+    return new Problem(Problem.Kind.DOES_NOT_FIT, refused.detail())
+        .with(QueryViews.verdict(query, refused));
+  }
+
+  private static Reply repeated(StoredQuery earlier, Query query) {
+    if (!earlier.planned().query().equals(query)) {
+      throw new Problem(
+          Problem.Kind.CONFLICT, "this Idempotency-Key was used for a different query");
+    }
+    return created(earlier);
+  }
+
+  private static Reply created(StoredQuery stored) {
+    return Reply.json(QueryViews.admitted(stored))
+        .withStatus(201)
+        .withHeader("Location", "/v1/queries/" + QueryIds.of(stored.number()));
+  }
+
+  private static String idempotencyKey(Call call) {
+    String key = Optional.ofNullable(call.headers().get("Idempotency-Key")).orElse("");
+    if (key.length() > MAX_KEY_CHARS) {
+      throw Problem.malformed("Idempotency-Key", "at most " + MAX_KEY_CHARS + " characters");
+    }
+    return key;
+  }
+}

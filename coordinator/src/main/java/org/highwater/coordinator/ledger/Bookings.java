@@ -1,0 +1,58 @@
+package org.highwater.coordinator.ledger;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.highwater.coordinator.admit.Booking;
+import org.highwater.coordinator.admit.Cost;
+import org.highwater.coordinator.admit.Verdict;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.Receipt;
+import org.highwater.coordinator.ledger.message.Submit;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+
+/** How an admitted query travels through the log. */
+public final class Bookings {
+  private Bookings() {}
+
+  /**
+   * @param idempotencyKey empty for none
+   * @param share counts against its owner's quota
+   */
+  public static Command.Builder submit(
+      Query query, Verdict.Admitted verdict, String idempotencyKey, double share) {
+    return Command.newBuilder()
+        .setSubmit(
+            Submit.newBuilder()
+                .setQueryJson(
+                    ByteString.copyFrom(QueryJson.write(query).toString(), StandardCharsets.UTF_8))
+                .setReceipt(
+                    Receipt.newBuilder()
+                        .setIdempotencyKey(idempotencyKey)
+                        .addAllCost(amounts(verdict.cost()))
+                        .setShare(share))
+                .setEnvelopeTotal(verdict.envelope().total())
+                .setEnvelopeBusiestSwitch(verdict.envelope().busiestSwitch())
+                .setAssessedPlanVersion(verdict.booking().planVersion())
+                .addAllRoomLeft(amounts(verdict.booking().roomLeft())));
+  }
+
+  static Booking of(Submit submit) {
+    return new Booking(
+        submit.getAssessedPlanVersion(),
+        cost(submit.getReceipt().getCostList()),
+        cost(submit.getRoomLeftList()));
+  }
+
+  /** A budget that did not exist when the amounts were saved counts as 0. */
+  static Cost cost(List<Long> amounts) {
+    long[] saved = amounts.stream().mapToLong(Long::longValue).toArray();
+    return Cost.of(Arrays.copyOf(saved, Cost.NONE.toArray().length));
+  }
+
+  private static List<Long> amounts(Cost cost) {
+    return Arrays.stream(cost.toArray()).boxed().toList();
+  }
+}
