@@ -7,7 +7,9 @@ import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HexFormat;
 
-/** Makes and hashes tokens. With 256 random bits in each, a slow or salted hash would add nothing. */
+/**
+ * Makes and hashes tokens. With 256 random bits in each, a slow or salted hash would add nothing.
+ */
 public final class Secrets {
   private static final SecureRandom RANDOM = new SecureRandom();
 

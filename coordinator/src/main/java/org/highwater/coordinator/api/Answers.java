@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import org.highwater.coordinator.ledger.AnswerBook;
-import org.highwater.coordinator.ledger.StoredQuery;
 import org.highwater.core.plan.PlannedQuery;
 
 /** Reading published answers, exactly as their mergers rendered them. */

@@ -29,7 +29,8 @@ public final class ApiServer implements AutoCloseable {
 
   private final Backend backend;
   private final ApiConfig config;
-  private final int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
+  private final int loops =
+      Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   private final Vertx vertx =
       Vertx.vertx(
           new VertxOptions()
@@ -72,7 +73,8 @@ public final class ApiServer implements AutoCloseable {
       return server;
     } catch (CompletionException e) {
       server.close();
-      String address = server.config.listen().getHostString() + ":" + server.config.listen().getPort();
+      String address =
+          server.config.listen().getHostString() + ":" + server.config.listen().getPort();
       throw new IOException(
           "cannot serve the API on " + address + ": " + e.getCause().getMessage(), e.getCause());
     }
@@ -91,7 +93,8 @@ public final class ApiServer implements AutoCloseable {
     Dispatcher dispatcher = new Dispatcher(backend, new Gate(backend, limits), workers);
     return vertx
         .createHttpServer(options())
-        .exceptionHandler(failure -> backend.metrics().counter("highwater.api.failed.connections").increment())
+        .exceptionHandler(
+            failure -> backend.metrics().counter("highwater.api.failed.connections").increment())
         .requestHandler(dispatcher.router(vertx, Endpoints.of(backend, streams)))
         .listen(config.listen().getPort(), config.listen().getAddress().getHostAddress());
   }

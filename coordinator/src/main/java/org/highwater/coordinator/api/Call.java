@@ -1,7 +1,6 @@
 package org.highwater.coordinator.api;
 
 import io.vertx.core.MultiMap;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.highwater.coordinator.ledger.message.Token;

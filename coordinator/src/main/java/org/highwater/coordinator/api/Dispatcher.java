@@ -77,7 +77,8 @@ final class Dispatcher {
           return console
               .find(path)
               .filter(file -> !api && method.equals(HttpMethod.GET))
-              .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "there is nothing at " + path));
+              .orElseThrow(
+                  () -> new Problem(Problem.Kind.NOT_FOUND, "there is nothing at " + path));
         });
   }
 

@@ -48,7 +48,9 @@ final class Health {
             .put("time_ms", nowMs)
             .put("epoch", Epochs.at(nowMs))
             .put("oldest_epoch", answers.oldestEpoch())
-            .put("newest_published_epoch", answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
+            .put(
+                "newest_published_epoch",
+                answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
             .put("unpublished_epochs", Math.max(0, Epochs.at(nowMs) - unpublished))
             .put("plan_version", catalog.plan().version())
             .put("standing_queries", catalog.plan().activeIn(PlannedQuery.STANDING).size());
@@ -59,7 +61,8 @@ final class Health {
             "connected",
             backend.fleet().devices().stream().filter(Fleet.Device::connected).count());
     addCoordinators(json.putArray("coordinators"), catalog);
-    return Reply.json(json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
+    return Reply.json(
+        json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
   }
 
   private void addCoordinators(ArrayNode list, Catalog catalog) {

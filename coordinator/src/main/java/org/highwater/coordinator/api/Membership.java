@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigInteger;
 import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.catalog.Member;
-import org.highwater.coordinator.config.Addresses;
 import org.highwater.coordinator.ledger.message.Command;
 import org.highwater.coordinator.ledger.message.SavedMember;
+import org.highwater.wire.config.Addresses;
 
 /** Changing which switches, coordinators and certificates belong. Each can be repeated safely. */
 final class Membership {

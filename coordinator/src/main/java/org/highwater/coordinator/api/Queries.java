@@ -1,7 +1,5 @@
 package org.highwater.coordinator.api;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import org.highwater.coordinator.ledger.StoredQuery;
 import org.highwater.coordinator.ledger.message.Command;
 import org.highwater.core.query.QueryIds;

@@ -55,7 +55,8 @@ final class Books {
                     .setValidFromEpoch(minuteAgo))
             .setAnswers(
                 SavedAnswers.newBuilder()
-                    .setSettledBelowEpoch(minuteAgo).setLastPosition(position)
+                    .setSettledBelowEpoch(minuteAgo)
+                    .setLastPosition(position)
                     .setGoneThroughPosition(position))
             .addTokens(
                 Token.newBuilder()

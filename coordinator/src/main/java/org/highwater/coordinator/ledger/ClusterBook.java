@@ -1,11 +1,11 @@
 package org.highwater.coordinator.ledger;
 
 import java.math.BigInteger;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.Set;
 import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.coordinator.ledger.message.Outcome.Code;

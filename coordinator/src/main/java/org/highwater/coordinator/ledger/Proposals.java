@@ -49,9 +49,15 @@ public final class Proposals implements AnswerLog {
   private volatile long waitingBytes;
   private int inFlight;
 
-  /** @param sender sends what had to wait, and completes the futures */
+  /**
+   * @param sender sends what had to wait, and completes the futures
+   */
   public Proposals(
-      Ledger ledger, ReplicatedLog log, LongSupplier clusterTimeMs, Executor sender, MeterRegistry metrics) {
+      Ledger ledger,
+      ReplicatedLog log,
+      LongSupplier clusterTimeMs,
+      Executor sender,
+      MeterRegistry metrics) {
     this.ledger = ledger;
     this.log = log;
     this.sender = sender;

@@ -12,6 +12,7 @@ import org.highwater.coordinator.ledger.message.Role;
 import org.highwater.coordinator.ledger.message.Token;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.BadFrameException;
 
 /**
  * Applies the commands that people give: each once, with the rights that its token has at that
@@ -48,7 +49,7 @@ final class Requests {
       outcome = carryOut(command, token);
     } catch (Refusal refusal) {
       outcome = refusal.outcome();
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | BadFrameException e) {
       // Every replica gets the same exception, and would get it again at each restart.
       outcome = new Refusal(Code.CONFLICT, "not a valid command: " + e.getMessage()).outcome();
     }

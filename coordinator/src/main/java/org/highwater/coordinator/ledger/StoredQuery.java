@@ -28,7 +28,13 @@ public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledA
 
   StoredQuery cancelled(long lastEpoch, long version, long nowMs) {
     return new StoredQuery(
-        copy(planned, planned.query(), planned.firstEpoch(), lastEpoch, planned.addedVersion(), version),
+        copy(
+            planned,
+            planned.query(),
+            planned.firstEpoch(),
+            lastEpoch,
+            planned.addedVersion(),
+            version),
         receipt,
         nowMs);
   }

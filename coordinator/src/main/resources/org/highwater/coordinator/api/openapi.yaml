@@ -1,0 +1,682 @@
+openapi: 3.1.0
+info:
+  title: Highwater
+  version: 0.1.0
+  description: >-
+    Standing threshold queries over a whole network's traffic, answered every 5-second epoch.
+    Every coordinator serves all of this. After a 503, ask another. x-role is the least role that
+    may call an operation. Later versions may add fields to any reply.
+security: [{bearer: []}]
+
+paths:
+  /v1/queries:
+    post:
+      operationId: submitQuery
+      summary: Save a query, if it fits
+      x-role: operator
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A retry by the same owner with the same key gets the same 201.
+          schema: {type: string, maxLength: 255}
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "201":
+          description: Saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedQuery"}}}
+        "422":
+          description: It does not fit. Names the short budget, and offers what would fit.
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: listQueries
+      summary: Every acknowledged query, with the cancelled ones that are still kept
+      x-role: viewer
+      parameters:
+        - {name: state, in: query, schema: {enum: [standing, cancelled]}}
+        - {name: owner, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries]
+                properties: {queries: {type: array, items: {$ref: "#/components/schemas/SavedQuery"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/explain:
+    post:
+      operationId: explainQuery
+      summary: A query's cost and verdict, without saving it
+      x-role: viewer
+      requestBody: {$ref: "#/components/requestBodies/Query"}
+      responses:
+        "200":
+          description: What a submission would be told now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}:
+    parameters: [{$ref: "#/components/parameters/Id"}]
+    get:
+      operationId: showQuery
+      summary: One query
+      x-role: viewer
+      responses:
+        "200":
+          description: The query.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedQuery"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: cancelQuery
+      summary: Cancel one's own query; an administrator may cancel any
+      x-role: operator
+      responses:
+        "200":
+          description: Cancelled. A retry gets the same reply.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, last_epoch]
+                properties: {id: {type: string}, last_epoch: {type: integer}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}/answers:
+    get:
+      operationId: readHistory
+      summary: A query's answers over a range of epochs; by default the last 60
+      x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {name: from_epoch, in: query, schema: {type: integer}}
+        - {name: to_epoch, in: query, description: Inclusive., schema: {type: integer}}
+        - {$ref: "#/components/parameters/Revision"}
+      responses:
+        "200":
+          description: Oldest first, up to 720 epochs or about 4 MB.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [answers, oldest_epoch, next_epoch]
+                properties:
+                  answers: {type: array, items: {$ref: "#/components/schemas/Answer"}}
+                  oldest_epoch: {type: integer, description: The query's oldest epoch that is kept.}
+                  next_epoch: {type: [integer, "null"], description: The next page's from_epoch.}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}/answers/{epoch}:
+    get:
+      operationId: readAnswer
+      summary: One answer; 404 if it is not published, 410 if it is past retention
+      x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {name: epoch, in: path, required: true, schema: {type: integer}}
+        - {$ref: "#/components/parameters/Revision"}
+      responses:
+        "200":
+          description: The same bytes on every coordinator, for ever.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/answers/stream:
+    get:
+      operationId: followAnswers
+      summary: Answers and revisions as server-sent events, in the order of publication
+      x-role: viewer
+      parameters:
+        - {name: from_epoch, in: query, description: "If absent, from now on.", schema: {type: integer}}
+        - name: query
+          in: query
+          description: Ids, repeated or separated by commas.
+          schema: {type: array, items: {type: string}}
+        - name: Last-Event-ID
+          in: header
+          description: Resumes without a gap on any coordinator, or gets 410. Overrides from_epoch.
+          schema: {type: string}
+      responses:
+        "200":
+          description: >-
+            Each event has an id and an Answer as its data. A comment comes every 250 ms while the
+            coordinator is in touch with a majority.
+          headers: {Highwater-Oldest-Epoch: {schema: {type: integer}}}
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/devices:
+    get:
+      operationId: listDevices
+      summary: Every enrolled switch
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/devices/{ids}:
+    parameters:
+      - {name: ids, in: path, required: true, schema: {type: string, examples: ["7", "0-15,20"]}}
+    get:
+      operationId: showDevices
+      summary: Some of the enrolled switches
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Devices"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: enrolDevices
+      summary: Enrol switches
+      x-role: administrator
+      responses:
+        "200": {$ref: "#/components/responses/Enrolled"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: retireDevices
+      summary: Retire switches
+      x-role: administrator
+      responses:
+        "200": {$ref: "#/components/responses/Enrolled"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/coordinators/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: putCoordinator
+      summary: Add a coordinator, or change its addresses or its vote
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [log, peer, switches, api]
+              properties:
+                log: {type: string, description: "host:port"}
+                peer: {type: string, description: "host:port"}
+                switches: {type: string, description: "host:port"}
+                api: {type: string, description: The base URL.}
+                voter: {type: boolean, default: true}
+      responses:
+        "200": {$ref: "#/components/responses/Coordinators"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeCoordinator
+      summary: Remove a coordinator
+      x-role: administrator
+      responses:
+        "200": {$ref: "#/components/responses/Coordinators"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revocations:
+    get:
+      operationId: listRevocations
+      summary: The revoked certificates
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Serials"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/revocations/{serial}:
+    put:
+      operationId: revokeCertificate
+      summary: Revoke a switch's or a coordinator's certificate, for good
+      x-role: administrator
+      parameters:
+        - {name: serial, in: path, required: true, description: In hexadecimal., schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Serials"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/me:
+    get:
+      operationId: showCaller
+      summary: The caller's token, and how much of its quota is used
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens:
+    get:
+      operationId: listTokens
+      summary: Every token, without its secret
+      x-role: administrator
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tokens]
+                properties: {tokens: {type: array, items: {$ref: "#/components/schemas/Token"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: issueToken
+      summary: Issue a token; its secret is shown this once
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [owner, role]
+              properties:
+                owner: {type: string, pattern: '^[\w.@+-]{1,64}$'}
+                role: {$ref: "#/components/schemas/Role"}
+                max_queries: {type: integer, default: 50}
+                max_share: {type: number, default: 0.25}
+                unlimited: {type: boolean, default: false}
+                expires_in_seconds: {type: integer}
+      responses:
+        "201": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{id}:
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token; its owner's queries stand
+      x-role: administrator
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/audit:
+    get:
+      operationId: readAudit
+      summary: Who changed what; by default the newest entries
+      x-role: administrator
+      parameters:
+        - {name: after, in: query, description: A sequence number., schema: {type: integer}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries]
+                properties: {entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/backup:
+    get:
+      operationId: takeBackup
+      summary: The standing queries, tokens' hashes, enrolled switches and revocations
+      x-role: administrator
+      responses:
+        "200":
+          description: The backup.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/restore:
+    post:
+      operationId: restoreBackup
+      summary: Load a backup into a cluster that has had no query
+      x-role: administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}
+      responses:
+        "200":
+          description: The queries stand again under their old ids, from first_epoch.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [queries, first_epoch]
+                properties: {queries: {type: integer}, first_epoch: {type: integer}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/status:
+    get:
+      operationId: showStatus
+      summary: The cluster as this coordinator sees it, with or without a majority
+      x-role: viewer
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /readyz:
+    get:
+      operationId: checkReady
+      summary: 200 only when caught up and in touch with a majority; a 503 says what it waits for
+      security: []
+      responses:
+        "200":
+          description: Ready.
+          content: {application/json: {schema: {type: object, properties: {ready: {const: true}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /metrics:
+    get:
+      operationId: scrapeMetrics
+      summary: Metrics for Prometheus
+      security: []
+      responses:
+        "200": {description: The metrics., content: {text/plain: {schema: {type: string}}}}
+  /openapi.json:
+    get:
+      operationId: describeApi
+      summary: This document
+      security: []
+      responses:
+        "200": {description: This document., content: {application/json: {schema: {type: object}}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+
+  parameters:
+    Id: {name: id, in: path, required: true, schema: {type: string}}
+    Revision:
+      name: revision
+      in: query
+      description: A number, or latest.
+      schema: {type: string, pattern: "^([0-9]+|latest)$", default: "0"}
+
+  requestBodies:
+    Query:
+      required: true
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - {$ref: "#/components/schemas/Query"}
+              - type: object
+                required: [text]
+                properties: {text: {type: string}, name: {type: string}}
+        text/plain:
+          schema: {type: string}
+          example: SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%
+
+  responses:
+    Problem:
+      description: An RFC 9457 problem document.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Token:
+      description: The token.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}
+    Devices:
+      description: By rising id.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [devices]
+            properties: {devices: {type: array, items: {$ref: "#/components/schemas/Device"}}}
+    Enrolled:
+      description: All that are enrolled now.
+      content:
+        application/json:
+          schema: {type: object, required: [enrolled], properties: {enrolled: {type: string}}}
+    Coordinators:
+      description: All that are members now.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [coordinators]
+            properties: {coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}}
+    Serials:
+      description: All that are revoked now, in hexadecimal.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [serials]
+            properties: {serials: {type: array, items: {type: string}}}
+
+  schemas:
+    Query:
+      type: object
+      required: [key, measure, threshold, epsilon]
+      properties:
+        name: {type: string}
+        key: {type: array, items: {type: string, examples: [src_ip, dst_ip/24, dst_ip/24/56]}}
+        measure:
+          oneOf:
+            - {enum: [bytes, packets]}
+            - {type: object, required: [distinct], properties: {distinct: {type: array, items: {type: string}}}}
+        filter:
+          type: object
+          properties:
+            src_ip: {type: array, items: {type: string}}
+            dst_ip: {type: array, items: {type: string}}
+            src_port: {$ref: "#/components/schemas/Numbers"}
+            dst_port: {$ref: "#/components/schemas/Numbers"}
+            proto: {$ref: "#/components/schemas/Numbers"}
+            tcp_flags: {type: object, properties: {mask: {type: integer}, value: {type: integer}}}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        epsilon: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
+        delta: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1, default: 0.000001}
+    Numbers:
+      type: array
+      description: Numbers, or inclusive [low, high] ranges.
+      items: {type: [integer, array]}
+    Threshold:
+      type: object
+      description: Either absolute, or share with an optional of.
+      properties: {absolute: {type: number}, share: {type: number}, of: {enum: [total, matched]}}
+    Forms:
+      type: object
+      required: [query, text]
+      properties: {query: {$ref: "#/components/schemas/Query"}, text: {type: string}}
+    Envelope:
+      type: object
+      description: The matching traffic an epoch that admission assumed.
+      required: [total, busiest_switch, unit]
+      properties:
+        total: {type: number}
+        busiest_switch: {type: number}
+        unit: {enum: [bytes, packets, pairs]}
+    Cost:
+      type: object
+      description: What the query adds to each budget.
+      additionalProperties: {type: integer}
+    Offer:
+      type: object
+      description: Either change is enough alone. Each is absent if no value would fit.
+      properties:
+        epsilon: {type: number}
+        with_epsilon: {$ref: "#/components/schemas/Forms"}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        with_threshold: {$ref: "#/components/schemas/Forms"}
+    SavedQuery:
+      type: object
+      required: [id, first_epoch, name, owner, submitted_at_ms, query, text, envelope, cost]
+      properties:
+        id: {type: string}
+        first_epoch: {type: integer}
+        name: {type: string}
+        owner: {type: string}
+        submitted_at_ms: {type: integer}
+        query: {$ref: "#/components/schemas/Query"}
+        text: {type: string}
+        envelope: {$ref: "#/components/schemas/Envelope"}
+        cost: {$ref: "#/components/schemas/Cost"}
+        state: {enum: [standing, cancelled], description: "Not in the 201, which never changes."}
+        last_epoch: {type: integer, description: Once cancelled.}
+        cancelled_at_ms: {type: integer}
+    Explanation:
+      type: object
+      required: [verdict, query, text, envelope, cost]
+      properties:
+        verdict: {enum: [fits, does_not_fit, over_quota]}
+        detail: {type: string}
+        query: {$ref: "#/components/schemas/Query"}
+        text: {type: string}
+        envelope: {$ref: "#/components/schemas/Envelope"}
+        cost: {$ref: "#/components/schemas/Cost"}
+        budget: {type: string, description: The one that is short.}
+        unit: {type: string}
+        needed: {type: number}
+        available: {type: number}
+        offer: {$ref: "#/components/schemas/Offer"}
+    Answer:
+      type: object
+      required: [query, epoch, revision, status, published_at_ms, contributors, missing, total, threshold, epsilon, delta, keys]
+      properties:
+        query: {type: string}
+        epoch: {type: integer}
+        revision: {type: integer}
+        status: {enum: [ok, degraded, no_data]}
+        reason: {type: string}
+        published_at_ms: {type: integer}
+        late: {type: boolean}
+        contributors: {type: string, examples: ["0-1711,1713-3999"]}
+        missing: {type: string}
+        total: {type: [integer, "null"]}
+        threshold: {type: number}
+        epsilon: {type: number}
+        delta: {type: number}
+        keys:
+          type: array
+          items:
+            type: object
+            required: [key, estimate, lower, upper]
+            properties:
+              key: {type: array, items: {type: [string, integer]}}
+              estimate: {type: number}
+              lower: {type: number}
+              upper: {type: number}
+    Device:
+      type: object
+      required: [id, connected, counters_peak, upstream_bits_per_second_peak]
+      properties:
+        id: {type: integer}
+        connected: {type: boolean}
+        home: {type: [string, "null"], description: The coordinator that it reports to.}
+        clock_offset_ms: {type: integer}
+        counters_peak: {type: integer}
+        upstream_bits_per_second_peak: {type: integer}
+        upstream_bytes_total: {type: integer}
+        census:
+          type: object
+          description: Of its last sealed epoch.
+          properties:
+            epoch: {type: integer}
+            plan_version: {type: integer}
+            records: {type: integer}
+            packets: {type: integer}
+            bytes: {type: integer}
+            counters_peak: {type: integer}
+            counters_needed: {type: integer}
+            report_bytes: {type: integer}
+            sampled_pairs: {type: integer}
+            throttled: {type: integer}
+            sampling_rate: {type: integer}
+        events:
+          type: object
+          description: Its drops, retries and stalls since it started. Those at 0 are left out.
+          additionalProperties: {type: integer}
+    Coordinator:
+      type: object
+      required: [name, log, peer, switches, api, voter]
+      properties:
+        name: {type: string}
+        log: {type: string}
+        peer: {type: string}
+        switches: {type: string}
+        api: {type: string}
+        voter: {type: boolean}
+        leader: {type: boolean, description: This and what follows are only in the status.}
+        reachable: {type: boolean}
+        clock_offset_ms: {type: [integer, "null"]}
+        home_to_switches: {type: integer}
+    Status:
+      type: object
+      required: [name, ready, waiting_for, leader, time_ms, epoch, switches, coordinators, capacity]
+      properties:
+        name: {type: string}
+        ready: {type: boolean}
+        waiting_for: {type: [string, "null"]}
+        leader: {type: [string, "null"]}
+        time_ms: {type: integer, description: By the median of the coordinators' clocks.}
+        epoch: {type: integer}
+        oldest_epoch: {type: integer}
+        newest_published_epoch: {type: [integer, "null"]}
+        unpublished_epochs: {type: integer, description: Closed epochs since the oldest that lacks an answer.}
+        plan_version: {type: integer}
+        standing_queries: {type: integer}
+        switches:
+          type: object
+          properties: {ids: {type: string}, enrolled: {type: integer}, connected: {type: integer}}
+        coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+        capacity:
+          type: object
+          properties:
+            epoch: {type: [integer, "null"]}
+            queries: {type: integer}
+            measurements: {type: integer}
+            budgets:
+              type: array
+              items:
+                type: object
+                properties:
+                  budget: {type: string}
+                  unit: {type: string}
+                  limit: {type: integer}
+                  reserved: {type: integer}
+                  measured: {type: [integer, "null"]}
+                  device: {type: [integer, "null"], description: The fullest switch.}
+    Role: {enum: [viewer, operator, administrator]}
+    Token:
+      type: object
+      required: [id, owner, role, unlimited, created_at_ms]
+      properties:
+        id: {type: string}
+        token: {type: string, description: "The secret, only when it is issued."}
+        owner: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        unlimited: {type: boolean}
+        max_queries: {type: integer}
+        max_share: {type: number}
+        created_at_ms: {type: integer}
+        expires_at_ms: {type: integer}
+        revoked_at_ms: {type: integer}
+        usage:
+          type: object
+          description: Only in /v1/me.
+          properties: {queries: {type: integer}, share: {type: number}}
+    AuditEntry:
+      type: object
+      required: [sequence, time_ms, owner, token_id, address, action, subject, outcome]
+      properties:
+        sequence: {type: integer}
+        time_ms: {type: integer}
+        owner: {type: string}
+        token_id: {type: string}
+        address: {type: string}
+        action: {type: string}
+        subject: {type: string}
+        outcome: {type: string}
+    Backup:
+      type: object
+      required: [sha256, data]
+      properties:
+        taken_at_ms: {type: integer}
+        queries: {type: integer}
+        sha256: {type: string}
+        data: {type: string, contentEncoding: base64}
+    Problem:
+      type: object
+      required: [type, title, status, code, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code:
+          enum: [malformed, unauthenticated, forbidden, over_quota, not_found, method_not_allowed, conflict, gone,
+                 too_large, does_not_fit, rate_limited, too_many_streams, internal, unavailable, overloaded]
+        detail: {type: string}
+        field: {type: string, description: "In a 400: the one at fault."}
+        line: {type: integer, description: "This and the next four: for a mistake in query text."}
+        column: {type: integer}
+        length: {type: integer}
+        mistake: {type: string}
+        suggestion: {type: string}
+        oldest_epoch: {type: integer, description: In a 410.}
+        budget: {type: string, description: "This and what follows: in a 422."}
+        unit: {type: string}
+        needed: {type: number}
+        available: {type: number}
+        offer: {$ref: "#/components/schemas/Offer"}
+        query: {$ref: "#/components/schemas/Query"}
+        text: {type: string}
+        envelope: {$ref: "#/components/schemas/Envelope"}
+        cost: {$ref: "#/components/schemas/Cost"}
