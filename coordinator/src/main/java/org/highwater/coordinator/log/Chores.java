@@ -1,0 +1,107 @@
+package org.highwater.coordinator.log;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.highwater.coordinator.log.recovery.Poll;
+import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.core.time.Epochs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The upkeep of a working Raft server: snapshots, changes of members, and giving up the lead. */
+final class Chores {
+  private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
+
+  /** These bound the log's size, and the replay at a restart. */
+  static final long SNAPSHOT_ENTRIES = 4_096;
+
+  private static final long SNAPSHOT_BYTES = 64 << 20;
+  private static final long SLOW_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  private static final long HAND_OVER_GAP_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long CHANGE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final RaftNode node;
+  private CompletableFuture<?> snapshot = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
+  private long snapshotEpoch;
+  private long nextChangeNanos = System.nanoTime();
+  private long keptUpNanos = System.nanoTime();
+  private long nextHandOverNanos = System.nanoTime();
+
+  Chores(RaftNode node) {
+    this.node = node;
+  }
+
+  void run(Roster wanted, Callable<Poll> polling) throws Exception {
+    snapshotIfDue();
+    if (node.info().isLeaderReady()) {
+      handOverIfDiskIsSlow();
+      changeMembers(wanted, polling);
+    } else {
+      keptUpNanos = System.nanoTime();
+    }
+  }
+
+  /** Saving holds up commands, so it is done in mid-epoch, when no answers are due. */
+  private void snapshotIfDue() {
+    SnapshotInfo last = node.machine().getLatestSnapshot();
+    long now = System.currentTimeMillis();
+    long epoch = now / Epochs.LENGTH_MS;
+    long fifth = now % Epochs.LENGTH_MS * 5 / Epochs.LENGTH_MS;
+    if (last != null
+        && snapshot.isDone()
+        && fifth == 2
+        && epoch != snapshotEpoch
+        && (node.info().getLastAppliedIndex() - last.getIndex() >= SNAPSHOT_ENTRIES
+            || node.machine().bytesSinceSnapshot() >= SNAPSHOT_BYTES)) {
+      snapshotEpoch = epoch;
+      snapshot = node.takeSnapshot();
+    }
+  }
+
+  /** Ratis commits nothing that the leader has not synced, however many followers have it. */
+  private void handOverIfDiskIsSlow() throws IOException {
+    long now = System.nanoTime();
+    long synced = node.log().getFlushIndex();
+    if (node.quorum().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
+      keptUpNanos = now;
+    } else if (now - keptUpNanos > SLOW_DISK_NANOS && now - nextHandOverNanos > 0) {
+      LOG.warn("This disk is holding up the log, so another coordinator is asked to lead");
+      nextHandOverNanos = now + HAND_OVER_GAP_NANOS;
+      node.handOver();
+    }
+  }
+
+  private void changeMembers(Roster wanted, Callable<Poll> polling) throws Exception {
+    Roster current = node.roster();
+    if (!change.isDone()
+        || System.nanoTime() - nextChangeNanos < 0
+        || !current.formerVoters().isEmpty()
+        || Membership.settled(current, wanted)) {
+      return;
+    }
+    Optional<Roster> step = Membership.nextStep(current, wanted, polling.call());
+    nextChangeNanos = System.nanoTime() + CHANGE_GAP_NANOS;
+    if (step.isEmpty() || !current.equals(node.roster())) {
+      return;
+    }
+    Roster next = step.get();
+    if (!next.voters().containsKey(node.name())) {
+      change = node.handOver();
+      return;
+    }
+    LOG.info("Changing to voters {}, listeners {}", next.voters(), next.listeners());
+    change =
+        node.changeMembers(next)
+            .whenComplete(
+                (reply, failure) -> {
+                  if (failure != null) {
+                    LOG.warn("The change of members will be tried again: {}", failure.toString());
+                  }
+                });
+  }
+}

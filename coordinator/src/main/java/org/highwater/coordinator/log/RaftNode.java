@@ -1,0 +1,259 @@
+package org.highwater.coordinator.log;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.highwater.coordinator.log.disk.Contents;
+import org.highwater.coordinator.log.disk.LogDisk;
+import org.highwater.coordinator.log.link.Addresses;
+import org.highwater.coordinator.log.link.Kind;
+import org.highwater.coordinator.log.recovery.Position;
+import org.highwater.coordinator.log.recovery.Roster;
+
+/** One run of the Ratis server, from its start to its first failure. */
+final class RaftNode implements AutoCloseable {
+  private static final int HAND_OVER_MS = 700;
+  private static final int SNAPSHOT_MS = 60_000;
+
+  private final Host host;
+  private final long era;
+  private final RaftPeerId id;
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong lastCall = new AtomicLong();
+  private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private final Quorum quorum = new Quorum(this);
+  private final Inbox inbox = new Inbox(this);
+  private final Touch touch;
+  private final Machine machine;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private volatile Position floor;
+
+  /**
+   * @param floor until lifted, this node helps to elect only a log that reaches it
+   * @param members whom to know if the disk names nobody
+   */
+  RaftNode(Host host, long era, Position floor, Roster members) throws IOException {
+    this.host = host;
+    this.era = era;
+    this.floor = floor;
+    this.id = RaftPeerId.valueOf(name());
+    this.touch = new Touch(host.replica());
+    this.machine =
+        new Machine(host.replica(), disk().snapshots(), this::promiseThrough, this::fail);
+    List<RaftPeer> peers = new ArrayList<>(members.votingPeers());
+    peers.addAll(members.listeningPeers());
+    this.server =
+        RaftServer.newBuilder()
+            .setServerId(id)
+            .setGroup(RaftGroup.valueOf(LogDisk.GROUP, peers))
+            .setStateMachine(machine)
+            .setProperties(RatisProperties.of(disk().root()))
+            .setParameters(new Transport(this).asParameters())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    this.division = server.getDivision(LogDisk.GROUP);
+    try {
+      server.start();
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** This node's own candidacy is judged like any other's. */
+  boolean mayElect(RequestVoteRequestProto request) {
+    return Position.of(TermIndex.valueOf(request.getCandidateLastEntry())).reaches(floor);
+  }
+
+  boolean restricted() {
+    return !floor.equals(Position.NONE);
+  }
+
+  void lowerFloor(Position lower) {
+    if (floor.reaches(lower)) {
+      floor = lower;
+    }
+  }
+
+  CompletableFuture<Void> promise(long term, Position entry) {
+    return host.promises().make(era, term, entry);
+  }
+
+  /** A leader's own copy counts toward a commit, so it promises before the commit has effect. */
+  void promiseThrough(long index) {
+    if (index > host.promises().latest().entry().index() || info().isLeader()) {
+      Position committed = Position.of(log().getTermIndex(Math.max(index, commitIndex())));
+      promise(committed.term(), committed).join();
+    }
+  }
+
+  CompletableFuture<byte[]> call(String peer, Kind kind, byte[] body) {
+    return peer.equals(name()) ? inbox.serve(kind, body) : host.links().call(peer, kind, era, body);
+  }
+
+  CompletableFuture<RaftClientReply> submit(byte[] command) throws IOException {
+    return succeeded(
+        server.submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(client)
+                .setServerId(id)
+                .setGroupId(LogDisk.GROUP)
+                .setCallId(lastCall.incrementAndGet())
+                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(command)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build()));
+  }
+
+  CompletableFuture<RaftClientReply> changeMembers(Roster next) throws IOException {
+    return succeeded(
+        server.setConfigurationAsync(
+            new SetConfigurationRequest(
+                client,
+                id,
+                LogDisk.GROUP,
+                lastCall.incrementAndGet(),
+                next.votingPeers(),
+                next.listeningPeers())));
+  }
+
+  CompletableFuture<?> handOver() throws IOException {
+    Optional<Pulse> successor = quorum.successor();
+    if (!info().isLeader() || successor.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    RaftPeerId next = RaftPeerId.valueOf(successor.get().name());
+    return server.transferLeadershipAsync(
+        new TransferLeadershipRequest(
+            client, id, LogDisk.GROUP, lastCall.incrementAndGet(), next, HAND_OVER_MS));
+  }
+
+  CompletableFuture<?> takeSnapshot() {
+    return server.snapshotManagementAsync(
+        SnapshotManagementRequest.newCreate(
+            client, id, LogDisk.GROUP, lastCall.incrementAndGet(), SNAPSHOT_MS, 1));
+  }
+
+  private static CompletableFuture<RaftClientReply> succeeded(
+      CompletableFuture<RaftClientReply> request) {
+    return request.thenApply(
+        reply -> {
+          if (!reply.isSuccess()) {
+            throw new CompletionException(reply.getException());
+          }
+          return reply;
+        });
+  }
+
+  void fail(Throwable cause) {
+    failure.compareAndSet(null, cause);
+  }
+
+  Optional<Throwable> failure() {
+    if (!info().isAlive() || !log().isOpened()) {
+      fail(new IOException("the Raft server closed itself"));
+    }
+    return Optional.ofNullable(failure.get());
+  }
+
+  /** Throws IllegalStateException once the server has closed. */
+  Contents contents() {
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    Position last = Position.of(log().getLastEntryTermIndex());
+    last = snapshot == null ? last : last.max(Position.of(snapshot.getTermIndex()));
+    return new Contents(era, info().getCurrentTerm(), last, roster());
+  }
+
+  Optional<String> leader() {
+    return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
+  }
+
+  Roster roster() {
+    return Roster.of(division.getRaftConf());
+  }
+
+  long commitIndex() {
+    return log().getLastCommittedIndex();
+  }
+
+  String name() {
+    return host.settings().name();
+  }
+
+  InetSocketAddress address() {
+    return Addresses.resolve(host.settings().self().logAddress());
+  }
+
+  long era() {
+    return era;
+  }
+
+  RaftLog log() {
+    return division.getRaftLog();
+  }
+
+  DivisionInfo info() {
+    return division.getInfo();
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  Machine machine() {
+    return machine;
+  }
+
+  Quorum quorum() {
+    return quorum;
+  }
+
+  Touch touch() {
+    return touch;
+  }
+
+  LogDisk disk() {
+    return host.disk();
+  }
+
+  LogMeters meters() {
+    return host.meters();
+  }
+
+  ScheduledExecutorService timer() {
+    return host.links().timer();
+  }
+
+  @Override
+  public void close() throws IOException {
+    inbox.close();
+    division.close();
+    server.close();
+    quorum.review();
+  }
+}

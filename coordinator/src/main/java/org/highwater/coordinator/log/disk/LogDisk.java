@@ -1,0 +1,192 @@
+package org.highwater.coordinator.log.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.highwater.coordinator.log.recovery.Position;
+import org.highwater.coordinator.log.recovery.Roster;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The log's files, as seen while Ratis is not running. This class owns the layout:
+ *
+ * <pre>
+ * log/era                              which history these files belong to
+ * log/GROUP/current/raft-meta          term and vote
+ * log/GROUP/current/raft-meta.conf     members
+ * log/GROUP/current/log_*              entries
+ * log/GROUP/sm/TERM_INDEX/             snapshots; every history begins with one
+ * set-aside/MILLISECOND/               an earlier log/ that was damaged or superseded
+ * </pre>
+ */
+public final class LogDisk {
+  public static final int MAX_ENTRY_BYTES = 16 << 20;
+
+  /** The same for every cluster, since eras tell histories apart. */
+  public static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.fromString("68696768-7761-7465-7200-000000000001"));
+
+  private static final Logger LOG = LoggerFactory.getLogger(LogDisk.class);
+  private static final int KEPT_ASIDE = 3;
+
+  /** Not a legal name, so no candidate can claim this vote. */
+  private static final String NOBODY = "(forgotten)";
+
+  private final Path dataDir;
+  private final Path root;
+  private final Path group;
+  private final Path current;
+  private final Snapshots snapshots;
+
+  public LogDisk(Path dataDir) {
+    this(dataDir.toAbsolutePath().normalize(), "log");
+  }
+
+  private LogDisk(Path dataDir, String name) {
+    this.dataDir = dataDir;
+    this.root = dataDir.resolve(name);
+    this.group = root.resolve(GROUP.getUuid().toString());
+    this.current = group.resolve("current");
+    this.snapshots = new Snapshots(group.resolve("sm"));
+  }
+
+  public Path root() {
+    return root;
+  }
+
+  public Snapshots snapshots() {
+    return snapshots;
+  }
+
+  public long freeBytes() throws IOException {
+    return Files.createDirectories(dataDir).toFile().getUsableSpace();
+  }
+
+  /** Reads and checks every file. Damaged files stay where they are until there are better. */
+  public Contents inspect() {
+    try {
+      return Files.exists(root) ? read() : Contents.EMPTY;
+    } catch (IOException | RuntimeException e) {
+      LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString());
+      return Contents.EMPTY;
+    }
+  }
+
+  private Contents read() throws IOException {
+    if (snapshots.latest().isEmpty()) {
+      if (Durable.children(current).stream()
+          .anyMatch(file -> file.getFileName().toString().startsWith("log_"))) {
+        throw new IOException("it has entries but no snapshot");
+      }
+      return Contents.EMPTY;
+    }
+    Snapshots.Snapshot snapshot = snapshots.latest().orElseThrow();
+    snapshots.verify(snapshot);
+    Properties meta = new Properties();
+    try (Reader in = Files.newBufferedReader(current.resolve("raft-meta"))) {
+      meta.load(in);
+    }
+    AtomicReference<Position> last = new AtomicReference<>(snapshot.position());
+    AtomicReference<LogEntryProto> members =
+        new AtomicReference<>(
+            LogEntryProto.parseFrom(Files.readAllBytes(current.resolve("raft-meta.conf"))));
+    if (!meta.containsKey("votedFor")
+        || members.get().getConfigurationEntry().getPeersCount() < 1) {
+      throw new IOException("its vote or its members are missing");
+    }
+    replay(
+        entry -> {
+          last.set(new Position(entry.getTerm(), entry.getIndex()));
+          if (entry.hasConfigurationEntry() && entry.getIndex() > members.get().getIndex()) {
+            members.set(entry);
+          }
+        });
+    return new Contents(
+        Long.parseLong(Files.readString(root.resolve("era")).strip()),
+        Math.max(Long.parseLong(meta.getProperty("term")), last.get().term()),
+        last.get(),
+        Roster.of(LogProtoUtils.toRaftConfiguration(members.get())));
+  }
+
+  /** Gives every entry after the latest snapshot, committed or not. */
+  public void replay(Consumer<LogEntryProto> reader) throws IOException {
+    Segments.read(current, snapshots.latest().orElseThrow().position().index(), reader);
+  }
+
+  /** Starts over with no entries, ready to be sent a history. */
+  public void reset(long era) throws IOException {
+    setAside();
+    Files.createDirectories(current);
+    Files.createDirectories(group.resolve("sm"));
+    Durable.write(root.resolve("era"), (era + "\n").getBytes(UTF_8));
+    Durable.syncTree(root);
+    Durable.sync(dataDir);
+  }
+
+  /** Moves to a term in which this node may have voted, and so never will again. */
+  public void enterTerm(long term) throws IOException {
+    String meta = "term=" + term + "\nvotedFor=" + NOBODY + "\n";
+    Durable.write(current.resolve("raft-meta"), meta.getBytes(UTF_8));
+  }
+
+  /** Begins a new history from a state, and only then sets the old one aside. */
+  public void found(long era, Position start, Roster roster, Snapshots.Saver state)
+      throws IOException {
+    LogDisk draft = new LogDisk(dataDir, "log.draft");
+    Durable.delete(draft.root);
+    draft.reset(era);
+    draft.enterTerm(start.term());
+    LogEntryProto members =
+        LogEntryProto.newBuilder()
+            .setTerm(start.term())
+            .setIndex(start.index())
+            .setConfigurationEntry(
+                RaftConfigurationProto.newBuilder()
+                    .addAllPeers(ProtoUtils.toRaftPeerProtos(roster.votingPeers()))
+                    .addAllListeners(ProtoUtils.toRaftPeerProtos(roster.listeningPeers())))
+            .build();
+    Durable.write(draft.current.resolve("raft-meta.conf"), members.toByteArray());
+    draft.snapshots.take(start, state);
+    setAside();
+    Durable.move(draft.root, root);
+  }
+
+  /** Ratis never removes what an interrupted transfer leaves behind. */
+  public void dropUnfinishedTransfers() throws IOException {
+    Durable.delete(group.resolve("tmp"));
+  }
+
+  private void setAside() throws IOException {
+    dropUnfinishedTransfers();
+    boolean holdsData =
+        snapshots.latest().isPresent()
+            || Durable.children(current).stream()
+                .anyMatch(file -> file.getFileName().toString().startsWith("log_"));
+    if (!holdsData) {
+      Durable.delete(root);
+      return;
+    }
+    Path aside = Files.createDirectories(dataDir.resolve("set-aside"));
+    List<Path> earlier = Durable.children(aside);
+    for (Path old : earlier.subList(0, Math.max(0, earlier.size() - KEPT_ASIDE + 1))) {
+      Durable.delete(old);
+    }
+    Path target = aside.resolve(Long.toString(System.currentTimeMillis()));
+    Durable.move(root, target);
+    LOG.warn("Set the old log aside in {}", target);
+  }
+}

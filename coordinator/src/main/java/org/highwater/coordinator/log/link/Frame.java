@@ -1,0 +1,38 @@
+package org.highwater.coordinator.log.link;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+
+/**
+ * On the wire: length (4 bytes), kind (1), call (8), era (8), body.
+ *
+ * @param call pairs a reply with its request
+ * @param era the history that the sender belongs to
+ */
+record Frame(Kind kind, long call, long era, byte[] body) {
+  private static final int HEADER_BYTES = 17;
+  private static final int MAX_BYTES = 32 << 20;
+  private static final Kind[] KINDS = Kind.values();
+
+  static ChannelHandler splitter() {
+    return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, 4, 0, 4);
+  }
+
+  static Frame read(ByteBuf in) {
+    Kind kind = KINDS[in.readByte()];
+    long call = in.readLong();
+    long era = in.readLong();
+    byte[] body = new byte[in.readableBytes()];
+    in.readBytes(body);
+    return new Frame(kind, call, era, body);
+  }
+
+  ByteBuf encode() {
+    ByteBuf header = Unpooled.buffer(4 + HEADER_BYTES);
+    header.writeInt(HEADER_BYTES + body.length).writeByte(kind.ordinal());
+    header.writeLong(call).writeLong(era);
+    return Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(body));
+  }
+}

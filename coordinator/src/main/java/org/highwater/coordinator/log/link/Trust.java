@@ -1,0 +1,35 @@
+package org.highwater.coordinator.log.link;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.function.Predicate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.highwater.wire.tls.Credentials;
+import org.highwater.wire.tls.Identity;
+
+/** Who may talk to the log: coordinators whose certificates are not revoked. */
+public record Trust(SslContext server, SslContext client, Predicate<BigInteger> revoked) {
+  public static Trust of(Credentials credentials, Predicate<BigInteger> revoked)
+      throws IOException {
+    return new Trust(credentials.serverContext(), credentials.clientContext(), revoked);
+  }
+
+  Identity identify(Channel channel) throws SSLPeerUnverifiedException {
+    Identity peer = Identity.of(channel.pipeline().get(SslHandler.class).engine().getSession());
+    check(peer);
+    return peer;
+  }
+
+  /** Called for every frame, so that a revocation also ends connections that are open. */
+  void check(Identity peer) throws SSLPeerUnverifiedException {
+    if (peer.role() != Identity.Role.COORDINATOR) {
+      throw new SSLPeerUnverifiedException(peer.name() + " is not a coordinator");
+    }
+    if (revoked.test(peer.serial())) {
+      throw new SSLPeerUnverifiedException("the certificate of " + peer.name() + " is revoked");
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package org.highwater.coordinator.log.recovery;
+
+import java.util.List;
+
+/** What a starting coordinator may do, given a poll. */
+public sealed interface Verdict {
+  /** Nothing yet. The reason completes the sentence "waiting for ...". */
+  record Wait(String reason) implements Verdict {}
+
+  /** Form a new cluster. */
+  record Found() implements Verdict {}
+
+  /**
+   * Start Raft.
+   *
+   * @param term to start in, without voting in it
+   * @param floor until caught up, elect only a log that reaches this
+   * @param reliedOn the deaths that stood in for absent voters
+   */
+  record Admit(long era, long term, Position floor, Roster roster, List<Testimony> reliedOn)
+      implements Verdict {}
+}
