@@ -55,6 +55,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Limits limits;
   private final StreamMeters meters;
+  private volatile int port;
 
   private ApiServer(Backend backend) {
     this.backend = backend;
@@ -80,6 +81,11 @@ public final class ApiServer implements AutoCloseable {
     }
   }
 
+  /** The configured one, unless that is 0. */
+  public int port() {
+    return port;
+  }
+
   @Override
   public void close() {
     join(vertx.close());
@@ -91,12 +97,15 @@ public final class ApiServer implements AutoCloseable {
   private Future<?> listen(Context loop) {
     Streams streams = new Streams(loop, backend, limits, diskReaders, meters);
     Dispatcher dispatcher = new Dispatcher(backend, new Gate(backend, limits), workers);
+    // To Vert.x, -1 means one free port for all loops, and 0 one for each.
+    int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();
     return vertx
         .createHttpServer(options())
         .exceptionHandler(
             failure -> backend.metrics().counter("highwater.api.failed.connections").increment())
         .requestHandler(dispatcher.router(vertx, Endpoints.of(backend, streams)))
-        .listen(config.listen().getPort(), config.listen().getAddress().getHostAddress());
+        .listen(asked, config.listen().getAddress().getHostAddress())
+        .onSuccess(server -> port = server.actualPort());
   }
 
   private HttpServerOptions options() {

@@ -5,9 +5,11 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +41,7 @@ public final class Store implements AutoCloseable {
   }
 
   private final Path directory;
+  private final FileChannel ownership;
   private final Counter writeRetries;
 
   /** Using a RocksDB that another thread closes would crash the process. */
@@ -55,7 +58,13 @@ public final class Store implements AutoCloseable {
         Counter.builder("highwater.store.write.retries")
             .description("Writes that failed and were tried again, as on a full disk")
             .register(metrics);
-    reopen(List.of());
+    ownership = claim(directory);
+    try {
+      reopen(List.of());
+    } catch (IOException e) {
+      ownership.close();
+      throw e;
+    }
     Gauge.builder("highwater.store.size", this::sizeOnDisk)
         .description("Answers and the audit log on disk")
         .baseUnit("bytes")
@@ -134,14 +143,26 @@ public final class Store implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     closed = true;
     open.writeLock().lock();
-    try {
+    try (ownership) {
       closeDatabase();
     } finally {
       open.writeLock().unlock();
     }
+  }
+
+  /** Or a coordinator that is started twice by mistake would wipe the running one's store. */
+  private static FileChannel claim(Path directory) throws IOException {
+    Path lock = directory.toAbsolutePath().resolveSibling(directory.getFileName() + ".lock");
+    Files.createDirectories(lock.getParent());
+    FileChannel file = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (file.tryLock() == null) {
+      file.close();
+      throw new IOException(lock.getParent() + " is in use by another coordinator");
+    }
+    return file;
   }
 
   private static Void writeOnce(Database db, Changes changes) throws RocksDBException {

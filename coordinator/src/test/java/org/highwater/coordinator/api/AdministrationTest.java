@@ -1,0 +1,92 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.api.Node.ADMIN;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.highwater.coordinator.api.Node.Response;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.catalog.Member;
+import org.junit.jupiter.api.Test;
+
+class AdministrationTest extends TwoNodes {
+  @Test
+  void theOpenApiDocumentHasExactlyTheRealEndpointsAndRoles() {
+    List<String> documented = new ArrayList<>();
+    for (var path : a.get("/openapi.json").json().get("paths").properties()) {
+      for (var operation : path.getValue().properties()) {
+        if (operation.getValue().has("operationId")) {
+          String role = operation.getValue().path("x-role").asText("null");
+          documented.add(operation.getKey() + " " + path.getKey() + " " + role);
+        }
+      }
+    }
+    assertThat(documented)
+        .containsExactlyInAnyOrderElementsOf(
+            Endpoints.of(a.backend, null).stream()
+                .map(one -> one.method() + " " + one.path() + " " + one.role())
+                .map(line -> line.toLowerCase(Locale.ROOT))
+                .toList());
+  }
+
+  @Test
+  void switchesCoordinatorsAndRevocationsReachTheCatalog() {
+    String member =
+        """
+        {"log": "h:4", "peer": "h:5", "switches": "h:6", "api": "https://h:7/", "voter": false}""";
+    a.send(ADMIN, "PUT", "/v1/devices/16-19,30", null);
+    assertThat(b.send(ADMIN, "DELETE", "/v1/devices/3", null).text("enrolled"))
+        .isEqualTo("0-2,4-19,30");
+    assertThat(a.send(ADMIN, "PUT", "/v1/coordinators/c", member).status()).isEqualTo(200);
+    a.send(ADMIN, "PUT", "/v1/revocations/0A:FF", null);
+    assertThat(b.get("/v1/revocations").json().at("/serials/0").asText()).isEqualTo("aff");
+
+    Catalog catalog = b.backend.ledger().catalog();
+    assertThat(catalog.plan().switches()).isEqualTo(20);
+    assertThat(catalog.revokedSerials()).containsExactly(BigInteger.valueOf(0xaff));
+    assertThat(catalog.members())
+        .contains(new Member("c", "h:4", "h:5", "h:6", "https://h:7", false));
+    assertThat(b.get("/v1/status").json().get("coordinators")).hasSize(2);
+    assertThat(a.send(ADMIN, "DELETE", "/v1/coordinators/a", null).status()).isEqualTo(409);
+    assertThat(a.send(ADMIN, "DELETE", "/v1/coordinators/c", null).json().get("coordinators"))
+        .hasSize(1);
+    assertThat(a.send(ADMIN, "PUT", "/v1/coordinators/c", member.replace("h:5", "h")).text("field"))
+        .isEqualTo("peer");
+    assertThat(a.send(ADMIN, "PUT", "/v1/devices/9-3", null).status()).isEqualTo(400);
+  }
+
+  @Test
+  void listsDevices() {
+    assertThat(a.get("/v1/devices").json().get("devices")).hasSize(2);
+    assertThat(a.get("/v1/devices/1").json().findValuesAsText("connected"))
+        .containsExactly("false");
+  }
+
+  @Test
+  void aBackupBringsQueriesAndTokensIntoANewCluster() throws IOException {
+    String ana = a.issue("\"owner\": \"ana\", \"role\": \"operator\"").text("token");
+    long oldFirst = 0;
+    for (int i = 0; i < 30; i++) {
+      oldFirst = a.submit().number("first_epoch");
+    }
+    String backup = b.get("/v1/backup").raw().body();
+    assertThat(backup.length()).isGreaterThan(PLAIN.maxRequestBytes());
+    assertThat(a.send(ADMIN, "POST", "/v1/restore", backup).status()).isEqualTo(409);
+    passEpochs(10);
+
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      String damaged = backup.replace("\"data\":\"", "\"data\":\"AAAA");
+      assertThat(fresh.send(ADMIN, "POST", "/v1/restore", damaged).status()).isEqualTo(400);
+      Response restored = fresh.send(ADMIN, "POST", "/v1/restore", backup);
+      assertThat(restored.number("queries")).isEqualTo(30);
+      Response query = fresh.send(ana, "GET", "/v1/queries/q-30", null);
+      assertThat(query.text("name")).isEqualTo("big");
+      assertThat(query.number("first_epoch")).isEqualTo(restored.number("first_epoch"));
+      assertThat(fresh.get("/v1/queries/q-30/answers/" + oldFirst).status()).isEqualTo(410);
+    }
+  }
+}

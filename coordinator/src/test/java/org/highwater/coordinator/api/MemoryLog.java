@@ -1,0 +1,85 @@
+package org.highwater.coordinator.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.highwater.coordinator.log.ReplicatedLog;
+import org.highwater.coordinator.log.ReplicatedState;
+
+/**
+ * One node's view of a list of commands that all nodes share. It is as awkward as the interface
+ * allows: it applies only its own commands' worth until asked to catch up, and each of them twice.
+ */
+final class MemoryLog implements ReplicatedLog {
+  private final List<byte[]> committed;
+  private final ReplicatedState state;
+  private int applied;
+
+  volatile boolean cutOff;
+
+  /** This many appends commit, and then report failure. */
+  volatile int repliesToLose;
+
+  MemoryLog(List<byte[]> committed, ReplicatedState state) {
+    this.committed = committed;
+    this.state = state;
+  }
+
+  @Override
+  public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
+    if (cutOff) {
+      return CompletableFuture.failedFuture(new TimeoutException());
+    }
+    synchronized (committed) {
+      committed.add(command);
+      committed.add(command);
+      byte[] reply = applyAll();
+      if (repliesToLose > 0) {
+        repliesToLose--;
+        return CompletableFuture.failedFuture(new TimeoutException());
+      }
+      return CompletableFuture.completedFuture(reply);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp(Duration timeout) {
+    if (cutOff) {
+      return CompletableFuture.failedFuture(new TimeoutException());
+    }
+    applyAll();
+    return CompletableFuture.completedFuture(null);
+  }
+
+  byte[] applyAll() {
+    synchronized (committed) {
+      byte[] reply = null;
+      for (; applied < committed.size(); applied++) {
+        reply = state.apply(applied, committed.get(applied));
+      }
+      return reply;
+    }
+  }
+
+  @Override
+  public boolean recovered() {
+    return true;
+  }
+
+  @Override
+  public boolean inTouch() {
+    return !cutOff;
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return Optional.of("a");
+  }
+
+  @Override
+  public Optional<String> waitingFor() {
+    return cutOff ? Optional.of("a majority") : Optional.empty();
+  }
+}

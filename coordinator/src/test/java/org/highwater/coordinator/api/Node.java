@@ -1,0 +1,152 @@
+package org.highwater.coordinator.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.admit.Admission;
+import org.highwater.coordinator.admit.AdmissionSettings;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.coordinator.config.ApiConfig;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.ledger.Clerk;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.Proposals;
+import org.highwater.coordinator.ledger.Upkeep;
+import org.highwater.coordinator.store.Store;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+
+/** The real API, admission, ledger and store of one coordinator, over a log in memory. */
+final class Node implements AutoCloseable {
+  static final String ADMIN = "the-first-token";
+  static final String NEIGHBOUR = "http://127.0.0.1:1";
+  static final String QUERY =
+      """
+      {"name": "big", "key": ["dst_ip/24"], "measure": "bytes",
+       "threshold": {"share": 0.05}, "epsilon": 0.2}""";
+  static final JsonMapper JSON = new JsonMapper();
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  record Response(HttpResponse<String> raw, JsonNode json) {
+    int status() {
+      return raw.statusCode();
+    }
+
+    String text(String field) {
+      return json.path(field).asText();
+    }
+
+    long number(String field) {
+      return json.required(field).asLong();
+    }
+
+    String header(String name) {
+      return raw.headers().firstValue(name).orElse(null);
+    }
+  }
+
+  private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+  private final Store store;
+  private final ApiServer server;
+  private final Proposals proposals;
+  final MemoryLog log;
+  final Upkeep upkeep;
+  final Backend backend;
+
+  Node(Path directory, String name, List<byte[]> committed, StillFleet fleet, ApiConfig api)
+      throws IOException {
+    CoordinatorConfig config =
+        new CoordinatorConfig(
+            name,
+            directory,
+            null,
+            null,
+            List.of(new Member("a", "h:1", "h:2", "h:3", NEIGHBOUR, true)),
+            DeviceSet.parse("0-15"),
+            Secrets.sha256(ADMIN),
+            api,
+            60,
+            AdmissionSettings.withHeadroom(2));
+    PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    store = new Store(directory.resolve(name), metrics);
+    Ledger ledger = new Ledger(store, metrics);
+    log = new MemoryLog(committed, ledger);
+    proposals = new Proposals(ledger, log, fleet::clusterTimeMs, timer, metrics);
+    upkeep = new Upkeep(config, ledger, log, fleet::clusterTimeMs);
+    upkeep.run();
+    Clerk clerk = new Clerk(log, fleet::clusterTimeMs, timer, metrics);
+    Admission admission = Admission.start(config.admission(), fleet, ledger::catalog);
+    backend = new Backend(config, ledger, log, clerk, fleet, admission, metrics);
+    server = ApiServer.start(backend);
+  }
+
+  int port() {
+    return server.port();
+  }
+
+  void publish(List<Answer> answers) {
+    proposals.propose(answers).join();
+  }
+
+  Response get(String path) {
+    return send(ADMIN, "GET", path, null);
+  }
+
+  Response submit() {
+    return send(ADMIN, "POST", "/v1/queries", QUERY);
+  }
+
+  /** Returns the reply with the secret. */
+  Response issue(String fields) {
+    return send(ADMIN, "POST", "/v1/tokens", "{" + fields + "}");
+  }
+
+  Response send(String token, String method, String path, String body, String... headers) {
+    URI uri = URI.create("http://127.0.0.1:" + port() + path);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri)
+            .timeout(Duration.ofSeconds(60))
+            .method(method, body == null ? BodyPublishers.noBody() : BodyPublishers.ofString(body));
+    if (token != null) {
+      request.header("Authorization", "Bearer " + token);
+    }
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    HttpResponse<String> raw = HTTP.sendAsync(request.build(), BodyHandlers.ofString()).join();
+    String type = raw.headers().firstValue("Content-Type").orElse("");
+    if (!type.endsWith("json")) {
+      return new Response(raw, JSON.missingNode());
+    }
+    try {
+      JsonNode json = JSON.readTree(raw.body());
+      OpenApiCheck.check(method, uri.getPath(), raw.statusCode(), type, json);
+      return new Response(raw, json);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+    backend.admission().close();
+    timer.shutdownNow();
+    store.close();
+  }
+}

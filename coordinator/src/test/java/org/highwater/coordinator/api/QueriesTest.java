@@ -1,0 +1,128 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.api.Node.ADMIN;
+import static org.highwater.coordinator.api.Node.QUERY;
+import static org.highwater.coordinator.ledger.Samples.answer;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.highwater.coordinator.api.Node.Response;
+import org.highwater.core.json.AnswerJson;
+import org.junit.jupiter.api.Test;
+
+class QueriesTest extends TwoNodes {
+  private static final String TEXT =
+      "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%";
+
+  @Test
+  void aRetryGetsTheSame201AnywhereEvenAfterACancel() {
+    Response first = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
+    assertThat(first.status()).isEqualTo(201);
+    passEpochs(3);
+    Response behind = b.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
+    Response cancelled = a.send(ADMIN, "DELETE", first.header("Location"), null);
+    Response later = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
+    assertThat(behind.raw().body()).isEqualTo(first.raw().body()).isEqualTo(later.raw().body());
+
+    passEpochs(3);
+    assertThat(b.send(ADMIN, "DELETE", "/v1/queries/q-1", null).json()).isEqualTo(cancelled.json());
+    assertThat(b.get("/v1/queries").json().get("queries")).hasSize(1);
+    assertThat(b.get("/v1/queries?state=standing").json().get("queries")).isEmpty();
+    assertThat(b.get("/v1/queries/q-1").text("state")).isEqualTo("cancelled");
+    String other = QUERY.replace("0.2", "0.3");
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", other, "Idempotency-Key", "k").status())
+        .isEqualTo(409);
+  }
+
+  @Test
+  void aLostReplyIsRetriedWithoutSavingTwiceAndTwoAreA503() {
+    a.log.repliesToLose = 1;
+    assertThat(a.submit().text("id")).isEqualTo("q-1");
+    assertThat(b.get("/v1/queries").json().get("queries")).hasSize(1);
+    a.log.repliesToLose = 2;
+    Response unknown = a.submit();
+    assertThat(unknown.status()).isEqualTo(503);
+    assertThat(unknown.text("detail")).contains("not known whether");
+  }
+
+  @Test
+  void aCoordinatorThatIsBehindNeverSays404() {
+    long epoch = a.submit().number("first_epoch");
+    String path = "/v1/queries/q-1/answers/";
+    a.publish(List.of(answer(1, epoch, 0, "0-14")));
+    assertThat(b.get(path + epoch).raw().body().getBytes(StandardCharsets.UTF_8))
+        .isEqualTo(AnswerJson.write(answer(1, epoch, 0, "0-14")));
+    assertThat(b.get(path + (epoch + 1)).status()).isEqualTo(404);
+    assertThat(b.get("/v1/queries/q-2").status()).isEqualTo(404);
+
+    b.log.cutOff = true;
+    a.publish(List.of(answer(1, epoch + 1, 0, "0-14")));
+    a.submit();
+    assertThat(b.get(path + epoch).status()).isEqualTo(200);
+    assertThat(
+            List.of(
+                b.get(path + (epoch + 1)),
+                b.get(path + epoch + "?revision=latest"),
+                b.get("/v1/queries/q-2/answers/" + epoch),
+                b.get("/v1/queries"),
+                b.get("/readyz"),
+                b.submit()))
+        .allSatisfy(response -> assertThat(response.status()).isEqualTo(503));
+    assertThat(b.get("/v1/status").text("waiting_for")).isEqualTo("a majority");
+  }
+
+  @Test
+  void revisionsHistoryAndRetention() {
+    long epoch = a.submit().number("first_epoch");
+    String path = "/v1/queries/q-1/answers";
+    a.publish(
+        List.of(
+            answer(1, epoch, 0, "0-14"),
+            answer(1, epoch + 1, 0, "0-15"),
+            answer(1, epoch, 1, "0-15")));
+    assertThat(b.get(path + "/" + epoch).number("revision")).isZero();
+    assertThat(b.get(path + "/" + epoch + "?revision=latest").number("revision")).isOne();
+    assertThat(b.get(path + "/" + epoch + "?revision=2").status()).isEqualTo(404);
+    assertThat(b.get(path + "/" + epoch + "?revision=-1").text("field")).isEqualTo("revision");
+    assertThat(b.get(path + "?revision=latest").json().findValuesAsText("revision"))
+        .containsExactly("1", "0");
+    assertThat(b.get(path + "?from_epoch=0&to_epoch=" + epoch).json().get("answers")).hasSize(1);
+
+    passEpochs(20);
+    b.log.applyAll();
+    assertThat(b.get(path + "/" + epoch).status()).isEqualTo(410);
+  }
+
+  @Test
+  void takesTextAndPointsAtItsMistakes() throws Exception {
+    Response plain = a.send(ADMIN, "POST", "/v1/queries", TEXT, "Content-Type", "text/plain");
+    assertThat(plain.json().at("/query/measure/distinct/0").asText()).isEqualTo("dst_ip");
+    String wrapped = Json.object().put("text", TEXT).put("name", "wide").toString();
+    Response explained = a.send(ADMIN, "POST", "/v1/queries/explain", wrapped);
+    assertThat(explained.text("verdict")).isEqualTo("fits");
+    assertThat(explained.json().at("/query/name").asText()).isEqualTo("wide");
+    assertThat(a.get("/v1/queries").json().get("queries")).hasSize(1);
+
+    String typo = TEXT.replace("src_ip", "src_pi");
+    Response wrong = a.send(ADMIN, "POST", "/v1/queries", typo, "Content-Type", "text/plain");
+    assertThat(wrong.number("column")).isEqualTo(8);
+    assertThat(wrong.text("suggestion")).contains("src_ip");
+  }
+
+  @Test
+  void badRequestsGetProblemDocuments() {
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", QUERY.replace("0.2", "1")).text("field"))
+        .isEqualTo("epsilon");
+    for (String body : List.of("", "{", "[]", "null", "{\"text\": 1}")) {
+      assertThat(a.send(ADMIN, "POST", "/v1/queries", body).status()).as(body).isEqualTo(400);
+    }
+    String form = "application/x-www-form-urlencoded";
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", QUERY, "Content-Type", form).status())
+        .isEqualTo(201);
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", " ".repeat(500_000)).status()).isEqualTo(413);
+    assertThat(a.send(ADMIN, "PUT", "/v1/queries", "").header("Allow")).isEqualTo("POST, GET");
+    assertThat(a.send(ADMIN, "DELETE", "/v1/queries/nothing", null).status()).isEqualTo(404);
+    assertThat(a.get("/v1/nothing").status()).isEqualTo(404);
+  }
+}

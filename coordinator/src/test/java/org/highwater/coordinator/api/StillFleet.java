@@ -1,0 +1,34 @@
+package org.highwater.coordinator.api;
+
+import java.util.List;
+import java.util.Map;
+import org.highwater.coordinator.catalog.Fleet;
+import org.highwater.core.flow.SwitchCensus;
+
+/** An idle network, whose time moves only when a test moves it. */
+final class StillFleet implements Fleet {
+  volatile long nowMs = 1_800_000_000_000L;
+
+  @Override
+  public List<Device> devices() {
+    SwitchCensus census = new SwitchCensus(0, 1, 1, 0, 0, 0, List.of(), 10, 5, 90, 0, 0, 1);
+    return List.of(
+        new Device(0, true, "a", 3, 10, 8_000, 1_000, census, Map.of("resends", 2L)),
+        new Device(1, false, null, 0, 0, 0, 0, null, Map.of()));
+  }
+
+  @Override
+  public List<Peer> peers() {
+    return List.of(new Peer("a", true, 0, 1));
+  }
+
+  @Override
+  public List<SwitchCensus> recentCensus() {
+    return List.of();
+  }
+
+  @Override
+  public long clusterTimeMs() {
+    return nowMs;
+  }
+}

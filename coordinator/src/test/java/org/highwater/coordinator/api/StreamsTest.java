@@ -1,0 +1,121 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.api.Node.ADMIN;
+import static org.highwater.coordinator.ledger.Samples.answer;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.highwater.coordinator.api.Follower.Event;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StreamsTest extends TwoNodes {
+  private long first;
+
+  @BeforeEach
+  void submitThree() {
+    for (int i = 0; i < 3; i++) {
+      first = a.submit().number("first_epoch");
+    }
+  }
+
+  @Test
+  void resumesWithoutAGapOnACoordinatorThatIsBehind() throws IOException {
+    List<String> expected = new ArrayList<>(publish(first, 1));
+    try (Follower atA = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
+      expected.addAll(publish(first + 1, 1));
+      List<Event> seen = atA.take(4);
+      try (Follower atB = new Follower(b, ADMIN, "from_epoch=" + (first + 9), seen.get(3).id())) {
+        expected.addAll(publish(first + 2, 1));
+        b.log.applyAll();
+        List<Event> rest = atB.take(5);
+        assertThat(rest).isEqualTo(atA.take(5));
+        seen.addAll(rest);
+      }
+      assertThat(seen).extracting(Event::data).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void narrowsByQueryAndEpochEvenIfEpochsWerePublishedOutOfOrder() throws IOException {
+    List<String> third = publish(first + 2, 1);
+    publish(first, 1);
+    List<String> second = publish(first + 1, 1);
+    for (String queries : List.of("query=q-1,q-3", "query=q-1&query=q-3")) {
+      try (Follower follower =
+          new Follower(b, ADMIN, queries + "&from_epoch=" + (first + 1), null)) {
+        assertThat(follower.take(4))
+            .extracting(Event::data)
+            .containsExactly(third.get(0), third.get(2), second.get(0), second.get(2));
+      }
+    }
+    assertThat(b.get("/v1/answers/stream?query=q-4").status()).isEqualTo(404);
+  }
+
+  @Test
+  void aClientThatStopsReadingHoldsUpNobodyAndMissesNothing() throws IOException {
+    try (Follower stalled = new Follower(a, ADMIN, "", null);
+        Follower live = new Follower(a, ADMIN, "", null)) {
+      List<Integer> expected = new ArrayList<>();
+      // About 55 MB: more than the socket's buffers and the ledger's memory together.
+      for (int epoch = 0; epoch < 100; epoch++) {
+        List<String> published = publish(first + epoch, 2_000);
+        assertThat(live.take(3)).extracting(Event::data).isEqualTo(published);
+        published.forEach(json -> expected.add(json.hashCode()));
+      }
+      for (int hash : expected) {
+        assertThat(stalled.take(1).get(0).data().hashCode()).isEqualTo(hash);
+      }
+    }
+    assertThat(a.backend.metrics().counter("highwater.streams.stalls").count()).isPositive();
+    assertThat(a.backend.metrics().counter("highwater.streams.disk.reads").count()).isPositive();
+  }
+
+  @Test
+  void commentsComeOnlyWhileInTouch() throws Exception {
+    b.log.cutOff = true;
+    try (Follower silent = new Follower(b, ADMIN, "from_epoch=" + first, null);
+        Follower healthy = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
+      for (int i = 0; i < 4; i++) {
+        assertThat(healthy.line()).startsWith(":");
+        assertThat(healthy.line()).isEmpty();
+      }
+      assertThat(silent.hasInput()).isFalse();
+      b.log.cutOff = false;
+      assertThat(silent.line()).startsWith(":");
+    }
+  }
+
+  @Test
+  void aPositionThatCannotBeResumedIsRefused() throws IOException {
+    publish(first, 1);
+    long last = a.backend.ledger().answers().lastPosition();
+    passEpochs(20);
+    assertThat(resumeAfter(last - 1)).isEqualTo(410);
+    assertThat(resumeAfter(last)).isEqualTo(200);
+    assertThat(resumeAfter(last + 1)).isEqualTo(400);
+  }
+
+  private int resumeAfter(long position) throws IOException {
+    try (Follower follower = new Follower(a, ADMIN, "", position)) {
+      return follower.status;
+    }
+  }
+
+  private List<String> publish(long epoch, int keys) {
+    List<Answer> answers =
+        LongStream.rangeClosed(1, 3)
+            .mapToObj(query -> answer(query, epoch, 0, "0-15", keys))
+            .toList();
+    a.publish(answers);
+    return answers.stream()
+        .map(answer -> new String(AnswerJson.write(answer), StandardCharsets.UTF_8))
+        .toList();
+  }
+}

@@ -1,0 +1,53 @@
+package org.highwater.coordinator.api;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.coordinator.config.ApiConfig;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two coordinators. Each lags behind what the other commits until it asks to catch up. */
+@Timeout(120)
+abstract class TwoNodes {
+  static final int REQUESTS_PER_SECOND = 10;
+  static final int STREAMS_PER_TOKEN = 2;
+  static final ApiConfig PLAIN =
+      new ApiConfig(
+          new InetSocketAddress("127.0.0.1", 0),
+          null,
+          null,
+          4_096,
+          REQUESTS_PER_SECOND,
+          STREAMS_PER_TOKEN);
+
+  @TempDir Path directory;
+  final StillFleet fleet = new StillFleet();
+  Node a;
+  Node b;
+
+  @BeforeEach
+  void start() throws IOException {
+    List<byte[]> committed = new ArrayList<>();
+    a = new Node(directory, "a", committed, fleet, PLAIN);
+    b = new Node(directory, "b", committed, fleet, PLAIN);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    a.close();
+    b.close();
+  }
+
+  void passEpochs(int count) {
+    for (int i = 0; i < count; i++) {
+      fleet.nowMs += Epochs.LENGTH_MS;
+      a.upkeep.run();
+    }
+  }
+}
