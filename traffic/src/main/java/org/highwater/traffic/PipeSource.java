@@ -151,7 +151,7 @@ final class PipeSource implements RecordSource {
   }
 
   private void enqueue(RecordBatch batch, int row) {
-    while (!closed && !queue.offer(0, batch, row)) {
+    while (!closed && !queue.offer(0, false, batch, row)) {
       try {
         wait();
       } catch (InterruptedException e) {

@@ -1,17 +1,15 @@
 package org.highwater.traffic;
 
-import inet.ipaddr.IPAddress;
-import inet.ipaddr.IPAddressString;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.export.Protocol;
@@ -98,15 +96,11 @@ public final class Sources {
   }
 
   private static Prefix prefix(String text) {
-    IPAddress address =
-        text.matches("(([0-9]+\\.){3}[0-9]+|.*:[0-9a-fA-F:.]*)(/[0-9]+)?")
-            ? new IPAddressString(text).getAddress()
-            : null;
-    refuse(address == null, "the exporter " + text + " is not an address or prefix");
-    BigInteger value = address.getValue();
-    int length = address.isPrefixed() ? address.getPrefixLength() : address.getBitCount();
-    return new Prefix(
-        address.isIPv6(), value.shiftRight(64).longValue(), value.longValue(), length);
+    return Prefixes.parse(text)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the exporter " + text + " is not an address or prefix"));
   }
 
   private static void refuse(boolean wrong, String problem) {

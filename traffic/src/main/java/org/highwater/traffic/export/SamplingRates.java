@@ -70,10 +70,9 @@ final class SamplingRates {
 
   private static int stated(Template template, byte[] bytes, int at) {
     long taken = template.value(Element.PACKET_INTERVAL, bytes, at);
-    if (taken != 0) {
-      return template.has(Element.PACKET_SPACE)
-          ? oneIn(taken, taken + template.value(Element.PACKET_SPACE, bytes, at))
-          : UNUSABLE_RATE;
+    // Cisco sends an interval without a space beside the size and population that it means.
+    if (taken != 0 && template.has(Element.PACKET_SPACE)) {
+      return oneIn(taken, taken + template.value(Element.PACKET_SPACE, bytes, at));
     }
     taken = template.value(Element.SAMPLE_SIZE, bytes, at);
     if (taken != 0) {

@@ -151,27 +151,36 @@ public final class IpfixDecoder implements StreamDecoder {
   }
 
   private void readRecords(RecordBatch batch) {
-    int lastStart = setEnd - template.shortestRecord();
-    int record = at;
-    while (record <= lastStart && !batch.isFull()) {
-      int end = template.locate(bytes, record, setEnd);
-      long timeMs = template.value(Element.END_MS, bytes, record);
-      if (timeMs < 0 || timeMs > MAX_TIME_MS) {
-        throw new Damage(record, "a record's time is out of range");
-      }
-      if (timeMs >= skipBeforeMs) {
-        skipBeforeMs = 0;
-        if (edges == EdgeInterfaces.ALL || entersAtEdge(record)) {
-          template.append(bytes, record, timeMs, batch);
-        } else {
-          counters.add(Counter.RECORDS_NOT_EDGE);
-        }
-      }
-      record = end;
+    FixedLayout fixed = template.fixed;
+    if (fixed != null && skipBeforeMs > 0) {
+      at = fixed.skipBefore(skipBeforeMs, bytes, at, setEnd);
+    } else if (fixed != null && edges == EdgeInterfaces.ALL) {
+      at = fixed.append(bytes, at, setEnd, batch);
     }
-    at = record;
-    if (record > lastStart) {
+    if (at + template.shortestRecord() > setEnd) {
       at = setEnd;
+      template = null;
+    } else if (!batch.isFull()) {
+      readRecord(batch);
+    }
+  }
+
+  private void readRecord(RecordBatch batch) {
+    int end = template.locate(bytes, at, setEnd);
+    long timeMs = template.value(Element.END_MS, bytes, at);
+    if (timeMs < 0 || timeMs > MAX_TIME_MS) {
+      throw new Damage(at, "a record's time is out of range");
+    }
+    if (timeMs >= skipBeforeMs) {
+      skipBeforeMs = 0;
+      if (edges.isAll() || entersAtEdge(at)) {
+        template.append(bytes, at, timeMs, batch);
+      } else {
+        counters.add(Counter.RECORDS_NOT_EDGE);
+      }
+    }
+    at = end;
+    if (at == setEnd) {
       template = null;
     }
   }

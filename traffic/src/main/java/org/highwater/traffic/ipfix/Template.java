@@ -20,6 +20,10 @@ public final class Template {
   static final int VARIABLE = 0xffff;
 
   final int id;
+
+  /** Null unless this is a template of the usual kind. */
+  final FixedLayout fixed;
+
   private final boolean options;
   private final int shortestRecord;
   private final int[] word = new int[Element.COUNT];
@@ -58,6 +62,8 @@ public final class Template {
     this.shortestRecord = offset;
     this.elements = varies ? elements : null;
     this.lengths = varies ? lengths : null;
+    boolean usual = !varies && describesTraffic() && has(Element.END_MS) && hasV4() != hasV6();
+    this.fixed = usual ? new FixedLayout(this) : null;
   }
 
   public boolean isOptions() {
@@ -124,11 +130,7 @@ public final class Template {
 
   /** Roughly the bytes of memory that it takes. */
   int weight() {
-    return 600 + (lengths == null ? 0 : 8 * lengths.length);
-  }
-
-  boolean isFixed() {
-    return lengths == null;
+    return 700 + (lengths == null ? 0 : 8 * lengths.length);
   }
 
   boolean hasV4() {

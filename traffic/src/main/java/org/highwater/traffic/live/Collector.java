@@ -46,6 +46,7 @@ public final class Collector {
   private final ExportSink sink = new Sink();
   private long openEpoch;
   private long drainedMs;
+  private long polls;
 
   // Of the datagram being read.
   private long nowMs;
@@ -111,6 +112,7 @@ public final class Collector {
   /** Gives records in the order of their epochs, and in no order within one. */
   public synchronized void poll(RecordBatch batch) {
     queue.poll(openEpoch, batch);
+    polls++;
     notifyAll();
   }
 
@@ -210,7 +212,7 @@ public final class Collector {
     }
 
     private void enqueue(long epoch, RecordBatch one) {
-      while (!queue.offer(epoch, one, 0)) {
+      while (!queue.offer(epoch, epoch > openEpoch, one, 0)) {
         if (!awaitRoom()) {
           counters.add(Counter.RECORDS_QUEUE_FULL);
           log.note(Counter.RECORDS_QUEUE_FULL, sender, nowMs);
@@ -225,9 +227,10 @@ public final class Collector {
       if (!mayWait || queue.lowestLane() > openEpoch) {
         return false;
       }
-      mayWait = false;
       try {
+        long before = polls;
         Collector.this.wait(ROOM_WAIT_MS);
+        mayWait = polls != before;
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }

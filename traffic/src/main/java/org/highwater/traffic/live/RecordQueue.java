@@ -18,12 +18,16 @@ public final class RecordQueue {
     unallocated = Math.max(2, records / RecordBatch.CAPACITY);
   }
 
-  /** Copies one row in, or returns false if there is no room. */
-  public boolean offer(long lane, RecordBatch from, int row) {
+  /**
+   * Copies one row in, or returns false if there is no room.
+   *
+   * @param held the lane cannot be read yet, so must leave room for those that can
+   */
+  public boolean offer(long lane, boolean held, RecordBatch from, int row) {
     ArrayDeque<RecordBatch> batches = lanes.get(lane);
     RecordBatch tail = batches == null ? null : batches.peekLast();
     if (tail == null || tail.isFull()) {
-      if (spare.isEmpty() && unallocated == 0) {
+      if (spare.size() + unallocated <= (held ? 1 : 0)) {
         return false;
       }
       tail = take();

@@ -1,0 +1,319 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.traffic.Ipfix.PLAIN;
+import static org.highwater.traffic.Ipfix.message;
+import static org.highwater.traffic.Ipfix.netflow;
+import static org.highwater.traffic.Ipfix.optionsTemplate;
+import static org.highwater.traffic.Ipfix.plain;
+import static org.highwater.traffic.Ipfix.plainRow;
+import static org.highwater.traffic.Ipfix.set;
+import static org.highwater.traffic.Ipfix.shorts;
+import static org.highwater.traffic.Ipfix.template;
+import static org.highwater.traffic.Octets.big;
+import static org.highwater.traffic.Sflow.RAW_TCP_V4;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.export.Protocol;
+import org.highwater.traffic.live.Collector;
+import org.highwater.traffic.live.CollectorSettings;
+import org.junit.jupiter.api.Test;
+
+/** Times are milliseconds from 0, so epoch 1 is from 5,000 to 10,000. */
+class CollectorTest {
+  private static final InetSocketAddress ROUTER = new InetSocketAddress("192.0.2.1", 999);
+
+  private Protocol protocol = Protocol.FLOWS;
+  private EdgeInterfaces edges = EdgeInterfaces.ALL;
+  private boolean byArrival;
+  private boolean trustSilence;
+  private int samplingRate = 1;
+
+  private Counters counters;
+  private Collector collector;
+  private List<Row> given;
+  private long nowMs;
+
+  private void start() {
+    List<Prefix> allowed = List.of(new Prefix(false, 0, 0xc0000200L, 24));
+    int delayMs = byArrival ? 0 : 2_000;
+    counters = new Counters();
+    collector =
+        new Collector(
+            new CollectorSettings(
+                protocol, allowed, edges, byArrival, delayMs, trustSilence, samplingRate, 1024),
+            counters,
+            0);
+    given = new ArrayList<>();
+    nowMs = 0;
+  }
+
+  /** With an exporter whose next sequence number is 1. */
+  private void startWithExporter() {
+    start();
+    send(100, message(1, 0, PLAIN, set(256, plain(100, 0))));
+    given.clear();
+  }
+
+  private void startSflow() {
+    protocol = Protocol.SFLOW;
+    byArrival = true;
+    samplingRate = 0;
+    start();
+    send(100, Sflow.datagram(0, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4)));
+    send(5_000, Sflow.datagram(1));
+    given.clear();
+  }
+
+  private void runUntil(long untilMs) {
+    RecordBatch batch = new RecordBatch();
+    do {
+      nowMs = Math.min(untilMs, nowMs + 100);
+      collector.drained(nowMs);
+      for (collector.poll(batch); batch.size > 0; collector.poll(batch)) {
+        given.addAll(Row.of(batch));
+      }
+    } while (nowMs < untilMs);
+  }
+
+  private void send(long arrivalMs, byte[] datagram) {
+    runUntil(arrivalMs);
+    collector.accept(ROUTER, datagram, datagram.length, arrivalMs);
+    runUntil(arrivalMs);
+  }
+
+  private void flow(long arrivalMs, long sequence, long endMs) {
+    send(arrivalMs, message(1, sequence, set(256, plain(endMs, 0))));
+  }
+
+  @Test
+  void holdsALaterEpochBackUntilTheOpenOneIsSettled() {
+    startWithExporter();
+    flow(7_000, 1, 6_000);
+    flow(10_500, 2, 10_100);
+    flow(11_000, 3, 9_900);
+    assertThat(given).containsExactly(plainRow(100), plainRow(6_000), plainRow(9_900));
+    assertThat(collector.completeUntilMs()).isEqualTo(5_000);
+
+    flow(12_000, 4, 11_000);
+    assertThat(given).extracting(Row::timeMs).endsWith(9_900L, 10_100L, 11_000L);
+    assertThat(collector.completeUntilMs()).isEqualTo(10_000);
+    assertThat(collector.isComplete(0)).as("began before the listener").isFalse();
+    assertThat(collector.isComplete(1)).isTrue();
+    assertThat(collector.isComplete(2)).as("not settled").isFalse();
+  }
+
+  @Property(tries = 200)
+  void anEpochCalledCompleteHasEachRecordOnce(@ForAll long seed) {
+    Random random = new Random(seed);
+    startWithExporter();
+    List<Long> exported = new ArrayList<>();
+    int sequence = 1;
+    for (long arrivalMs = 2_000; arrivalMs < 60_000; arrivalMs += 1 + random.nextInt(900)) {
+      Octets records = big();
+      int count = 1 + random.nextInt(3);
+      for (int i = 0; i < count; i++) {
+        long endMs = arrivalMs - random.nextInt(2_000);
+        exported.add(endMs);
+        records.add(plain(endMs, 0));
+      }
+      int copies = arrivalMs < 8_000 || random.nextInt(30) > 0 ? 1 : 2 * random.nextInt(2);
+      for (int i = 0; i < copies; i++) {
+        send(arrivalMs, message(1, sequence, set(256, records.bytes())));
+      }
+      sequence += count;
+    }
+    assertThat(given).extracting(row -> Epochs.at(row.timeMs())).isSorted();
+    for (long e = 1; e < 11; e++) {
+      long epoch = e;
+      if (collector.isComplete(epoch)) {
+        assertThat(given.stream().map(Row::timeMs).filter(ms -> Epochs.at(ms) == epoch).toList())
+            .isEqualTo(exported.stream().filter(ms -> Epochs.at(ms) == epoch).toList());
+      }
+    }
+  }
+
+  @Test
+  void aLostLastDatagramIsFoundBeforeItsEpochIsSettled() {
+    startWithExporter();
+    flow(7_000, 1, 6_000);
+    flow(12_600, 3, 12_000);
+    flow(17_000, 4, 16_000);
+    flow(22_000, 5, 21_000);
+    assertThat(collector.isComplete(1)).isFalse();
+    assertThat(collector.isComplete(3)).isTrue();
+    assertThat(counters.snapshot()).containsEntry("sequence_gaps", 1L);
+  }
+
+  @Test
+  void silenceIsNotTakenForIdlenessUnlessAsked() {
+    startWithExporter();
+    runUntil(13_000);
+    assertThat(collector.completeUntilMs()).isEqualTo(10_000);
+    assertThat(collector.isComplete(1)).isFalse();
+
+    trustSilence = true;
+    startWithExporter();
+    runUntil(12_000);
+    assertThat(collector.isComplete(1)).isTrue();
+  }
+
+  @Test
+  void everyExporterMustBeHeard() {
+    startWithExporter();
+    send(200, message(2, 0, PLAIN, set(256, plain(100, 0))));
+    flow(12_000, 1, 11_000);
+    runUntil(13_000);
+    assertThat(collector.isComplete(1)).isFalse();
+  }
+
+  @Test
+  void whatCannotBeCountedSpoilsTheOpenEpoch() {
+    byte[] sampled = template(257, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 34, 2);
+    byte[] timeless = template(257, 152, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 10, 2);
+    assertSpoils("records_late", message(1, 1, set(256, plain(4_000, 0))));
+    assertSpoils("records_early", message(1, 1, set(256, plain(99_000, 0))));
+    assertSpoils("sets_without_template", message(1, 1, set(300, plain(8_000, 0))));
+    assertSpoils("datagrams_damaged", message(1, 1, shorts(256, 999)));
+    assertSpoils("frames_without_time", message(1, 1, timeless, set(257, plain(8_000, 0))));
+    assertSpoils("records_unexpectedly_sampled", message(1, 1, sampled, set(257, plain(8_000, 9))));
+  }
+
+  private void assertSpoils(String counter, byte[] datagram) {
+    startWithExporter();
+    send(8_000, datagram);
+    flow(12_000, 2, 11_000);
+    assertThat(counters.snapshot()).containsEntry(counter, 1L);
+    assertThat(collector.isComplete(1)).as(counter).isFalse();
+  }
+
+  @Test
+  void aFullQueueSpoilsOnlyTheEpochThatWaits() {
+    startWithExporter();
+    byte[][] many = Collections.nCopies(1_000, plain(10_100, 0)).toArray(byte[][]::new);
+    send(10_200, message(1, 1, set(256, many)));
+    flow(12_000, 1_001, 9_000);
+    flow(17_000, 1_002, 16_000);
+    assertThat(given).contains(plainRow(9_000));
+    assertThat(collector.isComplete(1)).isTrue();
+    assertThat(collector.isComplete(2)).isFalse();
+    assertThat(counters.snapshot()).containsEntry("records_queue_full", 232L);
+  }
+
+  @Test
+  void strangersAreIgnoredAndExportersAreBounded() {
+    startWithExporter();
+    collector.accept(new InetSocketAddress("192.0.3.1", 999), new byte[9], 9, 100);
+    for (int domain = 2; domain <= 65; domain++) {
+      send(100, message(domain, 0, PLAIN));
+    }
+    flow(12_000, 1, 11_000);
+    assertThat(collector.isComplete(1)).isTrue();
+    assertThat(counters.snapshot())
+        .containsEntry("datagrams_not_allowed", 1L)
+        .containsEntry("datagrams_too_many_exporters", 1L);
+  }
+
+  @Test
+  void scalesByTheRateOfEachRecordsSampler() {
+    samplingRate = 0;
+    start();
+    byte[] bySampler = template(256, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 302, 2);
+    byte[] options = optionsTemplate(300, 302, 2, 305, 2, 306, 2);
+    send(100, message(1, 0, bySampler, options, set(300, shorts(1, 1, 99, 2, 1, 9, 3, 10, 90))));
+    send(200, message(1, 3, set(256, plain(1, 1), plain(1, 2), plain(1, 3), plain(1, 4))));
+    runUntil(7_000);
+    assertThat(given).extracting(Row::bytes).containsExactly(30_000L, 3_000L);
+    assertThat(counters.snapshot()).containsEntry("records_unknown_rate", 2L);
+    assertThat(collector.samplingRate(0)).isEqualTo(100);
+    assertThat(collector.samplingRate(1)).as("though it picked nothing then").isEqualTo(100);
+  }
+
+  @Test
+  void aRateIsNeverGuessed() {
+    samplingRate = 0;
+    startWithExporter();
+    assertThat(counters.snapshot()).containsEntry("records_unknown_rate", 1L);
+
+    samplingRate = 50;
+    startWithExporter();
+    flow(7_000, 1, 6_000);
+    assertThat(given).extracting(Row::packets).endsWith(100L);
+  }
+
+  @Test
+  void netflowTimesSurviveTheWrapOfUptime() {
+    start();
+    byte[] template = set(0, shorts(256, 6, 21, 4, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4));
+    byte[] record = big().ints(4, -200, 0x0a000001, 0xc8000002).ints(1, 17).ints(4, 2, 300).bytes();
+    send(8_000, netflow(300, 8, 0, template, set(256, record, new byte[3])));
+    assertThat(given).containsExactly(plainRow(7_500));
+  }
+
+  @Test
+  void stampsOldFlowsByArrivalIfAsked() {
+    byArrival = true;
+    startWithExporter();
+    flow(5_000, 1, 0);
+    flow(10_000, 2, 0);
+    assertThat(given).containsExactly(plainRow(5_000), plainRow(10_000));
+    assertThat(collector.isComplete(1)).isTrue();
+  }
+
+  @Test
+  void aPausedListenerCannotTellWhenDatagramsArrived() {
+    startSflow();
+    runUntil(9_000);
+    byte[] datagram = Sflow.datagram(2, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4));
+    collector.accept(ROUTER, datagram, datagram.length, 11_000);
+    collector.drained(11_000);
+    assertThat(collector.completeUntilMs()).isEqualTo(10_000);
+    assertThat(collector.isComplete(1)).isFalse();
+  }
+
+  @Test
+  void sflowCountsAPacketOnlyWhereItEnters() {
+    edges = new EdgeInterfaces(List.of("7"));
+    startSflow();
+    Octets fields = big().ints(4, 99, 17).address("::1").address("::2").ints(4, 53, 54, 0, 0);
+    send(
+        6_000,
+        Sflow.datagram(
+            2,
+            Sflow.sample(7, 7, 100, 0, Sflow.tagged(1001, big().ints(4, 1)), RAW_TCP_V4),
+            Sflow.sample(9, 7, 100, 0, RAW_TCP_V4),
+            Sflow.sample(8, 8, 100, 0, RAW_TCP_V4),
+            Sflow.tagged(2, big().ints(4, 1, 2, 0)),
+            Sflow.expandedSample(7, 10, Sflow.tagged(4, fields), RAW_TCP_V4)));
+    send(10_000, Sflow.datagram(3));
+    assertThat(given)
+        .containsExactly(
+            new Row(6_000, "192.0.2.1", "198.51.100.2", 1000, 443, 6, 0x12, 100, 4_000),
+            new Row(6_000, "::1", "::2", 53, 54, 17, 0, 10, 990));
+    assertThat(collector.isComplete(1)).isTrue();
+    assertThat(collector.samplingRate(1)).isEqualTo(100);
+  }
+
+  @Test
+  void sflowDropsAndHugePacketsBreakTheBound() {
+    byte[] huge = Sflow.tagged(3, big().ints(4, 9_217, 6, 1, 2, 3, 4, 0, 0));
+    for (byte[] sample :
+        List.of(Sflow.sample(7, 7, 100, 1, RAW_TCP_V4), Sflow.sample(7, 7, 100, 0, huge))) {
+      startSflow();
+      send(6_000, Sflow.datagram(2, sample));
+      send(10_000, Sflow.datagram(3));
+      assertThat(collector.isComplete(1)).isFalse();
+    }
+  }
+}

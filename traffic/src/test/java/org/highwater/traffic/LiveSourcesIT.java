@@ -1,0 +1,180 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.highwater.traffic.Frames.TCP;
+import static org.highwater.traffic.Frames.TCP_V4;
+import static org.highwater.traffic.Frames.pcapHeader;
+import static org.highwater.traffic.Frames.pcapPacket;
+import static org.highwater.traffic.Frames.tcpV4Row;
+
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real pipes and sockets, with a clock that the test moves. */
+@Timeout(60)
+class LiveSourcesIT {
+  @TempDir Path dir;
+
+  private final List<Row> given = new ArrayList<>();
+  private volatile long nowMs = 1_000;
+
+  private static Clock clock(LongSupplier unixMs) {
+    return new Clock() {
+      @Override
+      public long unixMs() {
+        return unixMs.getAsLong();
+      }
+
+      @Override
+      public long monotonicMs() {
+        return unixMs.getAsLong();
+      }
+    };
+  }
+
+  private void readUntil(RecordSource source, BooleanSupplier done) throws InterruptedException {
+    for (given.addAll(Row.drain(source)); !done.getAsBoolean(); given.addAll(Row.drain(source))) {
+      Thread.sleep(2);
+    }
+  }
+
+  private RecordSource openPipe() throws Exception {
+    Programs.run("mkfifo", dir.resolve("pipe"));
+    return Sources.open(dir.resolve("pipe").toString(), SourceOptions.DEFAULTS, clock(() -> nowMs));
+  }
+
+  private OutputStream pipeWriter() throws Exception {
+    OutputStream pipe = new FileOutputStream(dir.resolve("pipe").toFile());
+    pipe.write(pcapHeader(true, false, 101));
+    return pipe;
+  }
+
+  @Test
+  void aPipeIsCompleteOnlyWhileItsCaptureRuns() throws Exception {
+    try (RecordSource source = openPipe()) {
+      assertThat(Row.drain(source)).as("with no writer yet").isEmpty();
+      try (OutputStream pipe = pipeWriter()) {
+        pipe.write(pcapPacket(true, 6, 0, TCP_V4));
+        readUntil(source, () -> given.size() == 1);
+        nowMs = 15_300;
+        readUntil(source, () -> source.completeUntilMs(nowMs++) >= 15_000);
+        assertThat(source.fidelity(0).complete()).isFalse();
+        assertThat(source.fidelity(1)).isEqualTo(Fidelity.EXACT);
+        assertThat(source.fidelity(2)).as("an idle link").isEqualTo(Fidelity.EXACT);
+
+        pipe.write(Octets.join(pcapPacket(true, 14, 0, TCP_V4), pcapPacket(true, 15, 0, TCP_V4)));
+        readUntil(source, () -> given.size() == 2);
+        assertThat(given).containsExactly(tcpV4Row(6_000), tcpV4Row(15_000));
+        assertThat(source.counters()).containsEntry("records_late", 1L);
+        assertThat(source.fidelity(3).complete()).isFalse();
+      }
+      readUntil(source, () -> !source.fidelity(99).complete());
+    }
+  }
+
+  @Test
+  void aFullQueueMakesTheWriterWaitAndDamageComesLast() throws Exception {
+    try (RecordSource source = openPipe()) {
+      CompletableFuture<Void> written = new CompletableFuture<>();
+      new Thread(() -> writeManyAndThenHalf(written)).start();
+      RecordBatch batch = new RecordBatch();
+      int[] records = {0};
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  source.read(batch);
+                  records[0] += batch.size;
+                  Thread.sleep(1);
+                }
+              })
+          .hasMessageEndingWith("byte 2800024: a packet header is cut short");
+      assertThat(records[0]).isEqualTo(50_000);
+      written.get();
+    }
+  }
+
+  private void writeManyAndThenHalf(CompletableFuture<Void> written) {
+    try (OutputStream pipe = pipeWriter()) {
+      for (int i = 0; i < 50_000; i++) {
+        pipe.write(pcapPacket(true, 6, 0, TCP_V4));
+      }
+      pipe.write(new byte[8]);
+      written.complete(null);
+    } catch (Exception e) {
+      written.completeExceptionally(e);
+    }
+  }
+
+  /** Its times are from its own start, and for IPFIX also absolute in three forms. */
+  @ParameterizedTest
+  @ValueSource(strings = {"9", "10", "10 -A sec", "10 -A milli", "10 -A micro"})
+  void softflowdExportsIntoAListener(String version) throws Exception {
+    long second = System.currentTimeMillis() / 1000 - 3;
+    Octets capture = Octets.big().add(pcapHeader(true, false, 1));
+    List<Row> expected = new ArrayList<>();
+    for (int port = 1; port <= 300; port++) {
+      byte[] tcp = TCP.clone();
+      tcp[0] = (byte) (port >>> 8);
+      tcp[1] = (byte) port;
+      boolean v6 = port % 3 == 0;
+      byte[] frame =
+          v6
+              ? Frames.ethernet(Frames.v6(6, tcp), 0x86dd)
+              : Frames.ethernet(Frames.v4(6, 0, tcp), 0x800);
+      byte[] packet = pcapPacket(true, second, 0, frame);
+      capture.add(packet, packet);
+      Row one = Row.read(pcapHeader(true, false, 1), packet).get(0);
+      expected.add(new Row(0, one.src(), one.dst(), port, 443, 6, 0x12, 2, 2 * one.bytes()));
+    }
+    Path file = Files.write(dir.resolve("traffic.pcap"), capture.bytes());
+    SourceOptions options =
+        new SourceOptions(0, List.of(), List.of(), 20_000, false, true, 1, 8192);
+    nowMs = 0;
+    Clock clock = clock(() -> System.currentTimeMillis() + nowMs);
+
+    try (UdpSource source = (UdpSource) Sources.open("ipfix://127.0.0.1:0", options, clock)) {
+      List<Object> arguments = new ArrayList<>(List.of("-d", "-6", "-c", "none", "-r", file));
+      arguments.addAll(List.of("-p", dir.resolve("pid"), "-n", "127.0.0.1:" + source.port()));
+      arguments.addAll(List.of(("-v " + version).split(" ")));
+      Programs.run("softflowd", arguments.toArray());
+      long exportedMs = clock.unixMs();
+      nowMs = 40_000;
+      readUntil(source, () -> source.completeUntilMs(0) >= Epochs.closeMs(Epochs.at(exportedMs)));
+
+      assertThat(source.counters()).containsOnlyKeys("exporter_arrivals", "epochs_incomplete");
+      assertThat(given.stream().map(row -> row.at(0)))
+          .containsExactlyInAnyOrderElementsOf(expected);
+      long earliestMs = second * 1000 - (version.equals("9") ? 1_001 : 1);
+      assertThat(given)
+          .allSatisfy(row -> assertThat(row.timeMs()).isBetween(earliestMs, second * 1000 + 1));
+    }
+  }
+
+  @Test
+  void refusesOptionsThatCannotWork() {
+    SourceOptions byName =
+        new SourceOptions(0, List.of("eth0"), List.of(), 0, false, false, 0, 512);
+    assertThatThrownBy(() -> Sources.open("sflow://0.0.0.0:6343", SourceOptions.DEFAULTS))
+        .hasMessageContaining("must name its exporters");
+    assertThatThrownBy(() -> Sources.open("sflow://127.0.0.1:0", byName))
+        .hasMessageContaining("ifIndex");
+    assertThatThrownBy(() -> Sources.open("udp://127.0.0.1:0", SourceOptions.DEFAULTS))
+        .hasMessageContaining("must begin with");
+  }
+}
