@@ -81,7 +81,6 @@ final class PipeSource implements RecordSource {
   @Override
   public synchronized Fidelity fidelity(long epoch) {
     boolean complete = epoch > firstEpoch && epoch < lastEpoch && epoch > spoiledThrough;
-    counters.add(Counter.EPOCHS_INCOMPLETE, complete ? 0 : 1);
     return new Fidelity(complete, 1);
   }
 

@@ -157,7 +157,7 @@ class LiveSourcesIT {
       nowMs = 40_000;
       readUntil(source, () -> source.completeUntilMs(0) >= Epochs.closeMs(Epochs.at(exportedMs)));
 
-      assertThat(source.counters()).containsOnlyKeys("exporter_arrivals", "epochs_incomplete");
+      assertThat(source.counters()).containsOnlyKeys("exporter_arrivals");
       assertThat(given.stream().map(row -> row.at(0)))
           .containsExactlyInAnyOrderElementsOf(expected);
       long earliestMs = second * 1000 - (version.equals("9") ? 1_001 : 1);

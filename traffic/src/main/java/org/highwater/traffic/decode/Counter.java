@@ -25,8 +25,7 @@ public enum Counter {
   EXPORTER_DROPS,
   EXPORTER_SILENCES,
   EXPORTER_ARRIVALS,
-  LISTENER_STALLS,
-  EPOCHS_INCOMPLETE;
+  LISTENER_STALLS;
 
   public String label() {
     return name().toLowerCase(Locale.ROOT);

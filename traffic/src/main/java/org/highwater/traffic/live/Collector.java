@@ -104,7 +104,6 @@ public final class Collector {
         log.note(Counter.EXPORTER_SILENCES, "an exporter", untilMs);
         ledger.spoil(openEpoch, openEpoch);
       }
-      counters.add(Counter.EPOCHS_INCOMPLETE, ledger.isComplete(openEpoch) ? 0 : 1);
       ledger.forgetLongBefore(++openEpoch);
     }
   }

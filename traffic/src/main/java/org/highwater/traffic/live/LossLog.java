@@ -23,20 +23,20 @@ final class LossLog {
 
   private static String advice(Counter why) {
     return switch (why) {
-      case DATAGRAMS_NOT_ALLOWED -> "ignored; name it with --exporter if it belongs here";
+      case DATAGRAMS_NOT_ALLOWED -> "ignored; name it in exporters if it belongs here";
       case SETS_WITHOUT_TEMPLATE -> "no template yet; have the exporter repeat them more often";
       case SETS_UNUSABLE -> "records need addresses, protocol, and packet and byte delta counts";
       case RECORDS_UNKNOWN_RATE ->
-          "no sampling rate of the form 1 in n is known; export it, or give --sampling-rate"
+          "no sampling rate of the form 1 in n is known; export it, or set sampling_rate"
               + " (1 if unsampled)";
-      case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite --sampling-rate 1";
+      case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
       case RECORDS_LATE ->
           "records come after their epoch is settled; shorten the exporter's timeouts, raise"
-              + " --export-delay-ms, or use --stamp-by-arrival";
-      case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or use --stamp-by-arrival";
-      case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or use --stamp-by-arrival";
-      case RECORDS_QUEUE_FULL -> "raise --queue-records, or lower --export-delay-ms";
-      case EXPORTER_SILENCES -> "not heard after an epoch's end; see --trust-silence";
+              + " export_delay_ms, or set stamp_by_arrival";
+      case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
+      case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
+      case RECORDS_QUEUE_FULL -> "raise queue_records, or lower export_delay_ms";
+      case EXPORTER_SILENCES -> "not heard after an epoch's end; see trust_silence";
       case EXPORTER_ARRIVALS -> "a new exporter; epochs count from its first whole one";
       default -> "traffic may have been missed, so this switch sits out the epochs affected";
     };
