@@ -1,9 +1,17 @@
 package org.highwater.cli;
 
+import org.highwater.cli.admin.AuditCommand;
+import org.highwater.cli.admin.BackupCommand;
+import org.highwater.cli.admin.MembersCommand;
+import org.highwater.cli.admin.TokenCommand;
+import org.highwater.cli.alert.AlertCommand;
 import org.highwater.cli.cert.CertCommand;
 import org.highwater.cli.demo.DemoCommand;
 import org.highwater.cli.exit.ErrorLine;
+import org.highwater.cli.fleet.DevicesCommand;
+import org.highwater.cli.fleet.StatusCommand;
 import org.highwater.cli.lab.LabCommand;
+import org.highwater.cli.query.QueryCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -18,9 +26,18 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      QueryCommand.class,
+      AlertCommand.class,
+      DevicesCommand.class,
+      StatusCommand.class,
+      TokenCommand.class,
+      AuditCommand.class,
+      MembersCommand.class,
+      BackupCommand.class,
       DemoCommand.class,
       CertCommand.class,
       LabCommand.class,
+      CompletionCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Highwater {

@@ -1,5 +1,6 @@
 package org.highwater.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
@@ -12,6 +13,11 @@ import org.highwater.core.json.AnswerJson;
  * @param arrivedAtMs the Unix millisecond at which its last byte was read
  */
 public record AnswerEvent(String id, byte[] data, long arrivedAtMs, URI coordinator) {
+  /** With any fields that {@link Answer} does not have. */
+  public JsonNode json() {
+    return new Reply(coordinator, 200, data).json();
+  }
+
   public Answer answer() {
     return AnswerJson.parse(data);
   }

@@ -4,7 +4,7 @@ package org.highwater.client;
  * What to follow. There is no "from now": a stream that lost its coordinator before its first event
  * could then not be resumed without a gap.
  *
- * @param query a query's id, or null for all queries
+ * @param query a query's id, several with commas between them, or null for all queries
  * @param lastEventId where an earlier stream stopped, or null; overrides {@code fromEpoch}
  */
 public record StreamStart(long fromEpoch, String query, String lastEventId) {

@@ -25,6 +25,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       CertCommand.CreateAuthority.class,
       CertCommand.Issue.class,
+      RevokeCommand.class,
       CertCommand.Rotate.class,
       CertCommand.Show.class,
     })
@@ -182,7 +183,7 @@ public final class CertCommand {
     System.out.println(line.strip());
   }
 
-  private static String serial(NodeCertificate certificate) {
+  static String serial(NodeCertificate certificate) {
     return certificate.identity().serial().toString(16);
   }
 }

@@ -27,6 +27,7 @@ final class Endpoints {
     Tokens tokens = new Tokens(backend);
     Membership members = new Membership(backend);
     Backups backups = new Backups(backend);
+    Alerts alerts = new Alerts(backend);
     return List.of(
         new Endpoint(POST, "/v1/queries", OPERATOR, submissions::submit),
         new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
@@ -36,6 +37,13 @@ final class Endpoints {
         new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
         new Endpoint(GET, "/v1/queries/{id}/answers/{epoch}", VIEWER, answers::one),
         new Endpoint(GET, "/v1/answers/stream", VIEWER, streaming::open),
+        new Endpoint(GET, "/v1/alerts/rules", VIEWER, alerts::rules),
+        new Endpoint(POST, "/v1/alerts/rules", OPERATOR, alerts::addRule),
+        new Endpoint(DELETE, "/v1/alerts/rules/{id}", OPERATOR, alerts::removeRule),
+        new Endpoint(GET, "/v1/alerts/destinations", VIEWER, alerts::destinations),
+        new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, alerts::putDestination),
+        new Endpoint(
+            DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, alerts::removeDestination),
         new Endpoint(GET, "/v1/devices", VIEWER, devices::list),
         new Endpoint(GET, "/v1/devices/{ids}", VIEWER, devices::some),
         new Endpoint(PUT, "/v1/devices/{ids}", ADMINISTRATOR, members::enrol),

@@ -23,6 +23,7 @@ final class Books {
   final AnswerBook answers;
   final TokenBook tokens;
   final AuditBook audit;
+  final AlertBook alerts;
   private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
 
   /** The latest stamp of any command. */
@@ -35,6 +36,7 @@ final class Books {
     answers = new AnswerBook(store, saved.getAnswers());
     tokens = new TokenBook(saved.getTokensList());
     audit = new AuditBook(store, saved.getAuditSequence());
+    alerts = new AlertBook(saved.getAlerts());
     saved.getOutcomesList().forEach(this::remember);
   }
 
@@ -101,6 +103,7 @@ final class Books {
         .setAnswers(answers.save())
         .addAllTokens(tokens.all())
         .addAllOutcomes(outcomes.values())
+        .setAlerts(alerts.save())
         .setAuditSequence(audit.lastSequence())
         .build();
   }
@@ -110,6 +113,7 @@ final class Books {
     return Backup.newBuilder()
         .setFormat(Ledger.BACKUP_FORMAT)
         .setTakenAtMs(timeMs)
+        .setAlerts(alerts.save().toBuilder().clearProgress())
         .setCluster(cluster.save())
         .setQueries(
             saved.toBuilder()

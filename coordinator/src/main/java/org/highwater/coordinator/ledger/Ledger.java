@@ -89,6 +89,10 @@ public final class Ledger implements ReplicatedState {
     return books.audit;
   }
 
+  public AlertBook alerts() {
+    return books.alerts;
+  }
+
   /** Why commands cannot be applied, if they cannot. */
   public Optional<String> trouble() {
     return store.trouble();
@@ -145,6 +149,8 @@ public final class Ledger implements ReplicatedState {
     switch (command.getKindCase()) {
       case FORM -> {}
       case PUBLISH -> publish(command.getPublish(), command.getStampMs());
+      case ALERTS_DELIVERED ->
+          command.getAlertsDelivered().getProgressList().forEach(books.alerts::delivered);
       case TICK -> {
         books.tick(command.getStampMs(), command.getTick().getRetentionMs());
         refreshCatalog();

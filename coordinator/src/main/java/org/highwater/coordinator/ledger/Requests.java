@@ -73,7 +73,11 @@ final class Requests {
     if (token == null || !TokenBook.isValid(token, command.getStampMs())) {
       throw new Refusal(Code.UNAUTHENTICATED, "this token is revoked or has expired");
     }
-    Role needed = command.hasSubmit() || command.hasCancel() ? Role.OPERATOR : Role.ADMINISTRATOR;
+    Role needed =
+        switch (command.getKindCase()) {
+          case SUBMIT, CANCEL, ADD_ALERT_RULE, REMOVE_ALERT_RULE -> Role.OPERATOR;
+          default -> Role.ADMINISTRATOR;
+        };
     if (token.getRole().compareTo(needed) < 0) {
       throw new Refusal(
           Code.FORBIDDEN, "this needs the role " + needed.name().toLowerCase(Locale.ROOT));
@@ -89,6 +93,18 @@ final class Requests {
       case CANCEL -> {
         return about(books.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
       }
+      case ADD_ALERT_RULE -> {
+        long nextEpoch = books.answers.highestEpoch() + 1;
+        return Outcome.newBuilder()
+            .setAlertRule(
+                books.alerts.add(command.getAddAlertRule(), token, books.queries, nextEpoch))
+            .build();
+      }
+      case REMOVE_ALERT_RULE ->
+          books.alerts.remove(command.getRemoveAlertRule(), token, books.answers.highestEpoch());
+      case PUT_DESTINATION -> books.alerts.put(command.getPutDestination());
+      case REMOVE_DESTINATION ->
+          books.alerts.removeDestination(command.getRemoveDestination(), books.queries);
       case ISSUE_TOKEN -> books.tokens.issue(command.getIssueToken());
       case REVOKE_TOKEN -> books.tokens.revoke(command.getRevokeToken(), nowMs);
       case ENROL -> books.cluster.enrol(command.getEnrol());
@@ -109,6 +125,7 @@ final class Requests {
         backup.getQueries().getQueriesList().stream().map(StoredQuery::load).toList();
     books.cluster.restore(backup.getCluster());
     books.tokens.restore(backup.getTokensList());
+    books.alerts.restore(backup.getAlerts(), firstEpoch);
     books.answers.restartAt(firstEpoch);
     books.queries.restore(backup.getQueries(), queries, firstEpoch, books.timeMs);
   }
@@ -153,6 +170,11 @@ final class Requests {
       case REMOVE_MEMBER -> command.getRemoveMember();
       case REVOKE_CERTIFICATE -> command.getRevokeCertificate();
       case RESTORE -> "the backup of " + command.getRestore().getTakenAtMs();
+      case ADD_ALERT_RULE ->
+          outcome.hasAlertRule() ? AlertBook.idOf(outcome.getAlertRule().getNumber()) : "";
+      case REMOVE_ALERT_RULE -> AlertBook.idOf(command.getRemoveAlertRule());
+      case PUT_DESTINATION -> command.getPutDestination().getName();
+      case REMOVE_DESTINATION -> command.getRemoveDestination();
       default -> "";
     };
   }

@@ -142,6 +142,107 @@ paths:
           content: {text/event-stream: {schema: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/alerts/rules:
+    get:
+      operationId: listAlertRules
+      summary: Every alert rule, and how far its alerts have been delivered
+      x-role: viewer
+      responses:
+        "200":
+          description: Oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rules]
+                properties: {rules: {type: array, items: {$ref: "#/components/schemas/AlertRule"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: addAlertRule
+      summary: Raise alerts from a standing query's answers; the same request gives the same rule
+      x-role: operator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [query, destination]
+              properties:
+                query: {type: string}
+                destination: {type: string}
+                on_keys: {type: boolean, default: true}
+                on_degraded: {type: boolean, default: true}
+                for_epochs: {type: integer, minimum: 1, default: 1}
+                hold_down_epochs: {type: integer, minimum: 1, default: 12}
+      responses:
+        "201":
+          description: Saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertRule"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/rules/{id}:
+    delete:
+      operationId: removeAlertRule
+      summary: Remove one's own rule, and resolve its alerts
+      x-role: operator
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema: {type: object, required: [id], properties: {id: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/destinations:
+    get:
+      operationId: listAlertDestinations
+      summary: Where alerts may be sent
+      x-role: viewer
+      responses:
+        "200":
+          description: By name.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [destinations]
+                properties:
+                  destinations: {type: array, items: {$ref: "#/components/schemas/AlertDestination"}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/alerts/destinations/{name}:
+    put:
+      operationId: putAlertDestination
+      summary: Add a destination, or change one
+      x-role: administrator
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, url]
+              properties:
+                kind: {enum: [webhook, alertmanager]}
+                url: {type: string, description: "A webhook's URL, or Alertmanager's base URL."}
+                bearer_token: {type: string, description: Sent with each request; never shown.}
+      responses:
+        "200":
+          description: Saved.
+          content: {application/json: {schema: {$ref: "#/components/schemas/AlertDestination"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeAlertDestination
+      summary: Remove a destination that no standing rule uses
+      x-role: administrator
+      parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: Saved.
+          content:
+            application/json:
+              schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/devices:
     get:
       operationId: listDevices
@@ -422,6 +523,35 @@ components:
             properties: {serials: {type: array, items: {type: string}}}
 
   schemas:
+    AlertDestination:
+      type: object
+      required: [name, kind]
+      properties:
+        name: {type: string}
+        kind: {enum: [webhook, alertmanager]}
+        url: {type: string, description: Shown only to an administrator.}
+    AlertRule:
+      type: object
+      required:
+        [id, query, destination, owner, state, on_keys, on_degraded, for_epochs, hold_down_epochs,
+         next_epoch, firing]
+      properties:
+        id: {type: string}
+        query: {type: string}
+        destination: {type: string}
+        owner: {type: string}
+        state:
+          enum: [standing, ending]
+          description: Once it or its query is removed, a rule is listed until its alerts are resolved.
+        on_keys: {type: boolean}
+        on_degraded: {type: boolean}
+        for_epochs: {type: integer, description: Answers in a row before an alert fires.}
+        hold_down_epochs: {type: integer, description: Answers in a row before it is resolved.}
+        next_epoch:
+          type: integer
+          description: Earlier epochs' alerts are delivered. Saved once a minute while nothing changes.
+        firing: {type: integer, description: How many of its alerts are firing.}
+        trouble: {type: string, description: "Why delivery is stuck, if it is."}
     Query:
       type: object
       required: [key, measure, threshold, epsilon]

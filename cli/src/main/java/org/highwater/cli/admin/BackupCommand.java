@@ -1,0 +1,87 @@
+package org.highwater.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Figures;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.ExitCodes;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Reply;
+import org.highwater.client.Request;
+import org.highwater.core.json.InvalidQueryException;
+import org.highwater.core.json.QueryJson;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** The {@code highwater backup} group. */
+@Command(
+    name = "backup",
+    description = "Save what operators have set up, and restore it into a new cluster.",
+    subcommands = {BackupCommand.Save.class, BackupCommand.Restore.class})
+public final class BackupCommand {
+  @Command(
+      name = "save",
+      description =
+          "Write queries, tokens, switches and alert rules to a file. Answers are left out.")
+  static final class Save extends RemoteCommand {
+    @Parameters(paramLabel = "FILE", description = "Only its owner will be able to read it.")
+    Path file;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) throws IOException {
+      Reply backup = client.send(Request.get("/v1/backup")).orThrow();
+      // Through a draft, so that a failure leaves the last backup whole.
+      Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "backup", ".new");
+      try {
+        Files.write(draft, backup.body(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      } finally {
+        Files.deleteIfExists(draft);
+      }
+      long queries = backup.json().path("queries").asLong();
+      output.done(
+          "Saved " + Figures.count(queries, "query", "queries") + " to " + file + ".",
+          object().put("file", file.toString()).put("queries", queries),
+          Column.text("FILE", "file"),
+          Column.number("QUERIES", "queries"));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = "Load a backup into a cluster that has had no query yet.")
+  static final class Restore extends RemoteCommand {
+    @Parameters(paramLabel = "FILE", description = "As 'backup save' wrote it.")
+    Path file;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) throws IOException {
+      JsonNode reply = client.call(Request.post("/v1/restore", read()));
+      output.done(
+          "Restored %s, answered from epoch %s on."
+              .formatted(
+                  Figures.count(reply.path("queries").asLong(), "query", "queries"),
+                  reply.path("first_epoch")),
+          reply,
+          Column.number("QUERIES", "queries"),
+          Column.number("FIRST EPOCH", "first_epoch"));
+      return 0;
+    }
+
+    private JsonNode read() throws IOException {
+      try {
+        return QueryJson.readTree(Files.readAllBytes(file));
+      } catch (InvalidQueryException e) {
+        throw new CommandException(ExitCodes.MALFORMED, file + ": " + e.problem());
+      }
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package org.highwater.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code highwater members} group. */
+@Command(
+    name = "members",
+    description = "List, add and remove the cluster's coordinators.",
+    subcommands = {
+      MembersCommand.ListAll.class,
+      MembersCommand.Add.class,
+      MembersCommand.Remove.class
+    })
+public final class MembersCommand {
+  private static int print(JsonNode reply, Output output) {
+    JsonNode members = reply.path("coordinators");
+    output.table(
+        JsonNodeFactory.instance.objectNode().set("coordinators", members),
+        members,
+        List.of(
+            Column.text("NAME", "name"),
+            Column.yesOrNo("VOTER", "voter"),
+            Column.text("API", "api"),
+            Column.text("LOG", "log"),
+            Column.text("PEER", "peer"),
+            Column.text("SWITCHES", "switches")));
+    return 0;
+  }
+
+  private static String path(String name) {
+    return "/v1/coordinators/" + Request.escape(name);
+  }
+
+  @Command(name = "list", description = "List the coordinators and their addresses.")
+  static final class ListAll extends RemoteCommand {
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      return print(client.call(Request.get("/v1/status")), output);
+    }
+  }
+
+  @Command(name = "add", description = "Add a coordinator, or change one's addresses or vote.")
+  static final class Add extends RemoteCommand {
+    @Parameters(paramLabel = "NAME", description = "As in its certificate and configuration.")
+    String name;
+
+    @Option(
+        names = "--log",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "For the replicated log.")
+    String log;
+
+    @Option(
+        names = "--peer",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "For other coordinators.")
+    String peer;
+
+    @Option(
+        names = "--switches",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "For switches.")
+    String switches;
+
+    @Option(names = "--api", required = true, paramLabel = "URL", description = "Its HTTP API.")
+    String api;
+
+    @Option(names = "--no-vote", description = "It only ingests, merges and serves.")
+    boolean noVote;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      ObjectNode member =
+          object()
+              .put("log", log)
+              .put("peer", peer)
+              .put("switches", switches)
+              .put("api", api)
+              .put("voter", !noVote);
+      return print(client.call(Request.put(path(name), member)), output);
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a coordinator. Its work moves to the others.")
+  static final class Remove extends RemoteCommand {
+    @Parameters(paramLabel = "NAME", description = "As 'members list' shows it.")
+    String name;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      return print(client.call(Request.delete(path(name))), output);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.highwater.cli.alert;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "destination",
+    description = "Where alerts may be sent. Only an administrator can change this.",
+    subcommands = {
+      DestinationCommand.Put.class,
+      DestinationCommand.ListAll.class,
+      DestinationCommand.Remove.class
+    })
+final class DestinationCommand {
+  private static final String DESTINATIONS = "/v1/alerts/destinations";
+  private static final Column NAME = Column.text("NAME", "name");
+
+  static final class Target {
+    @Option(
+        names = "--webhook",
+        required = true,
+        paramLabel = "URL",
+        description = "Gets JSON by POST.")
+    String webhook;
+
+    @Option(
+        names = "--alertmanager",
+        required = true,
+        paramLabel = "URL",
+        description = "Such as http://alertmanager:9093.")
+    String alertmanager;
+  }
+
+  @Command(name = "set", description = "Add a destination, or change one.")
+  static final class Put extends RemoteCommand {
+    @Parameters(paramLabel = "NAME", description = "What alert rules call it.")
+    String name;
+
+    @ArgGroup(multiplicity = "1")
+    Target target;
+
+    @Option(
+        names = "--bearer-token-file",
+        paramLabel = "FILE",
+        description = "A token that the destination wants with each request.")
+    Path bearerTokenFile;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) throws IOException {
+      ObjectNode body =
+          object()
+              .put("kind", target.webhook != null ? "webhook" : "alertmanager")
+              .put("url", target.webhook != null ? target.webhook : target.alertmanager);
+      if (bearerTokenFile != null) {
+        body.put("bearer_token", Files.readString(bearerTokenFile).strip());
+      }
+      JsonNode reply = client.call(Request.put(DESTINATIONS + "/" + Request.escape(name), body));
+      output.done("Alerts can now be sent to " + name + ".", reply, NAME);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the destinations. Only an administrator sees their URLs.")
+  static final class ListAll extends RemoteCommand {
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      JsonNode reply = client.call(Request.get(DESTINATIONS));
+      output.table(
+          reply,
+          reply.path("destinations"),
+          List.of(NAME, Column.text("KIND", "kind"), Column.text("URL", "url")));
+      return 0;
+    }
+  }
+
+  @Command(name = "remove", description = "Remove a destination that no rule uses.")
+  static final class Remove extends RemoteCommand {
+    @Parameters(paramLabel = "NAME", description = "As 'alert destination list' shows it.")
+    String name;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      JsonNode reply = client.call(Request.delete(DESTINATIONS + "/" + Request.escape(name)));
+      output.done("Removed " + name + ".", reply, NAME);
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package org.highwater.cli.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Comparator;
+import java.util.List;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code highwater devices} command, and the administrator's commands under it. */
+@Command(
+    name = "devices",
+    description = "List the switches and what they use of their budgets; enrol and retire them.",
+    subcommands = {DevicesCommand.Enrol.class, DevicesCommand.Retire.class})
+public final class DevicesCommand extends RemoteCommand {
+  private static final String IDS = "Switch ids, such as 7 or 0-15,20.";
+
+  enum Order {
+    ID("/id"),
+    COUNTERS("/counters_peak"),
+    UPLINK("/upstream_bits_per_second_peak"),
+    TRAFFIC("/census/bytes"),
+    CLOCK("/clock_offset_ms");
+
+    private final String pointer;
+
+    Order(String pointer) {
+      this.pointer = pointer;
+    }
+
+    Comparator<JsonNode> comparator() {
+      Comparator<JsonNode> rising =
+          Comparator.comparingLong(row -> Math.abs(row.at(pointer).asLong()));
+      return this == ID ? rising : rising.reversed();
+    }
+  }
+
+  @Option(names = "--ids", paramLabel = "IDS", description = IDS)
+  String ids;
+
+  @Option(names = "--disconnected", description = "Only those that are not connected.")
+  boolean disconnected;
+
+  @Option(
+      names = "--sort",
+      paramLabel = "BY",
+      description = "id, or largest first by counters, uplink, traffic or clock.")
+  Order order = Order.ID;
+
+  @Option(names = "--top", paramLabel = "N", description = "Only the first N.")
+  Integer top;
+
+  @Override
+  protected int run(HighwaterClient client, Output output) {
+    JsonNode all =
+        client.call(Request.get(ids == null ? "/v1/devices" : path(ids))).path("devices");
+    List<JsonNode> rows =
+        all.valueStream()
+            .filter(device -> !disconnected || !device.path("connected").asBoolean())
+            .sorted(order.comparator())
+            .limit(top == null ? Long.MAX_VALUE : Math.max(0, top))
+            .toList();
+    ObjectNode json = object();
+    json.putArray("devices").addAll(rows);
+    output.table(
+        json,
+        rows,
+        List.of(
+            Column.number("ID", "id"),
+            Column.yesOrNo("CONNECTED", "connected"),
+            Column.text("HOME", "home"),
+            Column.number("PEAK COUNTERS", "counters_peak"),
+            Column.amount("PEAK BIT/S UP", "upstream_bits_per_second_peak"),
+            Column.amount("RECORDS/EPOCH", "census/records"),
+            Column.amount("BYTES/EPOCH", "census/bytes"),
+            Column.number("CLOCK MS", "clock_offset_ms")));
+    long connected =
+        all.valueStream().filter(device -> device.path("connected").asBoolean()).count();
+    output.say("\n" + connected + " of " + all.size() + " connected.");
+    return 0;
+  }
+
+  private static String path(String ids) {
+    return "/v1/devices/" + Request.escape(ids);
+  }
+
+  private static int sayEnrolled(JsonNode reply, Output output) {
+    output.done(
+        "Enrolled now: " + reply.path("enrolled").asText(),
+        reply,
+        Column.text("ENROLLED", "enrolled"));
+    return 0;
+  }
+
+  @Command(name = "enrol", description = "Let switches report, and expect them in every answer.")
+  static final class Enrol extends RemoteCommand {
+    @Parameters(paramLabel = "IDS", description = IDS)
+    String ids;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      return sayEnrolled(client.call(Request.put(path(ids), null)), output);
+    }
+  }
+
+  @Command(
+      name = "retire",
+      description = "Stop accepting switches, and stop listing them as missing.")
+  static final class Retire extends RemoteCommand {
+    @Parameters(paramLabel = "IDS", description = IDS)
+    String ids;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      return sayEnrolled(client.call(Request.delete(path(ids))), output);
+    }
+  }
+}

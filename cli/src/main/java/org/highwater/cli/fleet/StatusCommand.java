@@ -1,0 +1,115 @@
+package org.highwater.cli.fleet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Figures;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.ExitCodes;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import org.highwater.client.UnavailableException;
+import picocli.CommandLine.Command;
+
+/** The {@code highwater status} command. */
+@Command(
+    name = "status",
+    description = {
+      "Show the coordinators, the switches and the room that is left.",
+      "Exits with 7 if anything needs attention."
+    })
+public final class StatusCommand extends RemoteCommand {
+  private static final long CLOCK_TOLERANCE_MS = 250;
+
+  @Override
+  protected int run(HighwaterClient client, Output output) {
+    ObjectNode status = (ObjectNode) bestView(client);
+    List<String> concerns = concerns(status);
+    concerns.forEach(status.putArray("concerns")::add);
+    output.say(
+        "%s, %s of %s switches connected, newest answers for epoch %s (as %s sees it at %s)\n"
+            .formatted(
+                Figures.count(
+                    status.path("standing_queries").asLong(), "standing query", "standing queries"),
+                status.at("/switches/connected"),
+                status.at("/switches/enrolled"),
+                status.path("newest_published_epoch").asText("-"),
+                status.path("name").asText(),
+                Figures.time(status.path("time_ms").asLong())));
+    output.table(
+        status,
+        status.path("coordinators"),
+        List.of(
+            Column.text("COORDINATOR", "name"),
+            Column.text("API", "api"),
+            Column.yesOrNo("VOTER", "voter"),
+            Column.yesOrNo("LEADER", "leader"),
+            Column.yesOrNo("REACHABLE", "reachable"),
+            Column.number("SWITCHES", "home_to_switches"),
+            Column.number("CLOCK MS", "clock_offset_ms")));
+    output.say("");
+    output.aligned(
+        status.at("/capacity/budgets"),
+        List.of(
+            Column.text("BUDGET", "budget"),
+            Column.amount("LIMIT", "limit"),
+            Column.amount("RESERVED", "reserved"),
+            Column.amount("MEASURED", "measured"),
+            Column.text("UNIT", "unit")),
+        "");
+    output.say(concerns.isEmpty() ? "\nAll is well." : "\n! " + String.join("\n! ", concerns));
+    return concerns.isEmpty() ? 0 : ExitCodes.ATTENTION;
+  }
+
+  /** A coordinator that is cut off still replies, but knows less than one that is in touch. */
+  private static JsonNode bestView(HighwaterClient client) {
+    Request request = Request.get("/v1/status");
+    JsonNode first = client.call(request);
+    if (!first.path("ready").asBoolean()) {
+      for (URI coordinator : client.settings().coordinators()) {
+        try {
+          JsonNode other = client.sendTo(coordinator, request).json();
+          if (other.path("ready").asBoolean()) {
+            return other;
+          }
+        } catch (UnavailableException e) {
+          // The view that is returned lists it as unreachable.
+        }
+      }
+    }
+    return first;
+  }
+
+  private static List<String> concerns(JsonNode status) {
+    List<String> concerns = new ArrayList<>();
+    if (!status.path("ready").asBoolean()) {
+      concerns.add(
+          status.path("name").asText() + " is not ready: " + status.path("waiting_for").asText());
+    }
+    // The epoch that has just closed is rightly unpublished for a moment.
+    if (status.path("unpublished_epochs").asLong() > 1) {
+      concerns.add(status.path("unpublished_epochs") + " closed epochs lack answers");
+    }
+    for (JsonNode coordinator : status.path("coordinators")) {
+      String name = coordinator.path("name").asText();
+      long offsetMs = coordinator.path("clock_offset_ms").asLong();
+      if (!coordinator.path("reachable").asBoolean()) {
+        concerns.add(name + " is unreachable");
+      } else if (Math.abs(offsetMs) > CLOCK_TOLERANCE_MS) {
+        concerns.add(name + "'s clock is off by " + offsetMs + " ms");
+      }
+    }
+    long away =
+        status.at("/switches/enrolled").asLong() - status.at("/switches/connected").asLong();
+    if (away > 0) {
+      concerns.add(
+          Figures.count(away, "switch is", "switches are")
+              + " not connected: see 'highwater devices --disconnected'");
+    }
+    return concerns;
+  }
+}

@@ -1,0 +1,133 @@
+package org.highwater.cli.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Figures;
+import org.highwater.cli.print.Output;
+import org.highwater.client.SavedQuery;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.time.Epochs;
+
+/** Prints answers. Whatever makes one less than whole and on time is said in capitals. */
+final class AnswerPrinter {
+  static final int DEFAULT_TOP = 20;
+
+  private static final int MISSING_CHARS = 60;
+  private static final List<Column> KEY_COLUMNS =
+      List.of(
+          Column.text("KEY", "key"),
+          Column.amount("ESTIMATE", "estimate"),
+          Column.amount("LOWER", "lower"),
+          Column.amount("UPPER", "upper"));
+  private static final List<Column> CSV_COLUMNS =
+      Stream.of(
+              "query",
+              "epoch",
+              "closed_at_ms",
+              "revision",
+              "status",
+              "late",
+              "missing",
+              "total",
+              "threshold",
+              "epsilon",
+              "key",
+              "estimate",
+              "lower",
+              "upper")
+          .map(field -> Column.text(field, field))
+          .toList();
+
+  private final Output output;
+  private final int top;
+
+  /**
+   * @param top how many keys a table shows; scripts always get all
+   */
+  AnswerPrinter(Output output, int top) {
+    this.output = output;
+    this.top = top <= 0 ? Integer.MAX_VALUE : top;
+  }
+
+  void print(SavedQuery query, JsonNode json) {
+    if (!output.isForPeople()) {
+      output.table(json, output.isJson() ? List.of() : rows(json), CSV_COLUMNS);
+      return;
+    }
+    Answer answer = AnswerJson.parse(json);
+    output.say(heading(query, answer));
+    warnings(answer).forEach(warning -> output.say("  ! " + warning));
+    int keys = answer.keys().size();
+    if (keys > 0) {
+      output.aligned(rows(json).subList(0, Math.min(top, keys)), KEY_COLUMNS, "  ");
+    }
+    if (keys > top) {
+      output.say("  and " + (keys - top) + " more (watch and history take --top 0 for all)");
+    }
+    output.say("");
+  }
+
+  /** A row a key. An answer without keys still gets one, so that no epoch seems to be missing. */
+  static List<ObjectNode> rows(JsonNode answer) {
+    ObjectNode head = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) answer);
+    head.remove("keys");
+    head.put("closed_at_ms", Epochs.closeMs(answer.path("epoch").asLong()));
+    List<ObjectNode> rows = new ArrayList<>();
+    for (JsonNode listed : answer.path("keys")) {
+      ObjectNode row = head.deepCopy().setAll((ObjectNode) listed);
+      rows.add(
+          row.put(
+              "key",
+              listed
+                  .path("key")
+                  .valueStream()
+                  .map(JsonNode::asText)
+                  .collect(Collectors.joining(" "))));
+    }
+    return rows.isEmpty() ? List.of(head) : rows;
+  }
+
+  private static String heading(SavedQuery query, Answer answer) {
+    JsonNode measure = query.json().at("/query/measure");
+    return "%s  %s  epoch %d: %s over %s %s (within %s), from %d of %d switches"
+        .formatted(
+            Figures.time(Epochs.closeMs(answer.epoch())),
+            (query.id() + " " + query.json().path("name").asText()).strip(),
+            answer.epoch(),
+            Figures.count(answer.keys().size(), "key", "keys"),
+            Figures.amount(answer.threshold()),
+            measure.isTextual() ? measure.asText() : "distinct",
+            Figures.percent(answer.epsilon()),
+            answer.contributors().size(),
+            answer.contributors().size() + answer.missing().size());
+  }
+
+  private static List<String> warnings(Answer answer) {
+    List<String> warnings = new ArrayList<>();
+    if (answer.status() == Answer.Status.NO_DATA) {
+      warnings.add("NO DATA: no switch contributed");
+    } else if (answer.status() == Answer.Status.DEGRADED) {
+      warnings.add("DEGRADED: " + answer.reason());
+    }
+    if (answer.late()) {
+      long waitMs = answer.publishedAtMs() - Epochs.closeMs(answer.epoch());
+      warnings.add("LATE: proposed " + Figures.amount(waitMs / 1000.0) + " s after the close");
+    }
+    if (answer.revision() > 0) {
+      warnings.add("REVISION " + answer.revision() + ": more switches have reported since");
+    }
+    String missing = answer.missing().toString();
+    if (!missing.isEmpty()) {
+      int cut = missing.indexOf(',', MISSING_CHARS);
+      warnings.add("MISSING switches: " + (cut < 0 ? missing : missing.substring(0, cut) + ",..."));
+    }
+    return warnings;
+  }
+}

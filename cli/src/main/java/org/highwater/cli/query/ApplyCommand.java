@@ -1,0 +1,122 @@
+package org.highwater.cli.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.ExitCodes;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
+import org.highwater.client.Request;
+import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "apply",
+    description = {
+      "Make your standing queries match files kept in version control.",
+      "Queries are matched by name. A changed one is added before the old one is cancelled, so no"
+          + " epoch goes unanswered, and the old one stays if the new one is refused."
+    })
+final class ApplyCommand extends RemoteCommand {
+  @Option(
+      names = {"-f", "--file"},
+      required = true,
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Named queries, as text separated by semicolons or as JSON.")
+  List<Path> files;
+
+  @Option(names = "--prune", description = "Also cancel your named queries that are in no file.")
+  boolean prune;
+
+  @Option(
+      names = "--dry-run",
+      description = "Change nothing; exit with 7 if anything would change.")
+  boolean dryRun;
+
+  @Override
+  protected int run(HighwaterClient client, Output output) throws IOException {
+    Map<String, Query> wanted = read();
+    Map<String, List<JsonNode>> standing = standingByName(client);
+    Set<String> names = new LinkedHashSet<>(wanted.keySet());
+    if (prune) {
+      names.addAll(standing.keySet());
+    }
+    ObjectNode report = object();
+    ArrayNode changes = report.putArray("changes");
+    int exitCode = 0;
+    for (String name : names) {
+      Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
+      ObjectNode row =
+          changes
+              .addObject()
+              .put("name", name)
+              .put("action", change.action())
+              .put("id", change.keptId());
+      if (change.isNeeded() && dryRun) {
+        exitCode = ExitCodes.ATTENTION;
+      } else if (change.isNeeded()) {
+        output.note("[%d/%d] %s %s".formatted(changes.size(), names.size(), change.action(), name));
+        try {
+          row.put("id", change.carryOut(client));
+        } catch (ProblemException e) {
+          row.put("action", "refused").put("detail", e.getMessage());
+          exitCode = ExitCodes.of(e);
+        }
+      }
+    }
+    output.table(
+        report,
+        changes,
+        List.of(
+            Column.text("NAME", "name"),
+            Column.text("ACTION", "action"),
+            Column.text("ID", "id"),
+            Column.text("DETAIL", "detail")));
+    return exitCode;
+  }
+
+  /** All files are read and checked before anything changes. */
+  private Map<String, Query> read() throws IOException {
+    Map<String, Query> wanted = new LinkedHashMap<>();
+    for (Path file : files) {
+      for (Query query : QuerySources.read(file)) {
+        if (query.name().isEmpty()) {
+          throw QuerySources.malformed(
+              file + ": this query needs a name: " + QueryText.print(query));
+        }
+        if (wanted.put(query.name(), query) != null) {
+          throw QuerySources.malformed(file + ": a second query is named " + query.name());
+        }
+      }
+    }
+    return wanted;
+  }
+
+  /** Only the caller's own, even for an administrator. */
+  private static Map<String, List<JsonNode>> standingByName(HighwaterClient client) {
+    String owner = client.call(Request.get("/v1/me")).path("owner").asText();
+    return client
+        .call(Request.get("/v1/queries?state=standing&owner=" + Request.escape(owner)))
+        .path("queries")
+        .valueStream()
+        .filter(query -> !query.path("name").asText().isEmpty())
+        .collect(
+            Collectors.groupingBy(
+                query -> query.path("name").asText(), TreeMap::new, Collectors.toList()));
+  }
+}

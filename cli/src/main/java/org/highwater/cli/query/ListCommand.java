@@ -1,0 +1,43 @@
+package org.highwater.cli.query;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "list", description = "List the standing queries.")
+final class ListCommand extends RemoteCommand {
+  @Option(
+      names = {"-a", "--all"},
+      description = "Also the cancelled ones that are still kept.")
+  boolean all;
+
+  @Option(names = "--owner", paramLabel = "NAME", description = "Only this operator's.")
+  String owner;
+
+  @Override
+  protected int run(HighwaterClient client, Output output) {
+    String path =
+        "/v1/queries?"
+            + (all ? "" : "state=standing")
+            + (owner == null ? "" : "&owner=" + Request.escape(owner));
+    JsonNode reply = client.call(Request.get(path));
+    output.table(
+        reply,
+        reply.path("queries"),
+        List.of(
+            Column.text("ID", "id"),
+            Column.text("NAME", "name"),
+            Column.text("OWNER", "owner"),
+            Column.text("STATE", "state"),
+            Column.time("ADDED", "submitted_at_ms"),
+            new Column(
+                "QUERY", "text", text -> text.asText().replaceFirst(" NAMED '.*", ""), false)));
+    return 0;
+  }
+}

@@ -1,0 +1,42 @@
+package org.highwater.cli.query;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** One query, on the command line or in a file. */
+final class QueryArgument {
+  @Parameters(arity = "0..1", paramLabel = "QUERY", description = "The query, as text or JSON.")
+  String source;
+
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      description = "Read the query from a file; - is standard input.")
+  Path file;
+
+  @Option(
+      names = {"-n", "--name"},
+      paramLabel = "NAME",
+      description = "Give the query this name.")
+  String name;
+
+  Query read() throws IOException {
+    if ((source == null) == (file == null)) {
+      throw QuerySources.malformed("give either a query, in quotes, or --file");
+    }
+    List<Query> queries = file == null ? QuerySources.parse(source, "") : QuerySources.read(file);
+    if (queries.size() != 1) {
+      throw QuerySources.malformed(
+          "expected one query but found " + queries.size() + "; 'query apply' takes many");
+    }
+    return name == null
+        ? queries.get(0)
+        : QuerySources.parse(QueryJson.write(queries.get(0)).put("name", name).toString(), "")
+            .get(0);
+  }
+}

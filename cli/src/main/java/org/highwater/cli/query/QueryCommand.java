@@ -1,0 +1,20 @@
+package org.highwater.cli.query;
+
+import picocli.CommandLine.Command;
+
+/** The {@code highwater query} group. */
+@Command(
+    name = "query",
+    description = "Add, watch and cancel standing queries.",
+    subcommands = {
+      AddCommand.class,
+      ExplainCommand.class,
+      ListCommand.class,
+      ShowCommand.class,
+      WatchCommand.class,
+      HistoryCommand.class,
+      CancelCommand.class,
+      ApplyCommand.class,
+      ConvertCommand.class,
+    })
+public final class QueryCommand {}

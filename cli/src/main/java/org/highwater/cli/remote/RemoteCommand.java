@@ -1,0 +1,46 @@
+package org.highwater.cli.remote;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.print.Output;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.HighwaterException;
+import org.highwater.client.ProblemException;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** A command that works through the API. Results go to standard output, and all else to error. */
+public abstract class RemoteCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+
+  @ArgGroup(validate = false, heading = "%nOutput:%n", order = 100)
+  FormatOptions format = new FormatOptions();
+
+  @ArgGroup(validate = false, heading = "%nConnection:%n", order = 101)
+  ConnectionOptions connection = new ConnectionOptions();
+
+  /** Returns the exit code. */
+  protected abstract int run(HighwaterClient client, Output output) throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    Output output =
+        new Output(format.format(), spec.commandLine().getOut(), spec.commandLine().getErr());
+    try (HighwaterClient client = HighwaterClient.connect(connection.settings(System.getenv()))) {
+      return run(client, output);
+    } catch (HighwaterException e) {
+      if (e instanceof ProblemException problem && output.isJson()) {
+        output.json(problem.problem());
+      }
+      throw new CommandException(ExitCodes.of(e), e.getMessage());
+    }
+  }
+
+  protected static ObjectNode object() {
+    return JsonNodeFactory.instance.objectNode();
+  }
+}

@@ -1,0 +1,150 @@
+package org.highwater.coordinator.alert;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.message.AlertDestination;
+import org.highwater.coordinator.ledger.message.AlertProgress;
+import org.highwater.coordinator.ledger.message.AlertRule;
+import org.highwater.coordinator.ledger.message.AlertTrack;
+import org.highwater.coordinator.ledger.message.AlertsDelivered;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.log.ReplicatedLog;
+import org.highwater.core.time.Epochs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delivers alerts while this coordinator leads. It has a thread of its own and polls the ledger, so
+ * that publishing an answer neither calls it nor waits for it.
+ */
+public final class Alerter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Alerter.class);
+  private static final long POLL_MS = 200;
+
+  // Progress goes through the log between one epoch's deadline and the next epoch's close.
+  private static final long SAVE_FROM_MS = Epochs.DEADLINE_MS;
+  private static final long SAVE_UNTIL_MS = Epochs.LENGTH_MS - 500;
+  private static final int SAVE_BYTES = 256 << 10;
+  private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A quiet rule is saved this seldom; a new leader reads as many of its answers again. */
+  private static final int QUIET_EPOCHS = 12;
+
+  private final String name;
+  private final Ledger ledger;
+  private final ReplicatedLog log;
+  private final LongSupplier clusterTimeMs;
+  private final AlertMeters meters;
+  private final Courier courier = new Courier();
+  private final Map<String, Outbox> outboxes = new HashMap<>();
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "alerts"));
+  private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
+
+  private Alerter(
+      String name,
+      Ledger ledger,
+      ReplicatedLog log,
+      LongSupplier clusterTimeMs,
+      MeterRegistry metrics) {
+    this.name = name;
+    this.ledger = ledger;
+    this.log = log;
+    this.clusterTimeMs = clusterTimeMs;
+    this.meters = new AlertMeters(metrics);
+  }
+
+  /**
+   * @param name this coordinator's
+   */
+  public static Alerter start(
+      String name,
+      Ledger ledger,
+      ReplicatedLog log,
+      LongSupplier clusterTimeMs,
+      MeterRegistry metrics) {
+    Alerter alerter = new Alerter(name, ledger, log, clusterTimeMs, metrics);
+    alerter.thread.scheduleWithFixedDelay(alerter::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+    return alerter;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private void poll() {
+    try {
+      if (log.leader().filter(name::equals).isEmpty()) {
+        outboxes.clear();
+      } else if (log.inTouch()) {
+        deliver(clusterTimeMs.getAsLong());
+      }
+    } catch (RuntimeException e) {
+      LOG.error("Alerting failed; starting again from what was saved", e);
+      outboxes.clear();
+    }
+    meters.failingDestinations.set(outboxes.values().stream().filter(Outbox::isFailing).count());
+  }
+
+  private void deliver(long nowMs) {
+    List<AlertRule> rules = ledger.alerts().rules();
+    Map<String, List<AlertRule>> byDestination =
+        rules.stream().collect(Collectors.groupingBy(AlertRule::getDestination));
+    outboxes.keySet().retainAll(byDestination.keySet());
+    for (AlertDestination destination : ledger.alerts().destinations()) {
+      if (byDestination.containsKey(destination.getName())) {
+        outboxes
+            .computeIfAbsent(destination.getName(), fresh -> new Outbox(ledger, courier, meters))
+            .step(destination, byDestination.get(destination.getName()), nowMs);
+      }
+    }
+    long sinceCloseMs = Math.floorMod(nowMs, Epochs.LENGTH_MS);
+    if (saving.isDone() && sinceCloseMs >= SAVE_FROM_MS && sinceCloseMs < SAVE_UNTIL_MS) {
+      save(rules, nowMs);
+    }
+  }
+
+  private void save(List<AlertRule> rules, long nowMs) {
+    AlertsDelivered.Builder delivered = AlertsDelivered.newBuilder();
+    int bytes = 0;
+    for (AlertRule rule : rules) {
+      Outbox outbox = outboxes.get(rule.getDestination());
+      AlertProgress saved = ledger.alerts().progressOf(rule);
+      AlertProgress now = outbox == null ? saved : outbox.progressOf(rule);
+      if (bytes < SAVE_BYTES && isWorthSaving(saved, now)) {
+        delivered.addProgress(now);
+        bytes += now.getSerializedSize();
+      }
+    }
+    if (delivered.getProgressCount() > 0) {
+      Command command =
+          Command.newBuilder().setStampMs(nowMs).setAlertsDelivered(delivered).build();
+      saving = log.append(command.toByteArray(), SAVE_TIMEOUT);
+    }
+  }
+
+  private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {
+    return now.getFinished()
+        || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
+        || !now.getTrouble().equals(saved.getTrouble())
+        || !firing(now).equals(firing(saved));
+  }
+
+  private static List<List<Object>> firing(AlertProgress progress) {
+    return progress.getTracksList().stream()
+        .filter(AlertTrack::getFiring)
+        .map(track -> List.<Object>of(track.getKind(), track.getKey(), track.getSinceEpoch()))
+        .toList();
+  }
+}

@@ -1,0 +1,149 @@
+package org.highwater.coordinator.alert;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.StoredQuery;
+import org.highwater.coordinator.ledger.message.AlertDestination;
+import org.highwater.coordinator.ledger.message.AlertProgress;
+import org.highwater.coordinator.ledger.message.AlertRule;
+import org.highwater.core.json.AnswerJson;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One destination's alerts, in order and one request at a time. Its rules move on only when the
+ * destination has accepted what they raised, so an outage costs no memory and delays nobody else.
+ */
+final class Outbox {
+  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+  private static final int BATCH_ALERTS = 500;
+  private static final int BATCH_EPOCHS = 24;
+  private static final long FIRST_RETRY_MS = 500;
+  private static final long LONGEST_RETRY_MS = 30_000;
+  private static final long RENEW_MS = Payloads.LEASE_MS / 5;
+
+  private final Ledger ledger;
+  private final Courier courier;
+  private final AlertMeters meters;
+  private final Map<Long, AlertProgress> delivered = new HashMap<>();
+  private final Map<Long, Long> renewedAtMs = new HashMap<>();
+
+  private final List<Alert> batch = new ArrayList<>();
+  private final List<AlertProgress> afterBatch = new ArrayList<>();
+  private CompletableFuture<Optional<String>> attempt;
+  private int failures;
+  private long retryAtMs;
+  private String trouble = "";
+
+  Outbox(Ledger ledger, Courier courier, AlertMeters meters) {
+    this.ledger = ledger;
+    this.courier = courier;
+    this.meters = meters;
+  }
+
+  boolean isFailing() {
+    return failures > 0;
+  }
+
+  /** Never behind what the ledger has saved. */
+  AlertProgress progressOf(AlertRule rule) {
+    AlertProgress saved = ledger.alerts().progressOf(rule);
+    AlertProgress own = delivered.getOrDefault(rule.getNumber(), saved);
+    return (own.getNextEpoch() < saved.getNextEpoch() ? saved : own)
+        .toBuilder().setTrouble(trouble).build();
+  }
+
+  /** Does whatever can be done without waiting. */
+  void step(AlertDestination destination, List<AlertRule> rules, long nowMs) {
+    if (attempt != null) {
+      if (!attempt.isDone()) {
+        return;
+      }
+      attempt.join().ifPresentOrElse(why -> failed(destination, why, nowMs), this::succeeded);
+      attempt = null;
+    }
+    if (batch.isEmpty()) {
+      gather(rules, destination.getKind() == AlertDestination.Kind.ALERTMANAGER, nowMs);
+    }
+    if (batch.isEmpty()) {
+      succeeded();
+    } else if (nowMs >= retryAtMs) {
+      attempt = courier.send(destination, batch, nowMs);
+    }
+  }
+
+  private void gather(List<AlertRule> rules, boolean renews, long nowMs) {
+    Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
+    delivered.keySet().retainAll(numbers);
+    renewedAtMs.keySet().retainAll(numbers);
+    for (AlertRule rule : rules) {
+      AlertProgress from = progressOf(rule);
+      if (batch.size() >= BATCH_ALERTS || from.getFinished()) {
+        continue;
+      }
+      Optional<StoredQuery> query = ledger.queries().find(rule.getQuery());
+      if (query.isEmpty()) {
+        // Cancelled so long ago that nothing is left to say about it.
+        meters.skippedEpochs.increment();
+        afterBatch.add(from.toBuilder().setFinished(true).build());
+        continue;
+      }
+      Tracker tracker = new Tracker(rule, query.get().planned().query(), from);
+      if (renews && nowMs - renewedAtMs.getOrDefault(rule.getNumber(), 0L) >= RENEW_MS) {
+        renewedAtMs.put(rule.getNumber(), nowMs);
+        batch.addAll(tracker.firing());
+      }
+      advance(tracker, rule, Math.min(rule.getLastEpoch(), query.get().planned().lastEpoch()));
+      afterBatch.add(tracker.progress());
+    }
+  }
+
+  private void advance(Tracker tracker, AlertRule rule, long lastEpoch) {
+    long oldestEpoch = ledger.answers().oldestEpoch();
+    if (tracker.nextEpoch() < oldestEpoch) {
+      meters.skippedEpochs.increment(oldestEpoch - tracker.nextEpoch());
+      tracker.skipTo(oldestEpoch);
+    }
+    for (int epochs = 0; epochs < BATCH_EPOCHS && batch.size() < BATCH_ALERTS; epochs++) {
+      long epoch = tracker.nextEpoch();
+      if (epoch > lastEpoch) {
+        batch.addAll(tracker.finish());
+        return;
+      }
+      byte[] answer =
+          epoch > ledger.answers().highestEpoch()
+              ? null
+              : ledger.answers().read(rule.getQuery(), epoch, 0);
+      if (answer == null) {
+        return;
+      }
+      batch.addAll(tracker.accept(AnswerJson.parse(answer)));
+    }
+  }
+
+  private void succeeded() {
+    meters.sent.increment(batch.size());
+    afterBatch.forEach(progress -> delivered.put(progress.getRule(), progress));
+    batch.clear();
+    afterBatch.clear();
+    failures = 0;
+    retryAtMs = 0;
+    trouble = "";
+  }
+
+  private void failed(AlertDestination destination, String why, long nowMs) {
+    if (!why.equals(trouble)) {
+      LOG.warn("Cannot deliver alerts to {}: {}; retrying", destination.getName(), why);
+    }
+    meters.retries.increment();
+    retryAtMs = nowMs + Math.min(LONGEST_RETRY_MS, FIRST_RETRY_MS << Math.min(failures++, 10));
+    trouble = why;
+  }
+}

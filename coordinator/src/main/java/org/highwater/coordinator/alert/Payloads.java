@@ -1,0 +1,105 @@
+package org.highwater.coordinator.alert;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.highwater.coordinator.ledger.AlertBook;
+import org.highwater.coordinator.ledger.message.AlertTrack;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.time.Epochs;
+
+/** What each kind of destination is sent. */
+final class Payloads {
+  /** Alertmanager resolves an alert that is not renewed, so a dead cluster leaves none behind. */
+  static final long LEASE_MS = 5 * 60_000;
+
+  private static final int TEXT_LINES = 20;
+
+  private Payloads() {}
+
+  /** Chat services show {@code text}, so their incoming webhooks work as they are. */
+  static JsonNode webhook(List<Alert> alerts) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    String lines =
+        alerts.stream().limit(TEXT_LINES).map(Alert::summary).collect(Collectors.joining("\n"));
+    int more = alerts.size() - TEXT_LINES;
+    // A query's name must not be able to write a chat service's links and mentions.
+    body.put("text", lines.replace("<", "&lt;") + (more > 0 ? "\nand " + more + " more" : ""));
+    ArrayNode list = body.putArray("alerts");
+    for (Alert alert : alerts) {
+      AlertTrack track = alert.track();
+      ObjectNode json =
+          list.addObject()
+              .put("id", alert.id())
+              .put("incident", alert.incident())
+              .put("state", alert.state())
+              .put("kind", alert.kind())
+              .put("rule", AlertBook.idOf(alert.rule().getNumber()))
+              .put("owner", alert.rule().getOwner())
+              .put("query", alert.queryId())
+              .put("query_name", alert.query().name())
+              .put("since_epoch", track.getSinceEpoch())
+              .put("epoch", alert.epoch())
+              .put("summary", alert.summary());
+      if (alert.isAboutKey()) {
+        addKey(json.putObject("key"), alert);
+        json.put("estimate", track.getEstimate()).put("threshold", track.getThreshold());
+        json.put("lower", track.getLower()).put("upper", track.getUpper());
+      } else {
+        json.put("reason", track.getReason());
+      }
+    }
+    return body;
+  }
+
+  /** For {@code POST /api/v2/alerts}, which takes alerts with equal labels to be one. */
+  static JsonNode alertmanager(List<Alert> alerts, long nowMs) {
+    ArrayNode list = JsonNodeFactory.instance.arrayNode();
+    for (Alert alert : alerts) {
+      ObjectNode json = list.addObject();
+      ObjectNode labels =
+          json.putObject("labels")
+              .put("alertname", alertName(alert.track().getKind()))
+              .put("rule", AlertBook.idOf(alert.rule().getNumber()))
+              .put("owner", alert.rule().getOwner())
+              .put("query", alert.queryId());
+      if (!alert.query().name().isEmpty()) {
+        labels.put("query_name", alert.query().name());
+      }
+      if (alert.isAboutKey()) {
+        addKey(labels.put("key", alert.track().getKey()), alert);
+      }
+      json.putObject("annotations")
+          .put("summary", alert.summary())
+          .put("incident", alert.incident());
+      long endsAtMs = alert.firing() ? nowMs + LEASE_MS : Epochs.closeMs(alert.epoch());
+      json.put("startsAt", time(Epochs.startMs(alert.track().getSinceEpoch())));
+      json.put("endsAt", time(endsAtMs));
+    }
+    return list;
+  }
+
+  private static void addKey(ObjectNode fields, Alert alert) {
+    List<KeyPart> parts = alert.query().key();
+    String[] values = alert.track().getKey().split(" ");
+    for (int i = 0; i < parts.size(); i++) {
+      fields.put(parts.get(i).field().label(), values[i]);
+    }
+  }
+
+  private static String alertName(AlertTrack.Kind kind) {
+    return switch (kind) {
+      case KEY -> "HighwaterKeyListed";
+      case DEGRADED -> "HighwaterQueryDegraded";
+      default -> "HighwaterTooManyKeys";
+    };
+  }
+
+  private static String time(long unixMs) {
+    return Instant.ofEpochMilli(unixMs).toString();
+  }
+}
