@@ -18,9 +18,16 @@ public enum PairSampling {
   private final int couponBits;
   private final double falseSuppression;
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final long[] cuts = new long[MAX_LEVEL + 1];
+
   PairSampling(int couponBits, double falseSuppression) {
     this.couponBits = couponBits;
     this.falseSuppression = falseSuppression;
+    for (int level = 0; level <= MAX_LEVEL; level++) {
+      double probability = StrictMath.pow(0.5, (double) level / LEVELS_PER_HALVING);
+      cuts[level] = (long) Math.scalb(probability, couponBits);
+    }
   }
 
   public static PairSampling of(boolean exactPairs) {
@@ -44,7 +51,7 @@ public enum PairSampling {
 
   /** Coupons below this are reported. The same on every machine. */
   public long cut(int level) {
-    return (long) Math.scalb(StrictMath.pow(0.5, (double) level / LEVELS_PER_HALVING), couponBits);
+    return cuts[level];
   }
 
   public double probability(int level) {

@@ -4,6 +4,12 @@ package org.highwater.core.plan;
 public final class Budgets {
   public static final int COUNTERS = 64_000;
 
+  /** A filter's exact totals and its gates. */
+  public static final int COUNTERS_PER_FILTER = 5;
+
+  /** A measurement's thresholds, error so far, and use of both budgets. */
+  public static final int COUNTERS_PER_MEASUREMENT = 10;
+
   /** In any sliding second, over all sockets, with framing, TLS and resends. */
   public static final int UPLINK_BYTES_PER_SECOND = 250_000;
 

@@ -1,0 +1,71 @@
+package org.highwater.agent.count;
+
+import org.highwater.agent.plan.Program;
+import org.highwater.core.plan.Budgets;
+
+/**
+ * The one owner of a switch's 64,000 counters. Per-measurement bookkeeping and the record sample
+ * are set aside first, duplicate filters must ask, and the table of sums is lent all the rest.
+ */
+final class CounterBudget {
+  /** The switch's own totals and running figures. */
+  private static final int BASE = 32;
+
+  private int setAside;
+  private int filters;
+  private int entries;
+  private int peak;
+
+  /** Starts an epoch, with nothing held. */
+  void open(Program program, int sampleCounters) {
+    setAside =
+        BASE
+            + sampleCounters
+            + Budgets.COUNTERS_PER_FILTER * program.filters
+            + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);
+    filters = 0;
+    entries = 0;
+    peak = 0;
+    check();
+  }
+
+  /** What filters and the table share. */
+  int pool() {
+    return Budgets.COUNTERS - setAside;
+  }
+
+  int filters() {
+    return filters;
+  }
+
+  /** The most entries that the table may hold. */
+  int entryLimit() {
+    return pool() - filters;
+  }
+
+  /** The table tells its size whenever that has peaked, and after it has shrunk. */
+  void holdEntries(int count) {
+    entries = count;
+    check();
+  }
+
+  void holdFilters(int count) {
+    filters = count;
+    check();
+  }
+
+  int setAside() {
+    return setAside;
+  }
+
+  int peak() {
+    return peak;
+  }
+
+  private void check() {
+    peak = Math.max(peak, setAside + filters + entries);
+    if (peak > Budgets.COUNTERS) {
+      throw new IllegalStateException(peak + " counters is over the budget");
+    }
+  }
+}

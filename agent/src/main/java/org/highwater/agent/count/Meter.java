@@ -1,0 +1,209 @@
+package org.highwater.agent.count;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.highwater.agent.classify.Classifier;
+import org.highwater.agent.plan.Program;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Plan;
+import org.highwater.traffic.Fidelity;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.Seal;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * The packet path: classifies one switch's records, counts them, and writes frames of reports. It
+ * has no clock and no I/O, and allocates nothing for a record.
+ */
+public final class Meter {
+  /** Beyond this a record is nonsense, and sums over a fleet could overflow. */
+  private static final long LARGEST_TOTAL = 1L << 50;
+
+  private final FrameBuilder frames;
+  private final SplittableRandom random;
+  private final boolean gated;
+  private final CounterBudget budget = new CounterBudget();
+  private final Totals totals = new Totals();
+  private final Outlook outlook = new Outlook(totals);
+  private final Reporter reporter;
+  private final SumCounter sums;
+  private final PairSampler pairs;
+  private final RecordSample sample;
+
+  private Plan plan;
+  private Program program;
+  private long epoch;
+  private int[] matches;
+  private long retuneAtRecords;
+  private boolean overflowed;
+
+  /**
+   * @param random secret
+   * @param sampledInput whether records may already be a sample, which then stands in for the gate
+   */
+  public Meter(FrameBuilder.Output output, SplittableRandom random, boolean sampledInput) {
+    frames = new FrameBuilder(output);
+    this.random = random;
+    gated = !sampledInput;
+    reporter = new Reporter(frames);
+    sums = new SumCounter(budget, totals, outlook, reporter, random);
+    pairs = new PairSampler(budget, totals, reporter, random);
+    sample = new RecordSample(random);
+  }
+
+  /** Starts an epoch. The previous one, if any, has been sealed. */
+  public void open(long newEpoch, Plan newPlan, Program next) {
+    Program last = program;
+    int lastSums = last == null ? 0 : last.sums.length;
+    int[] previousSums = new int[next.sums.length];
+    int[] previousPairs = new int[next.pairs.length];
+    int[] previous = new int[next.sums.length + next.pairs.length];
+    Arrays.setAll(previousSums, slot -> last == null ? -1 : last.sumSlotOf(next.sums[slot].id()));
+    Arrays.setAll(
+        previousPairs, slot -> last == null ? -1 : last.pairSlotOf(next.pairs[slot].id()));
+    System.arraycopy(previousSums, 0, previous, 0, previousSums.length);
+    for (int slot = 0; slot < previousPairs.length; slot++) {
+      previous[next.sums.length + slot] =
+          previousPairs[slot] < 0 ? -1 : lastSums + previousPairs[slot];
+    }
+    int handicap = pairs.handicap();
+    reporter.uplink.open(previous, this::isCoarsened, Budgets.REPORT_BYTES_PER_EPOCH);
+    reporter.observe(0, 0);
+
+    epoch = newEpoch;
+    plan = newPlan;
+    program = next;
+    matches = new int[next.filters];
+    retuneAtRecords = 0;
+    overflowed = false;
+    frames.open(epoch);
+    sample.open(totals.records, plan.switches());
+    budget.open(next, sample.counters());
+    outlook.open(epoch, next, previousSums, plan.switches());
+    totals.open(next.filters);
+    long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
+    pairs.open(next, previousPairs, epochSecret, handicap, sums.sweeps() > 0 ? sums.needed() : 0);
+    sums.open(next, previousSums);
+  }
+
+  private boolean isCoarsened(int index) {
+    int firstPair = program.sums.length;
+    return index < firstPair ? sums.isCoarsened(index) : pairs.isCoarsened(index - firstPair);
+  }
+
+  /** Measures rows {@code [from, to)}, which all belong to the open epoch. */
+  public void measure(RecordBatch batch, int from, int to) {
+    if (gated && totals.records >= retuneAtRecords) {
+      retuneAtRecords = totals.records * 3 / 2 + 4_096;
+      sums.raiseGates();
+    }
+    long allBytes = 0;
+    long allPackets = 0;
+    long largest = 0;
+    for (int row = from; row < to; row++) {
+      allBytes += batch.bytes[row];
+      allPackets += batch.packets[row];
+      largest |= batch.bytes[row] | batch.packets[row];
+    }
+    overflowed |=
+        (largest | totals.bytes + allBytes | totals.packets + allPackets) / LARGEST_TOTAL != 0;
+    if (overflowed) {
+      return;
+    }
+    totals.records += to - from;
+    totals.bytes += allBytes;
+    totals.packets += allPackets;
+    sample.offer(batch, from, to);
+
+    Classifier classifier = program.classifier;
+    for (int row = from; row < to; row++) {
+      long bytes = batch.bytes[row];
+      long packets = batch.packets[row];
+      double luck = random.nextDouble();
+      for (int i = 0, count = classifier.match(batch, row, matches); i < count; i++) {
+        int filter = matches[i];
+        totals.add(filter, bytes, packets);
+        sums.offer(filter, batch, row, bytes, packets, luck);
+        pairs.offer(filter, batch, row);
+      }
+    }
+    pairs.growFilters(sums);
+  }
+
+  /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
+  public void observe(int elapsedMs, long backlogBytes) {
+    reporter.observe(elapsedMs, backlogBytes);
+  }
+
+  /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */
+  public void tune(Tuning tuning) {
+    if (tuning.getEpoch() == epoch) {
+      outlook.hear(tuning);
+      retuneAtRecords = 0;
+    }
+  }
+
+  /** What to tell coordinators of the traffic since the last call; null if there was none. */
+  public Progress progress(int elapsedMs) {
+    return outlook.tell(elapsedMs);
+  }
+
+  /** Puts the reports made so far into a frame. */
+  public void flush() {
+    pairs.flush();
+    frames.flush();
+  }
+
+  /** Records measured in this epoch, or in the last one if that is sealed. */
+  public long records() {
+    return totals.records;
+  }
+
+  /** Reports what is left and ends the epoch. */
+  public void seal(Fidelity fidelity) {
+    pairs.close();
+    sums.close();
+    frames.seal(
+        overflowed || !fidelity.complete()
+            ? Seal.ABSTAIN
+            : new Seal(
+                plan.version(),
+                plan.baseVersion(),
+                totals.bytes,
+                totals.packets,
+                fidelity.samplingRate()));
+  }
+
+  /** Declines an epoch that was never opened. */
+  public void abstain(long skippedEpoch) {
+    frames.open(skippedEpoch);
+    frames.seal(Seal.ABSTAIN);
+  }
+
+  /** About the epoch that was just sealed. */
+  public Census.Builder census() {
+    Census.Builder census =
+        Census.newBuilder()
+            .setEpoch(epoch)
+            .setPlanVersion(plan.version())
+            .setRecords(totals.records)
+            .setPackets(totals.packets)
+            .setBytes(totals.bytes)
+            .setCountersPeak(budget.peak())
+            .setCountersNeeded(budget.setAside() + sums.needed() + pairs.countersNeeded())
+            .setReportBytes((int) reporter.uplink.total())
+            .setSampledPairs(pairs.reported())
+            .setThrottled(
+                (int)
+                    IntStream.range(0, program.sums.length + program.pairs.length)
+                        .filter(this::isCoarsened)
+                        .count());
+    sample.addTo(census);
+    return census;
+  }
+}

@@ -1,0 +1,158 @@
+package org.highwater.agent.count;
+
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.codec.VolumeList;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * What a switch knows of the whole network's traffic in this epoch: its own, and what coordinators
+ * have told it. It tells them its own in return. This decides cost only, never truth.
+ */
+final class Outlook {
+  /** Headroom on the coordinators' guess at a whole epoch's matching traffic. */
+  private static final double GUESS_HEADROOM = 1.5;
+
+  /** Progress has gone round the coordinators and come back within this. */
+  private static final int ROUND_TRIP_MS = 250;
+
+  private final Totals own;
+  private Program program;
+  private long epoch;
+  private int switches;
+
+  private long bytesAtLeast;
+  private long packetsAtLeast;
+  private byte[] atLeastCodes = {};
+  private byte[] guessCodes = {};
+  private byte[] lastEpochCodes = {};
+
+  private long toldBytes;
+  private long toldPackets;
+  private long[] told = {};
+  private int firstToldMs;
+  private boolean heardBack;
+
+  Outlook(Totals own) {
+    this.own = own;
+  }
+
+  /** Call before the totals are reset, as it keeps their size from the last epoch. */
+  void open(long newEpoch, Program next, int[] previousSlot, int enrolled) {
+    int slots = next.sums.length;
+    byte[] guesses = new byte[slots];
+    lastEpochCodes = new byte[slots];
+    for (int slot = 0; slot < slots; slot++) {
+      int before = previousSlot[slot];
+      if (before >= 0) {
+        guesses[slot] = guessCodes[before];
+        lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(program.sums[before]));
+      }
+    }
+    guessCodes = guesses;
+    atLeastCodes = new byte[slots];
+    told = new long[slots];
+    program = next;
+    epoch = newEpoch;
+    switches = enrolled;
+    bytesAtLeast = 0;
+    packetsAtLeast = 0;
+    toldBytes = 0;
+    toldPackets = 0;
+    firstToldMs = Epochs.LENGTH_MS;
+    heardBack = false;
+  }
+
+  void hear(Tuning tuning) {
+    heardBack |= tuning.getElapsedMs() >= firstToldMs + ROUND_TRIP_MS;
+    bytesAtLeast = Math.max(bytesAtLeast, tuning.getBytesAtLeast());
+    packetsAtLeast = Math.max(packetsAtLeast, tuning.getPacketsAtLeast());
+    VolumeList.read(
+        tuning.getMeasurements(),
+        (id, atLeast, guess) -> {
+          int slot = program.sumSlotOf(id);
+          if (slot >= 0) {
+            atLeastCodes[slot] = (byte) Math.max(atLeast, atLeastCodes[slot] & 0xff);
+            guessCodes[slot] = (byte) guess;
+          }
+        });
+  }
+
+  /** The traffic not yet told, where it would make a difference. Null if there is none. */
+  Progress tell(int elapsedMs) {
+    if (own.packets == toldPackets && own.bytes == toldBytes) {
+      return null;
+    }
+    VolumeList list = new VolumeList();
+    for (int slot = 0; slot < told.length; slot++) {
+      SumSlot sum = program.sums[slot];
+      long matched = own.matched(sum);
+      long news = matched - told[slot];
+      long negligible = Math.max(matched / 8, value(atLeastCodes[slot]) / (8L * switches + 8));
+      if (sum.followsMatched() && news > negligible) {
+        int code = LogScale.floor(news);
+        told[slot] += LogScale.value(code);
+        list.add(sum.id(), code, Math.min(LogScale.MAX_CODE, LogScale.floor(told[slot]) + 1));
+      }
+    }
+    Progress progress =
+        Progress.newBuilder()
+            .setEpoch(epoch)
+            .setBytes(own.bytes - toldBytes)
+            .setPackets(own.packets - toldPackets)
+            .setBytesSoFar(own.bytes)
+            .setPacketsSoFar(own.packets)
+            .setMeasurements(list.build())
+            .build();
+    toldBytes = own.bytes;
+    toldPackets = own.packets;
+    firstToldMs = Math.min(firstToldMs, elapsedMs);
+    return progress;
+  }
+
+  /** The error that this switch may add to the measurement, for its strictest query. */
+  double credit(int slot) {
+    SumSlot sum = program.sums[slot];
+    double matched = own.matched(sum);
+    // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
+    double reckoned = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
+    double expected =
+        Math.max(GUESS_HEADROOM * value(guessCodes[slot]), (matched - reckoned) * switches);
+    double least = Double.POSITIVE_INFINITY;
+    for (SumAllowance allowance : sum.allowances()) {
+      least = Math.min(least, allowance.credit(matched, own.whole(sum), expected, switches));
+    }
+    return least;
+  }
+
+  double variancePrice(int slot) {
+    double most = 0;
+    for (SumAllowance allowance : program.sums[slot].allowances()) {
+      most = Math.max(most, allowance.variancePrice(thresholdAtLeast(slot, allowance)));
+    }
+    return most;
+  }
+
+  double gate(int slot) {
+    double least = Double.POSITIVE_INFINITY;
+    for (SumAllowance allowance : program.sums[slot].allowances()) {
+      least = Math.min(least, allowance.gate(thresholdAtLeast(slot, allowance)));
+    }
+    return least;
+  }
+
+  private double thresholdAtLeast(int slot, SumAllowance allowance) {
+    SumSlot sum = program.sums[slot];
+    return allowance.thresholdAtLeast(
+        Math.max(own.matched(sum), value(atLeastCodes[slot])),
+        Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
+  }
+
+  private static long value(byte code) {
+    return LogScale.value(code & 0xff);
+  }
+}

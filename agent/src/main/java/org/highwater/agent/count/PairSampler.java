@@ -1,0 +1,280 @@
+package org.highwater.agent.count;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.highwater.agent.plan.PairSlot;
+import org.highwater.agent.plan.Program;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.Summary;
+
+/**
+ * Reports the (key, item) pairs of distinct counts whose keyed hash is below a cut. Every switch
+ * uses the same hash in an epoch, so mergers can take the union.
+ */
+final class PairSampler {
+  private static final int LEAST_FILTER = 256;
+  private static final int FILTER_GROWTH = 4;
+
+  /** Over budget, some measurement's probability is halved for every so many more bytes. */
+  private static final int BYTES_PER_HALVING = 20_000;
+
+  private final CounterBudget budget;
+  private final Totals totals;
+  private final Reporter reporter;
+  private final SplittableRandom random;
+
+  /** By {@link PairSampling}. */
+  private final PairFilter[] filters = {new BloomPairFilter(), new ExactPairFilter()};
+
+  private Program program;
+  private PairSlot[] slots = {};
+  private long seedA;
+  private long seedB;
+  private long seedC;
+  private long seedD;
+  private long salt;
+  private int filterLimit;
+  private int reported;
+  private int sinceHalving;
+
+  /** For each slot: the masks of an IPv4 pair, and the cut on 62 bits of the hash. */
+  private long[] hot;
+
+  private BlockBuilder[] blocks = {};
+  private short[] levels = {};
+  private short[] startLevels;
+  private byte[] couponBytes;
+
+  /** Bytes that the slot would have sent at its planned level. */
+  private float[] demand = {};
+
+  private int[] recentBytes;
+
+  PairSampler(CounterBudget budget, Totals totals, Reporter reporter, SplittableRandom random) {
+    this.budget = budget;
+    this.totals = totals;
+    this.reporter = reporter;
+    this.random = random;
+  }
+
+  /**
+   * How many levels above their plan the measurements that overran should start the next epoch, so
+   * that they fit from the start instead of being halved over and over.
+   */
+  int handicap() {
+    double wanted = 0;
+    double others = reporter.uplink.total();
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (isCoarsened(slot)) {
+        wanted += demand[slot];
+        others -= reporter.uplink.used(program.sums.length + slot);
+      }
+    }
+    double room = Math.max(20_000, 0.9 * Budgets.REPORT_BYTES_PER_EPOCH - 1.25 * others);
+    double halvings = wanted <= room ? 0 : Math.log(wanted / room) / Math.log(2);
+    return (int) Math.ceil(halvings * PairSampling.LEVELS_PER_HALVING);
+  }
+
+  /**
+   * @param sumsNeed the counters that sums needed in the last epoch
+   */
+  void open(Program next, int[] previousSlot, long epochSecret, int handicap, int sumsNeed) {
+    short[] nextLevels = new short[next.pairs.length];
+    for (int slot = 0; slot < nextLevels.length; slot++) {
+      boolean overran = previousSlot[slot] >= 0 && isCoarsened(previousSlot[slot]);
+      int level = next.pairs[slot].level() + (overran ? handicap : 0);
+      nextLevels[slot] = (short) Math.min(PairSampling.MAX_LEVEL, level);
+    }
+    program = next;
+    slots = next.pairs;
+    levels = nextLevels;
+    startLevels = levels.clone();
+    hot = new long[3 * slots.length];
+    couponBytes = new byte[slots.length];
+    demand = new float[slots.length];
+    recentBytes = new int[slots.length];
+    int built = blocks.length;
+    blocks = Arrays.copyOf(blocks, slots.length);
+    for (int slot = 0; slot < slots.length; slot++) {
+      blocks[slot] = slot < built ? blocks[slot] : new BlockBuilder();
+      hot[3 * slot] = slots[slot].pair().v4Mask;
+      hot[3 * slot + 1] = slots[slot].pair().headerMask;
+      setLevel(slot, levels[slot]);
+    }
+    SplittableRandom seeds = new SplittableRandom(epochSecret);
+    seedA = seeds.nextLong();
+    seedB = seeds.nextLong();
+    seedC = seeds.nextLong();
+    seedD = seeds.nextLong();
+    salt = random.nextLong();
+    reported = 0;
+    sinceHalving = BYTES_PER_HALVING;
+    sizeFilters(sumsNeed);
+  }
+
+  private void sizeFilters(int sumsNeed) {
+    int pool = budget.pool();
+    int forSums = Math.min(pool * 7 / 10, sumsNeed * 3 / 2);
+    filterLimit = pool - Math.max(pool / 5, forSums);
+    int[] sizes = new int[filters.length];
+    for (PairSlot slot : slots) {
+      int kind = slot.sampling().ordinal();
+      sizes[kind] = LEAST_FILTER + Math.min(pool, filters[kind].countersWanted() * 3 / 2);
+    }
+    double scale = Math.min(1, (double) filterLimit / (sizes[0] + sizes[1] + 8));
+    for (int kind = 0; kind < filters.length; kind++) {
+      filters[kind].reset(sizes[kind] == 0 ? 0 : Math.max(4, (int) (sizes[kind] * scale)));
+    }
+    budget.holdFilters(filters[0].counters() + filters[1].counters());
+  }
+
+  /** Enlarges a crowded filter, with counters that the sums were lent. */
+  void growFilters(SumCounter sums) {
+    for (PairFilter filter : filters) {
+      int others = budget.filters() - filter.counters();
+      int size = Math.min(FILTER_GROWTH * filter.counters(), filterLimit - others);
+      // Growing forgets everything, which a small gain would not repay.
+      if (filter.isCrowded() && size > filter.counters() * 3 / 2) {
+        sums.shrinkTo(budget.pool() - others - size);
+        budget.holdFilters(others + size);
+        filter.reset(size);
+      }
+    }
+  }
+
+  private void setLevel(int slot, int level) {
+    PairSampling sampling = slots[slot].sampling();
+    levels[slot] = (short) level;
+    couponBytes[slot] = (byte) sampling.couponBytes(level);
+    hot[3 * slot + 2] = sampling.cut(level) << 62 - sampling.couponBits();
+  }
+
+  /** Samples a record that matched the filter. */
+  void offer(int filter, RecordBatch batch, int row) {
+    for (int slot : program.pairsOfFilter[filter]) {
+      long header = batch.header[row] & hot[3 * slot + 1];
+      long addresses =
+          Header.isV6(header)
+              ? foldV6(slots[slot].pair(), batch, row)
+              : (batch.srcLow[row] << 32 | batch.dstLow[row]) & hot[3 * slot];
+      long hash = Hashing.mix(addresses ^ seedA, header ^ seedB);
+      if (hash >>> 2 < hot[3 * slot + 2]) {
+        sampled(slot, hash, batch, row);
+      }
+    }
+  }
+
+  private long foldV6(KeyLayout pair, RecordBatch batch, int row) {
+    long src =
+        Hashing.fold(
+            batch.srcHigh[row] & pair.srcHighMask ^ seedA,
+            batch.srcLow[row] & pair.srcLowMask ^ seedC);
+    long dst =
+        Hashing.fold(
+            batch.dstHigh[row] & pair.dstHighMask ^ seedD,
+            batch.dstLow[row] & pair.dstLowMask ^ seedB);
+    return src + dst;
+  }
+
+  private void sampled(int slot, long hash, RecordBatch batch, int row) {
+    PairSlot pairs = slots[slot];
+    if (!filters[pairs.sampling().ordinal()].add(Hashing.mix(hash ^ salt, seedC + slot))) {
+      return;
+    }
+    KeyLayout key = pairs.key();
+    long header = batch.header[row];
+    BlockBuilder block = blocks[slot];
+    ByteSink sink =
+        Header.isV6(header & key.headerMask)
+            ? block.reportV6(
+                key,
+                batch.srcHigh[row],
+                batch.srcLow[row],
+                batch.dstHigh[row],
+                batch.dstLow[row],
+                header)
+            : block.reportV4(key, batch.srcLow[row] << 32 | batch.dstLow[row], header);
+    sink.fixed(hash >>> 64 - pairs.sampling().couponBits(), couponBytes[slot]);
+    reported++;
+    if (block.size() >= BlockBuilder.FULL_BYTES / 4) {
+      report(slot, null);
+      keepBudget();
+    }
+  }
+
+  private void report(int slot, Summary summary) {
+    int bytes = blocks[slot].size();
+    double halvings =
+        (levels[slot] - slots[slot].level()) / (double) PairSampling.LEVELS_PER_HALVING;
+    demand[slot] += (float) (halvings == 0 ? bytes : bytes * Math.pow(2, halvings));
+    recentBytes[slot] += bytes;
+    sinceHalving += bytes;
+    int index = program.sums.length + slot;
+    reporter.report(index, slots[slot].id(), blocks[slot], levels[slot], summary);
+  }
+
+  /** When the uplink is spoken for, halves the probability of whichever is overrunning most. */
+  private void keepBudget() {
+    boolean late = reporter.timely() < 0;
+    if (sinceHalving < BYTES_PER_HALVING || (reporter.unclaimed() >= 0 && !late)) {
+      return;
+    }
+    int worst = -1;
+    long most = late ? Long.MIN_VALUE : 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      int index = program.sums.length + slot;
+      long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
+      // Of those over their claim, the one that is sending now; else the one nearest to its claim.
+      long blame = over > 0 ? Math.min(over, recentBytes[slot]) : over;
+      if (recentBytes[slot] > 0 && blame > most && levels[slot] < PairSampling.MAX_LEVEL) {
+        most = blame;
+        worst = slot;
+      }
+    }
+    if (worst >= 0) {
+      report(worst, null);
+      int halved = levels[worst] + PairSampling.LEVELS_PER_HALVING;
+      setLevel(worst, Math.min(PairSampling.MAX_LEVEL, halved));
+      Arrays.fill(recentBytes, 0);
+      sinceHalving = 0;
+    }
+  }
+
+  /** Hands over the reports so far. */
+  void flush() {
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (blocks[slot].size() > 0) {
+        report(slot, null);
+      }
+    }
+    keepBudget();
+  }
+
+  void close() {
+    for (int slot = 0; slot < slots.length; slot++) {
+      long records = totals.matchedRecords(slots[slot].filter());
+      if (records > 0) {
+        report(slot, new Summary(records, 0, 0, 0, startLevels[slot]));
+      }
+    }
+  }
+
+  boolean isCoarsened(int slot) {
+    return levels[slot] > slots[slot].level();
+  }
+
+  int reported() {
+    return reported;
+  }
+
+  int countersNeeded() {
+    return filters[0].countersWanted() + filters[1].countersWanted();
+  }
+}

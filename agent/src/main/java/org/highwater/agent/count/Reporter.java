@@ -1,0 +1,49 @@
+package org.highwater.agent.count;
+
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.Summary;
+
+/** Writes blocks into frames, and keeps account of each measurement's use of the uplink. */
+final class Reporter {
+  /** How fast the pacer drains, in bytes a millisecond. */
+  private static final int DRAIN_RATE = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
+
+  /** Reports should have left this long after the close. */
+  private static final int GRACE_MS = 1_300;
+
+  /** Sums come first, then distinct counts. */
+  final Entitlements uplink = new Entitlements();
+
+  private final FrameBuilder frames;
+  private long backlog;
+  private int remainingMs;
+
+  Reporter(FrameBuilder frames) {
+    this.frames = frames;
+  }
+
+  /** {@code backlogBytes} are those of timely frames that the pacer has yet to send. */
+  void observe(int elapsedMs, long backlogBytes) {
+    remainingMs = Epochs.LENGTH_MS - elapsedMs;
+    backlog = backlogBytes;
+  }
+
+  void report(int index, long measurement, BlockBuilder block, long scale, Summary summary) {
+    int bytes = frames.add(measurement, block, scale, summary);
+    uplink.add(index, bytes);
+    backlog += bytes;
+  }
+
+  /** Bytes of this epoch's budget that nobody has used or claimed. */
+  long unclaimed() {
+    return Budgets.REPORT_BYTES_PER_EPOCH - uplink.committed();
+  }
+
+  /** Bytes that could still be added and leave in time. */
+  long timely() {
+    return (long) DRAIN_RATE * (remainingMs + GRACE_MS) - backlog;
+  }
+}

@@ -1,0 +1,388 @@
+package org.highwater.agent.count;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.frame.Block;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.Summary;
+
+/**
+ * Counts bytes and packets by key, for all sum measurements, in one table.
+ *
+ * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
+ * spends each measurement's credit on a local threshold that is taken off all its counts (Misra and
+ * Gries), so counters end up wherever keys survive that. If too many do, the largest measurements
+ * are reported early, which costs uplink instead. Only when both are gone is a measurement
+ * coarsened beyond its credit. At the close every count is rounded to a quantum and reported.
+ */
+final class SumCounter {
+  /** Sweeps leave the rest of the credit for rounding at the close. */
+  private static final double SWEEP_CREDIT = 0.75;
+
+  /** A sweep must leave the table at most this full. */
+  private static final double FULL_AFTER_SWEEP = 0.8;
+
+  /** Credit is not wasted on a measurement that holds this few counters. */
+  private static final int FEW_ENTRIES = 8;
+
+  private static final int LEAST_CLOSING_BYTES = 120_000;
+  private static final long ALL = Long.MAX_VALUE / 2;
+
+  private final CounterBudget budget;
+  private final Totals totals;
+  private final Outlook outlook;
+  private final Reporter reporter;
+  private final SplittableRandom random;
+  private final SumTable v4;
+  private final SumTable v6;
+  private final BlockBuilder block = new BlockBuilder();
+  private final Entitlements counters = new Entitlements();
+
+  private Program program;
+  private SumSlot[] slots = {};
+  private int limit;
+  private int needed;
+  private int sweeps;
+
+  /** The least gate of each list in {@link Program#sumsOfFilter}. */
+  private double[] leastGates;
+
+  private long[] gates;
+  private long[] slack;
+  private double[] variance;
+  private int[] held;
+
+  /** How often the measurement's credit was doubled to keep a budget. */
+  private byte[] coarsened = {};
+
+  /** The local threshold or the quantum that is about to be applied; negative if random. */
+  private long[] steps;
+
+  SumCounter(
+      CounterBudget budget,
+      Totals totals,
+      Outlook outlook,
+      Reporter reporter,
+      SplittableRandom random) {
+    this.budget = budget;
+    this.totals = totals;
+    this.outlook = outlook;
+    this.reporter = reporter;
+    this.random = random;
+    v4 = new SumTable(1, random);
+    v6 = new SumTable(4, random);
+  }
+
+  void open(Program next, int[] previousSlot) {
+    counters.open(previousSlot, this::isCoarsened, budget.pool() / 2);
+    program = next;
+    slots = next.sums;
+    gates = new long[slots.length];
+    slack = new long[slots.length];
+    variance = new double[slots.length];
+    held = new int[slots.length];
+    coarsened = new byte[slots.length];
+    steps = new long[slots.length];
+    leastGates = new double[next.sumsOfFilter.length];
+    findLeastGates();
+    v4.clear();
+    v6.clear();
+    limit = budget.entryLimit();
+    needed = 0;
+    sweeps = 0;
+  }
+
+  /** Raises the gates as far as what is known of this epoch allows. */
+  void raiseGates() {
+    for (int slot = 0; slot < slots.length; slot++) {
+      double gate = Math.scalb(outlook.gate(slot), coarsened[slot]);
+      if (gate > 1.19 * gates[slot]) {
+        gates[slot] = LogScale.value(LogScale.floor((long) gate));
+      }
+    }
+    findLeastGates();
+  }
+
+  private void findLeastGates() {
+    Arrays.fill(leastGates, Double.POSITIVE_INFINITY);
+    for (int slot = 0; slot < slots.length; slot++) {
+      int list = 2 * slots[slot].filter() + (slots[slot].countsBytes() ? 0 : 1);
+      leastGates[list] = Math.min(leastGates[list], gates[slot]);
+    }
+  }
+
+  /**
+   * Counts a record that matched the filter.
+   *
+   * @param luck uniform in [0, 1). One draw serves all measurements, as each has its own bound.
+   */
+  void offer(int filter, RecordBatch batch, int row, long bytes, long packets, double luck) {
+    if (luck * leastGates[2 * filter] < bytes) {
+      count(program.sumsOfFilter[2 * filter], batch, row, bytes, luck);
+    }
+    if (luck * leastGates[2 * filter + 1] < packets) {
+      count(program.sumsOfFilter[2 * filter + 1], batch, row, packets, luck);
+    }
+  }
+
+  private void count(int[] list, RecordBatch batch, int row, long weight, double luck) {
+    for (int slot : list) {
+      if (luck * gates[slot] >= weight) {
+        continue;
+      }
+      if (size() >= limit) {
+        sweep(limit);
+      }
+      KeyLayout key = slots[slot].key();
+      long header = batch.header[row] & key.headerMask;
+      long tag = SumTable.tag(slot, header);
+      long counted = Math.max(weight, gates[slot]);
+      boolean added =
+          Header.isV6(header)
+              ? v6.addV6(
+                  tag,
+                  batch.srcHigh[row] & key.srcHighMask,
+                  batch.srcLow[row] & key.srcLowMask,
+                  batch.dstHigh[row] & key.dstHighMask,
+                  batch.dstLow[row] & key.dstLowMask,
+                  counted)
+              : v4.addV4(tag, (batch.srcLow[row] << 32 | batch.dstLow[row]) & key.v4Mask, counted);
+      held[slot] += added ? 1 : 0;
+    }
+  }
+
+  /** Gives counters back, for the duplicate filters. */
+  void shrinkTo(int newLimit) {
+    limit = newLimit;
+    if (size() > limit) {
+      sweep(limit);
+    }
+    budget.holdEntries(size());
+  }
+
+  private int size() {
+    return v4.size() + v6.size();
+  }
+
+  private void sweep(int newLimit) {
+    budget.holdEntries(size());
+    sweeps++;
+    int[] survivors = chooseThresholds();
+    int target = (int) (FULL_AFTER_SWEEP * newLimit);
+    int left = Arrays.stream(survivors).sum();
+    needed = Math.max(needed, left);
+    long room = Math.min(reporter.unclaimed(), reporter.timely() - LEAST_CLOSING_BYTES);
+    BitSet early = new BitSet();
+    while (left > target) {
+      int slot = largest(survivors, room > 0 ? unused -> 0 : counters::claim);
+      if (room > 0) {
+        early.set(slot);
+        room -= (long) held[slot] * (slots[slot].key().bytes(false) + 2) / 2;
+        left -= survivors[slot];
+        counters.raiseTo(slot, survivors[slot]);
+        survivors[slot] = 0;
+      } else {
+        coarsened[slot]++;
+        survivors = chooseThresholds();
+        for (int other = early.nextSetBit(0); other >= 0; other = early.nextSetBit(other + 1)) {
+          survivors[other] = 0;
+        }
+        left = Arrays.stream(survivors).sum();
+      }
+    }
+    if (!early.isEmpty()) {
+      reportEarly(early);
+    }
+    for (int slot = 0; slot < slots.length; slot++) {
+      slack[slot] += early.get(slot) ? 0 : steps[slot];
+      counters.raiseTo(slot, survivors[slot]);
+    }
+    held = survivors;
+    v4.subtract(steps);
+    v6.subtract(steps);
+    budget.holdEntries(size());
+  }
+
+  /** Sets each step to the local threshold that the slot can afford, and counts what survives. */
+  private int[] chooseThresholds() {
+    for (int slot = 0; slot < slots.length; slot++) {
+      boolean worthIt = held[slot] > FEW_ENTRIES || (coarsened[slot] > 0 && held[slot] > 0);
+      steps[slot] = worthIt ? (long) SumAllowance.slackFor(unspent(slot, SWEEP_CREDIT)) : 0;
+    }
+    int[] survivors = new int[slots.length];
+    v4.countAbove(steps, survivors);
+    v6.countAbove(steps, survivors);
+    return survivors;
+  }
+
+  /** The slot with some amount that is furthest above its claim. */
+  private int largest(int[] amounts, IntUnaryOperator claim) {
+    int largest = -1;
+    long most = Long.MIN_VALUE;
+    for (int slot = 0; slot < amounts.length; slot++) {
+      long over = (long) amounts[slot] - claim.applyAsInt(slot);
+      if (amounts[slot] > 0 && over > most) {
+        most = over;
+        largest = slot;
+      }
+    }
+    return largest;
+  }
+
+  private double unspent(int slot, double part) {
+    double credit = outlook.credit(slot);
+    if (coarsened[slot] > 0) {
+      // The floor lets even an absurdly strict query get down to nothing in a few doublings.
+      credit = Math.max(credit, totals.matched(slots[slot]) / (double) Budgets.COUNTERS);
+      credit = Math.scalb(credit, coarsened[slot]);
+    }
+    double spent = slack[slot] / 2.0;
+    if (variance[slot] > 0) {
+      spent += variance[slot] * outlook.variancePrice(slot);
+    }
+    return Math.max(0, Math.min(0x1p56, part * credit - spent));
+  }
+
+  /** The coarser of the two roundings that the credit buys; negative for the random one. */
+  private long quantum(int slot, double part) {
+    double credit = unspent(slot, part);
+    long down = 1 + (long) SumAllowance.slackFor(credit);
+    long either = (long) SumAllowance.randomQuantum(credit, outlook.variancePrice(slot));
+    // Rounding down reports nothing below the quantum, so it is worth more at the same size.
+    return either > 1.5 * down ? -Math.min(either, 1L << 52) : down;
+  }
+
+  private void reportEarly(BitSet early) {
+    long[] quanta = new long[slots.length];
+    early.stream().forEach(slot -> quanta[slot] = quantum(slot, SWEEP_CREDIT));
+    roundAndReport(quanta, false);
+    early.stream().forEach(slot -> steps[slot] = ALL);
+  }
+
+  /** Reports everything that is left, with each measurement's summary. */
+  void close() {
+    budget.holdEntries(size());
+    for (int slot = 0; slot < slots.length; slot++) {
+      steps[slot] = held[slot] > 0 ? quantum(slot, 1) : 0;
+    }
+    fitClosingReports(Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
+    if (sweeps == 0) {
+      needed = Math.min(size(), (int) (FULL_AFTER_SWEEP * limit));
+    }
+    roundAndReport(steps, true);
+    budget.holdEntries(0);
+  }
+
+  private void fitClosingReports(long allowedBytes) {
+    while (v4.size() * 16L + v6.size() * 40L > allowedBytes) {
+      int[] bytes = new int[slots.length];
+      long over = expectBytes(v4, bytes) + expectBytes(v6, bytes) - allowedBytes;
+      if (over <= 0) {
+        return;
+      }
+      // Coarsening roughly halves a measurement's reports.
+      for (int slot; over > 0 && (slot = largest(bytes, this::unusedClaim)) >= 0; ) {
+        coarsened[slot]++;
+        steps[slot] = quantum(slot, 1);
+        over -= bytes[slot] / 2;
+        bytes[slot] = bytes[slot] > unusedClaim(slot) ? bytes[slot] / 2 : 0;
+      }
+    }
+  }
+
+  private int unusedClaim(int slot) {
+    return Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
+  }
+
+  private long expectBytes(SumTable table, int[] bytes) {
+    long sum = 0;
+    for (int entry = 0; entry < table.size(); entry++) {
+      int slot = table.slot(entry);
+      long step = steps[slot];
+      double needs = step > 0 ? step : -step * random.nextDouble();
+      if (table.count(entry) >= needs) {
+        int size = slots[slot].key().bytes(table == v6) + 2;
+        bytes[slot] += size;
+        sum += size;
+      }
+    }
+    return sum;
+  }
+
+  /** Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards. */
+  private void roundAndReport(long[] quanta, boolean closing) {
+    long[] lost = new long[slots.length];
+    int[] firstV4 = round(v4, quanta, lost);
+    int[] firstV6 = round(v6, quanta, lost);
+    for (int slot = 0; slot < slots.length; slot++) {
+      long quantum = Math.max(1, Math.abs(quanta[slot]));
+      slack[slot] += lost[slot];
+      variance[slot] += quanta[slot] < 0 ? Block.roundedOnce(quantum) : 0;
+      report(v4, firstV4[slot], slot, quantum);
+      report(v6, firstV6[slot], slot, quantum);
+      long mass = totals.matched(slots[slot]);
+      if (closing && mass > 0) {
+        int gate = gates[slot] > 1 ? LogScale.floor(gates[slot]) : 0;
+        Summary summary = new Summary(mass, slack[slot], variance[slot], gate, 0);
+        reporter.report(slot, slots[slot].id(), block, quantum, summary);
+      } else if (block.size() > 0) {
+        reporter.report(slot, slots[slot].id(), block, quantum, null);
+      }
+    }
+  }
+
+  /** Turns counts into numbers of quanta, and returns each slot's chain of those above 0. */
+  private int[] round(SumTable table, long[] quanta, long[] lost) {
+    int[] first = new int[slots.length];
+    Arrays.fill(first, -1);
+    for (int entry = 0; entry < table.size(); entry++) {
+      int slot = table.slot(entry);
+      long quantum = quanta[slot];
+      long count = table.count(entry);
+      if (quantum < 0) {
+        quantum = -quantum;
+        count += (long) (random.nextDouble() * quantum);
+      } else if (quantum > 0) {
+        lost[slot] = Math.max(lost[slot], count < quantum ? count : count % quantum);
+      }
+      if (quantum > 0 && count >= quantum) {
+        table.setCount(entry, count / quantum);
+        table.link(entry, first[slot]);
+        first[slot] = entry;
+      }
+    }
+    return first;
+  }
+
+  private void report(SumTable table, int first, int slot, long quantum) {
+    for (int entry = first; entry >= 0; entry = table.next(entry)) {
+      table.report(entry, slots[slot].key(), block);
+      if (block.size() >= BlockBuilder.FULL_BYTES) {
+        reporter.report(slot, slots[slot].id(), block, quantum, null);
+      }
+    }
+  }
+
+  boolean isCoarsened(int slot) {
+    return coarsened[slot] > 0;
+  }
+
+  /** The most entries that survived a sweep's thresholds; with no sweep, what was held. */
+  int needed() {
+    return needed;
+  }
+
+  int sweeps() {
+    return sweeps;
+  }
+}

@@ -1,0 +1,13 @@
+package org.highwater.agent.plan;
+
+import org.highwater.core.bound.PairSampling;
+import org.highwater.wire.frame.KeyLayout;
+
+/**
+ * A distinct count as a switch runs it.
+ *
+ * @param pair the key's and the item's fields together
+ * @param level the sampling level that its strictest query needs
+ */
+public record PairSlot(
+    long id, int filter, KeyLayout key, KeyLayout pair, PairSampling sampling, int level) {}

@@ -1,0 +1,108 @@
+package org.highwater.agent.plan;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.message.PlanUpdate;
+
+/**
+ * Decodes and compiles plans, each once however many switches of this process ask. What it hands
+ * out is read-only. Safe for any thread.
+ */
+public final class PlanCompiler {
+  private static final int PLANS_KEPT = 32;
+  private static final int PROGRAMS_KEPT = 3;
+
+  private record Step(long baseVersion, long version) {}
+
+  private final Map<Step, Plan> plans = new LinkedHashMap<>();
+  private final Map<List<Long>, Program> programs = new LinkedHashMap<>();
+  private Map<Long, Integer> levels = new HashMap<>();
+  private long compiledBaseVersion;
+  private Plan lastPlan;
+  private long lastEpoch;
+  private Program lastProgram;
+
+  /** The plan after the update; the same plan if the update is old, or builds on one it lacks. */
+  public synchronized Plan apply(Plan held, PlanUpdate update) {
+    boolean sameCluster = update.getBaseVersion() == held.baseVersion();
+    boolean whole = update.getSinceVersion() == 0;
+    if (sameCluster
+        ? update.getVersion() <= held.version() || update.getSinceVersion() > held.version()
+        : !whole) {
+      return held;
+    }
+    Plan plan =
+        plans.computeIfAbsent(
+            new Step(update.getBaseVersion(), update.getVersion()),
+            unused -> merge(whole ? List.of() : held.queries(), update));
+    keepNewest(plans, PLANS_KEPT);
+    return plan;
+  }
+
+  private static Plan merge(List<PlannedQuery> held, PlanUpdate update) {
+    Map<Long, PlannedQuery> queries = new TreeMap<>();
+    held.forEach(query -> queries.put(query.number(), query));
+    for (ByteString entry : update.getEntriesList()) {
+      PlannedQuery query = PlanCodec.decode(entry);
+      queries.put(query.number(), query);
+    }
+    queries.values().removeIf(query -> query.lastEpoch() < update.getValidFromEpoch());
+    return new Plan(
+        update.getVersion(),
+        update.getBaseVersion(),
+        update.getValidFromEpoch(),
+        update.getSecret(),
+        update.getSwitches(),
+        List.copyOf(queries.values()));
+  }
+
+  public synchronized Program compile(Plan plan, long epoch) {
+    if (plan.baseVersion() != compiledBaseVersion) {
+      compiledBaseVersion = plan.baseVersion();
+      programs.clear();
+      levels.clear();
+    }
+    if (plan == lastPlan && epoch == lastEpoch) {
+      return lastProgram;
+    }
+    List<PlannedQuery> active = plan.activeIn(epoch);
+    lastProgram =
+        programs.computeIfAbsent(
+            active.stream().map(PlannedQuery::number).toList(), unused -> build(active));
+    lastPlan = plan;
+    lastEpoch = epoch;
+    keepNewest(programs, PROGRAMS_KEPT);
+    return lastProgram;
+  }
+
+  private Program build(List<PlannedQuery> active) {
+    Map<Long, Integer> known = levels;
+    levels = new HashMap<>();
+    return new Program(
+        active,
+        planned ->
+            levels.computeIfAbsent(
+                planned.number(),
+                number -> known.containsKey(number) ? known.get(number) : levelFor(planned)));
+  }
+
+  private static int levelFor(PlannedQuery planned) {
+    return DistinctBound.levelFor(
+        planned.query(), PairSampling.of(planned.measurement().exactPairs()));
+  }
+
+  private static void keepNewest(Map<?, ?> map, int count) {
+    if (map.size() > count) {
+      map.remove(map.keySet().iterator().next());
+    }
+  }
+}

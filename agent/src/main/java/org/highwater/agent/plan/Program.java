@@ -1,0 +1,124 @@
+package org.highwater.agent.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToIntFunction;
+import org.highwater.agent.classify.Classifier;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Threshold;
+import org.highwater.wire.frame.KeyLayout;
+
+/**
+ * The plan compiled for one epoch: each filter once, each measurement once. Immutable, so switches
+ * in one process share it. A <em>slot</em> is a measurement's index among those of its kind, by
+ * rising id.
+ */
+public final class Program {
+  public final Classifier classifier;
+  public final int filters;
+  public final SumSlot[] sums;
+  public final PairSlot[] pairs;
+
+  /** For filter {@code f}: the slots that count its bytes at {@code 2f}, its packets at 2f + 1. */
+  public final int[][] sumsOfFilter;
+
+  public final int[][] pairsOfFilter;
+
+  /** The sums' ids, then the distinct counts'. */
+  private final long[] ids;
+
+  /**
+   * @param levelOf the sampling level that a distinct query needs
+   */
+  public Program(List<PlannedQuery> queries, ToIntFunction<PlannedQuery> levelOf) {
+    List<Filter> distinctFilters =
+        queries.stream()
+            .map(planned -> planned.query().filter())
+            .distinct()
+            .sorted(
+                Comparator.comparing((Filter filter) -> !filter.srcIp().isEmpty())
+                    .thenComparing(filter -> !filter.dstIp().isEmpty()))
+            .toList();
+    Map<Filter, Integer> indexOf = new HashMap<>();
+    distinctFilters.forEach(filter -> indexOf.put(filter, indexOf.size()));
+    classifier = new Classifier(distinctFilters);
+    filters = distinctFilters.size();
+
+    Map<Long, List<PlannedQuery>> served = new TreeMap<>();
+    for (PlannedQuery planned : queries) {
+      served.computeIfAbsent(planned.measurement().id(), id -> new ArrayList<>()).add(planned);
+    }
+    List<SumSlot> sumSlots = new ArrayList<>();
+    List<PairSlot> pairSlots = new ArrayList<>();
+    sumsOfFilter = new int[2 * filters][0];
+    pairsOfFilter = new int[filters][0];
+    for (List<PlannedQuery> sharing : served.values()) {
+      Measurement measurement = sharing.get(0).measurement();
+      int filter = indexOf.get(measurement.filter());
+      if (measurement.measure().isDistinct()) {
+        int level = sharing.stream().mapToInt(levelOf).min().orElseThrow();
+        append(pairsOfFilter, filter, pairSlots.size());
+        pairSlots.add(pairSlot(measurement, filter, level));
+      } else {
+        SumSlot slot = sumSlot(measurement, filter, sharing);
+        append(sumsOfFilter, 2 * filter + (slot.countsBytes() ? 0 : 1), sumSlots.size());
+        sumSlots.add(slot);
+      }
+    }
+    sums = sumSlots.toArray(SumSlot[]::new);
+    pairs = pairSlots.toArray(PairSlot[]::new);
+    ids = new long[sums.length + pairs.length];
+    Arrays.setAll(ids, i -> i < sums.length ? sums[i].id() : pairs[i - sums.length].id());
+  }
+
+  /** Negative if the program has no such sum. */
+  public int sumSlotOf(long id) {
+    return Arrays.binarySearch(ids, 0, sums.length, id);
+  }
+
+  /** Negative if the program has no such distinct count. */
+  public int pairSlotOf(long id) {
+    return Arrays.binarySearch(ids, sums.length, ids.length, id) - sums.length;
+  }
+
+  private static SumSlot sumSlot(Measurement measurement, int filter, List<PlannedQuery> sharing) {
+    return new SumSlot(
+        measurement.id(),
+        filter,
+        measurement.measure().kind() == Measure.Kind.BYTES,
+        new KeyLayout(measurement.key()),
+        sharing.stream()
+            .map(planned -> new SumAllowance(planned.query(), planned.envelope()))
+            .toArray(SumAllowance[]::new),
+        sharing.stream()
+            .anyMatch(planned -> planned.query().threshold().basis() != Threshold.Basis.TOTAL));
+  }
+
+  private static PairSlot pairSlot(Measurement measurement, int filter, int level) {
+    List<KeyPart> both = new ArrayList<>(measurement.key());
+    both.addAll(measurement.measure().items());
+    return new PairSlot(
+        measurement.id(),
+        filter,
+        new KeyLayout(measurement.key()),
+        new KeyLayout(both),
+        PairSampling.of(measurement.exactPairs()),
+        level);
+  }
+
+  private static void append(int[][] lists, int list, int value) {
+    lists[list] = Arrays.copyOf(lists[list], lists[list].length + 1);
+    lists[list][lists[list].length - 1] = value;
+  }
+}

@@ -1,0 +1,60 @@
+package org.highwater.agent.report;
+
+import org.highwater.core.plan.Budgets;
+
+/**
+ * The one owner of a switch's uplink: nothing is sent unless it fits the sliding second.
+ *
+ * <p>It is a window and not a token bucket, so that the close can use at once whatever the last
+ * second left. The window is longer and the limit lower than the budget's, which leaves room for
+ * jitter between here and the wire, and for the empty packets that acknowledge what comes down.
+ */
+public final class Pacer {
+  /** A mutual TLS handshake with short certificate chains, and then some. */
+  static final int HANDSHAKE_BYTES = 4_000;
+
+  private static final int SLICE_MS = 10;
+  private static final int SLICES = 106;
+  private static final int LIMIT = Budgets.UPLINK_BYTES_PER_SECOND - 3_000;
+
+  /** Reports leave this much for status messages, so that a busy switch is never taken for dead. */
+  private static final int CONTROL_RESERVE = 5_000;
+
+  private static final int TLS_RECORD = 16_000;
+  private static final int TLS_OVERHEAD = 38;
+  private static final int SEGMENT = 1_448;
+  private static final int SEGMENT_OVERHEAD = 52;
+
+  private final int[] slices = new int[SLICES];
+  private long slice = Long.MIN_VALUE / 2;
+  private int inWindow;
+
+  /** What a message costs with its length, TLS, TCP and IP. */
+  static int wireBytes(int messageBytes) {
+    int encrypted = messageBytes + 4 + TLS_OVERHEAD * (1 + messageBytes / TLS_RECORD);
+    return encrypted + SEGMENT_OVERHEAD * (1 + encrypted / SEGMENT);
+  }
+
+  boolean takeForControl(int wireBytes, long nowMs) {
+    return take(wireBytes, LIMIT, nowMs);
+  }
+
+  boolean takeForReports(int wireBytes, long nowMs) {
+    return take(wireBytes, LIMIT - CONTROL_RESERVE, nowMs);
+  }
+
+  private boolean take(int bytes, int limit, long nowMs) {
+    long now = Math.floorDiv(nowMs, SLICE_MS);
+    for (slice = Math.max(slice, now - SLICES); slice < now; ) {
+      int at = Math.floorMod(++slice, SLICES);
+      inWindow -= slices[at];
+      slices[at] = 0;
+    }
+    if (inWindow + bytes > limit) {
+      return false;
+    }
+    inWindow += bytes;
+    slices[Math.floorMod(slice, SLICES)] += bytes;
+    return true;
+  }
+}

@@ -1,0 +1,64 @@
+package org.highwater.agent.report;
+
+import org.highwater.wire.link.Connection;
+
+/** A switch's way to one coordinator, and what it last heard from there. */
+final class Route {
+  /** A home speaks four times a second, and a standby once. */
+  private static final int HOME_SILENCE_MS = 800;
+
+  private static final int STANDBY_SILENCE_MS = 2_500;
+
+  /** Past this, a new connection will heal sooner than TCP's backed-off retries. */
+  private static final int GIVE_UP_MS = 5_000;
+
+  private static final int FIRST_WORD_MS = 35_000;
+
+  final String address;
+  Connection connection;
+  boolean open;
+  boolean heard;
+  boolean serving;
+  long dialedMs;
+  long heardMs;
+  long servingSinceMs;
+  long statusSentMs;
+  long retryAtMs = Long.MIN_VALUE;
+  long shunnedUntilMs = Long.MIN_VALUE;
+  int failures;
+
+  /** Frames on this connection. */
+  long framesSent;
+
+  Route(String address) {
+    this.address = address;
+  }
+
+  boolean isUsable(boolean asHome, long nowMs) {
+    return heard
+        && serving
+        && nowMs >= shunnedUntilMs
+        && nowMs - heardMs < (asHome ? HOME_SILENCE_MS : STANDBY_SILENCE_MS);
+  }
+
+  /** A first attempt that may well succeed, so that there is no need to try another yet. */
+  boolean isPromising(long nowMs) {
+    return connection != null && !heard && failures == 0 && nowMs - dialedMs < GIVE_UP_MS;
+  }
+
+  boolean isHopeless(long nowMs) {
+    return connection != null
+        && (heard ? nowMs - heardMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
+  }
+
+  void hangUp() {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = null;
+    open = false;
+    heard = false;
+    serving = false;
+    framesSent = 0;
+  }
+}

@@ -1,0 +1,333 @@
+package org.highwater.agent.report;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
+
+/**
+ * Gets a switch's frames to the coordinators. It keeps a connection to its home and one to a
+ * standby, moves to the standby when the home falls silent or stops acknowledging, and then sends
+ * again only what was not acknowledged.
+ */
+public final class Uplink implements Connection.Listener {
+  private static final int HOME_STATUS_MS = 400;
+  private static final int STANDBY_STATUS_MS = 1_500;
+  private static final int ACKNOWLEDGE_WITHIN_MS = 1_300;
+  private static final int SHUN_MS = 2_000;
+
+  /** A preferred coordinator must have served this long before the switch moves back to it. */
+  private static final int RETURN_AFTER_MS = 6_000;
+
+  /** With no home for this long, the mergers that acknowledged its frames may all be gone. */
+  private static final int OUTAGE_MS = 1_500;
+
+  /** A longer gap between polls means that this switch stood still, not its coordinators. */
+  private static final int STALL_MS = 600;
+
+  /** What the uplink needs from the rest of the switch. */
+  public interface Owner {
+    SwitchStatus.Builder status();
+
+    /** From the home coordinator, while it is serving. */
+    void hear(Downstream news);
+  }
+
+  private record InFlight(SendBuffer.Held held, int index, long number, long sentMs) {}
+
+  private final int id;
+  private final Connection.Dialer dialer;
+  private final Clock clock;
+  private final SplittableRandom random;
+  private final Owner owner;
+  private final Events events;
+  private final Pacer pacer = new Pacer();
+  private final SendBuffer buffer;
+  private final Deque<InFlight> inFlight = new ArrayDeque<>();
+  private final List<String> configured;
+  private List<Route> routes = List.of();
+  private Route home;
+  private long homeHeardMs;
+  private long polledMs;
+  private long excusedUntilMs;
+
+  public Uplink(
+      int id,
+      List<String> coordinators,
+      Connection.Dialer dialer,
+      Clock clock,
+      SplittableRandom random,
+      Owner owner,
+      Events events) {
+    this.id = id;
+    this.dialer = dialer;
+    this.clock = clock;
+    this.random = random;
+    this.owner = owner;
+    this.events = events;
+    buffer = new SendBuffer(events);
+    configured = coordinators;
+    setCoordinators(coordinators);
+    polledMs = clock.monotonicMs();
+    homeHeardMs = polledMs;
+    excusedUntilMs = polledMs;
+  }
+
+  /** Orders them so that homes, and each home's standbys, are spread evenly over the fleet. */
+  private void setCoordinators(List<String> addresses) {
+    List<String> order = new ArrayList<>(new TreeSet<>(addresses));
+    int count = order.size();
+    Collections.rotate(order, -(id % count));
+    Collections.rotate(order.subList(1, count), -(id / count));
+    // Configured addresses stay as a last resort, in case those that it was told are unreachable.
+    configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);
+    Map<String, Route> known = new HashMap<>();
+    routes.forEach(route -> known.put(route.address, route));
+    routes =
+        order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
+    known.values().forEach(Route::hangUp);
+  }
+
+  public void enqueue(long epoch, byte[] frame, boolean sealed) {
+    buffer.add(epoch, frame, sealed);
+  }
+
+  /** Bytes that could still be on time and are waiting for the pacer. */
+  public long backlogBytes() {
+    return buffer.unsentBytes(firstTimelyEpoch());
+  }
+
+  private long firstTimelyEpoch() {
+    return Epochs.at(clock.unixMs() - Epochs.DEADLINE_MS);
+  }
+
+  /** Whether the plan is known to be recent. */
+  public boolean heardLately() {
+    return home != null && clock.monotonicMs() - homeHeardMs < STALL_MS;
+  }
+
+  /** Sends a message that may be lost, if there is a home and room. */
+  public boolean offer(Upstream message) {
+    byte[] bytes = Messages.control(message);
+    if (home == null || !pacer.takeForReports(Pacer.wireBytes(bytes.length), clock.monotonicMs())) {
+      return false;
+    }
+    home.connection.send(bytes);
+    return true;
+  }
+
+  /** Does what is due, and says whether frames are waiting for the pacer. */
+  public boolean poll() {
+    long now = clock.monotonicMs();
+    if (now - polledMs > STALL_MS) {
+      events.count("stalls");
+      excusedUntilMs = now + STALL_MS;
+    }
+    polledMs = now;
+    chooseHome(now);
+    keepConnections(now);
+    return sendFrames(now);
+  }
+
+  private void chooseHome(long now) {
+    boolean judged = now >= excusedUntilMs;
+    boolean unacknowledged =
+        !inFlight.isEmpty() && now - inFlight.peek().sentMs() > ACKNOWLEDGE_WITHIN_MS;
+    Route best = null;
+    for (Route route : routes) {
+      if (best == null && route != home && route.isUsable(false, now)) {
+        best = route;
+      }
+    }
+    if (home == null || !home.heard) {
+      moveTo(best, now);
+    } else if (best != null && judged && (unacknowledged || !home.isUsable(true, now))) {
+      events.count("failovers");
+      home.shunnedUntilMs = now + SHUN_MS;
+      if (!inFlight.isEmpty()) {
+        // Bytes stuck in its socket must not leave later, on top of the resends.
+        home.hangUp();
+      }
+      moveTo(best, now);
+    } else if (best != null
+        && routes.indexOf(best) < routes.indexOf(home)
+        && inFlight.isEmpty()
+        && (now - best.servingSinceMs > RETURN_AFTER_MS || home.framesSent <= 1)
+        && Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS) / 1_000 == 2) {
+      moveTo(best, now);
+    }
+  }
+
+  private void moveTo(Route route, long now) {
+    if (route == home) {
+      return;
+    }
+    Route former = home;
+    home = route;
+    inFlight.clear();
+    buffer.rewind(false);
+    if (route != null) {
+      route.heardMs = now;
+      sendStatus(route, now);
+    }
+    if (former != null && former.open) {
+      sendStatus(former, now);
+    }
+  }
+
+  /** Keeps the first two coordinators that work, and keeps trying those that it likes better. */
+  private void keepConnections(long now) {
+    int working = 0;
+    for (Route route : routes) {
+      if (route != home && working >= 2) {
+        route.hangUp();
+        continue;
+      }
+      if (route.isHopeless(now) && now >= excusedUntilMs) {
+        lose(route, now);
+      }
+      if (route.connection == null
+          && now >= route.retryAtMs
+          && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
+        route.dialedMs = now;
+        route.connection = dialer.dial(route.address, this);
+      }
+      int interval = route == home ? HOME_STATUS_MS : STANDBY_STATUS_MS;
+      if (route.open && now - route.statusSentMs >= interval) {
+        sendStatus(route, now);
+      }
+      working += route.isUsable(false, now) || route.isPromising(now) ? 1 : 0;
+    }
+  }
+
+  private void lose(Route route, long now) {
+    events.count("connections_lost", route.heard ? 1 : 0);
+    route.hangUp();
+    route.failures++;
+    int pause = Math.min(1_500, 100 * route.failures);
+    route.retryAtMs = now + pause / 2 + random.nextInt(pause);
+    if (route == home) {
+      moveTo(null, now);
+    }
+  }
+
+  private void sendStatus(Route route, long now) {
+    SwitchStatus.Builder status = owner.status().setHome(route == home);
+    byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
+    if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
+      route.connection.send(bytes);
+      route.statusSentMs = now;
+    } else {
+      route.statusSentMs = now - STANDBY_STATUS_MS;
+    }
+  }
+
+  private boolean sendFrames(long now) {
+    if (home == null || !home.serving) {
+      return false;
+    }
+    long firstTimely = firstTimelyEpoch();
+    for (SendBuffer.Held held; (held = buffer.next(firstTimely)) != null; ) {
+      byte[] frame = held.frames.get(held.sent);
+      boolean stuck = !inFlight.isEmpty() && now - inFlight.peek().sentMs() > SHUN_MS;
+      if (stuck || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
+        return true;
+      }
+      home.connection.send(frame);
+      inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
+    }
+    return false;
+  }
+
+  @Override
+  public void opened(Connection connection, Identity peer) {
+    Route route = routeOf(connection);
+    if (route != null && peer.role() != Identity.Role.COORDINATOR) {
+      lose(route, clock.monotonicMs());
+    } else if (route != null) {
+      route.open = true;
+      sendStatus(route, clock.monotonicMs());
+    }
+  }
+
+  @Override
+  public void received(Connection connection, byte[] message) {
+    Route route = routeOf(connection);
+    if (route == null) {
+      return;
+    }
+    long now = clock.monotonicMs();
+    Downstream news = Messages.parseControl(message, Downstream.parser());
+    route.servingSinceMs = route.serving ? route.servingSinceMs : now;
+    route.serving = news.getServing();
+    route.heard = true;
+    route.heardMs = now;
+    route.failures = 0;
+    if (route == home && route.serving) {
+      hearFromHome(news, now);
+    }
+    if (news.getCoordinatorsCount() > 0) {
+      setCoordinators(news.getCoordinatorsList());
+    }
+    if (route.serving) {
+      owner.hear(news);
+    }
+    if (home == null || !home.heard || !home.serving) {
+      chooseHome(now);
+    }
+    sendFrames(now);
+  }
+
+  private void hearFromHome(Downstream news, long now) {
+    while (!inFlight.isEmpty() && inFlight.peek().number() <= news.getAcknowledged()) {
+      InFlight done = inFlight.poll();
+      done.held().acknowledged = Math.max(done.held().acknowledged, done.index() + 1);
+    }
+    if (news.getWindowStart() > 0) {
+      buffer.settle(news, now);
+    }
+    if (now - homeHeardMs > OUTAGE_MS && now >= excusedUntilMs) {
+      inFlight.clear();
+      buffer.rewind(true);
+    }
+    homeHeardMs = now;
+  }
+
+  @Override
+  public void closed(Connection connection) {
+    Route route = routeOf(connection);
+    if (route != null) {
+      long now = clock.monotonicMs();
+      lose(route, now);
+      chooseHome(now);
+      sendFrames(now);
+    }
+  }
+
+  private Route routeOf(Connection connection) {
+    for (Route route : routes) {
+      if (route.connection == connection) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  public void close() {
+    routes.forEach(Route::hangUp);
+    home = null;
+  }
+}

@@ -1,0 +1,44 @@
+package org.highwater.wire.codec;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.wire.message.Census;
+
+/** A switch's census on the wire. */
+public final class CensusCodec {
+  /** Numbers for each sampled record. */
+  public static final int RECORD_WORDS = 7;
+
+  private CensusCodec() {}
+
+  public static SwitchCensus decode(Census census) {
+    List<SampledRecord> sample = new ArrayList<>();
+    for (int at = 0; at + RECORD_WORDS <= census.getSampleCount(); at += RECORD_WORDS) {
+      sample.add(
+          new SampledRecord(
+              census.getSample(at),
+              census.getSample(at + 1),
+              census.getSample(at + 2),
+              census.getSample(at + 3),
+              census.getSample(at + 4),
+              census.getSample(at + 5),
+              census.getSample(at + 6)));
+    }
+    return new SwitchCensus(
+        census.getDevice(),
+        census.getEpoch(),
+        census.getPlanVersion(),
+        census.getRecords(),
+        census.getPackets(),
+        census.getBytes(),
+        sample,
+        census.getCountersPeak(),
+        census.getCountersNeeded(),
+        census.getReportBytes(),
+        census.getSampledPairs(),
+        census.getThrottled(),
+        census.getSamplingRate());
+  }
+}

@@ -1,0 +1,96 @@
+package org.highwater.wire.frame;
+
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.Messages;
+
+/**
+ * Reads blocks, and owns their layout. A block is some of one measurement's reports:
+ *
+ * <pre>
+ * varint  measurement id / shards       varint  length of the rest
+ * byte    flags                         varint  scale: a sum's quantum, or a sampling level
+ * [varint mass] [varint slack] [varint deviation] [byte gate] [varint start level]
+ * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
+ * reports: a packed key, then a varint count of quanta or a fixed-size coupon
+ * </pre>
+ */
+public final class Block {
+  static final int MASS = 1;
+  static final int SLACK = 2;
+  static final int DEVIATION = 4;
+
+  /** The variance is that of one rounding to this block's quantum: by far the commonest case. */
+  static final int ROUNDED_ONCE = 8;
+
+  static final int GATE = 16;
+  static final int START_LEVEL = 32;
+
+  private final ByteSource section = new ByteSource(new byte[0]);
+  private final ByteSource body = new ByteSource(new byte[0]);
+  private int shard;
+  private long measurement;
+  private long scale;
+  private int v4Reports;
+  private Summary summary;
+
+  /** Starts on one shard's section of a frame. */
+  public void open(Frame frame, int shard) {
+    this.shard = shard;
+    frame.section(shard, section);
+  }
+
+  /** Moves to the next block; false at the section's end. */
+  public boolean next() {
+    if (section.remaining() == 0) {
+      return false;
+    }
+    measurement = section.varint() * Measurement.SHARDS + shard;
+    int length = section.varintUpTo(Messages.MAX_UPSTREAM_BYTES);
+    int start = section.skip(length);
+    body.reset(section.array(), start, start + length);
+    int flags = body.oneByte();
+    scale = body.varint();
+    summary = (flags & MASS) == 0 ? null : readSummary(flags);
+    v4Reports = body.varintUpTo(length);
+    return true;
+  }
+
+  private Summary readSummary(int flags) {
+    long mass = body.varint();
+    long slack = (flags & SLACK) != 0 ? body.varint() : 0;
+    double deviation = (flags & DEVIATION) != 0 ? body.varint() : 0;
+    double variance = (flags & ROUNDED_ONCE) != 0 ? roundedOnce(scale) : deviation * deviation;
+    int gateCode = (flags & GATE) != 0 ? body.oneByte() : 0;
+    int startLevel = (flags & START_LEVEL) != 0 ? body.varintUpTo(PairSampling.MAX_LEVEL) : 0;
+    return new Summary(mass, slack, variance, gateCode, startLevel);
+  }
+
+  /** Hoeffding's variance for rounding a count up or down to a multiple of the quantum. */
+  public static double roundedOnce(long quantum) {
+    return (double) quantum * quantum / 4;
+  }
+
+  public long measurement() {
+    return measurement;
+  }
+
+  public long scale() {
+    return scale;
+  }
+
+  /** Null unless this is the measurement's last block. */
+  public Summary summary() {
+    return summary;
+  }
+
+  public int v4Reports() {
+    return v4Reports;
+  }
+
+  /** Positioned at the first report. */
+  public ByteSource reports() {
+    return body;
+  }
+}

@@ -1,0 +1,159 @@
+package org.highwater.wire.frame;
+
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.Messages;
+
+/**
+ * Reports from one switch for one epoch, in a section for each shard, so that a coordinator can
+ * route them without reading them. Immutable. As a switch sends it:
+ *
+ * <pre>
+ * byte    Messages.FRAME     varint  epoch     varint  sequence × 2, plus 1 if sealed
+ * [seal: varint plan version, version less base version, bytes, packets, sampling rate]
+ * 8 bytes the shards that have a section; then for each, a varint length and its blocks
+ * </pre>
+ *
+ * Between coordinators the first byte is followed by an {@link Origin}.
+ */
+public final class Frame {
+  public static final long ALL_SHARDS = (1L << Measurement.SHARDS) - 1;
+
+  /** A switch sends far fewer frames in one epoch. */
+  public static final int MAX_SEQUENCE = 1023;
+
+  /**
+   * What a forwarded frame adds.
+   *
+   * @param number for acknowledging it; 0 if it is a repeat
+   * @param shards those that this copy speaks for, even where it has no section
+   */
+  public record Origin(int device, long incarnation, long number, long shards) {}
+
+  private final byte[] bytes;
+  private final Origin origin;
+  private final long epoch;
+  private final int sequence;
+  private final Seal seal;
+  private final int headStart;
+  private final int headEnd;
+  private final long present;
+
+  /** Where each present section's length begins, and at the end where the last one ends. */
+  private final int[] starts;
+
+  private Frame(ByteSource source, Origin origin) {
+    this.origin = origin;
+    bytes = source.array();
+    headStart = source.position();
+    epoch = source.varint();
+    int sequenceAndSeal = source.varintUpTo(2 * MAX_SEQUENCE + 1);
+    sequence = sequenceAndSeal / 2;
+    seal = sequenceAndSeal % 2 == 0 ? null : readSeal(source);
+    headEnd = source.position();
+    present = source.fixed(8);
+    starts = new int[Long.bitCount(present) + 1];
+    for (int i = 0; i < starts.length - 1; i++) {
+      starts[i] = source.position();
+      source.skip(source.varintUpTo(Messages.MAX_UPSTREAM_BYTES));
+    }
+    starts[starts.length - 1] = source.position();
+    if (source.remaining() > 0 || (present & ~(origin.shards() & ALL_SHARDS)) != 0) {
+      throw new BadFrameException("sections do not match the frame");
+    }
+  }
+
+  /** The device comes from the connection's certificate, never from the frame. */
+  public static Frame fromSwitch(byte[] message, int device, long incarnation) {
+    ByteSource source = new ByteSource(message);
+    source.skip(1);
+    return new Frame(source, new Origin(device, incarnation, 0, ALL_SHARDS));
+  }
+
+  public static Frame fromPeer(byte[] message) {
+    ByteSource source = new ByteSource(message);
+    source.skip(1);
+    int device = source.varintUpTo(DeviceSet.ID_LIMIT - 1);
+    return new Frame(source, new Origin(device, source.fixed(8), source.varint(), source.fixed(8)));
+  }
+
+  private static Seal readSeal(ByteSource source) {
+    long version = source.varint();
+    return new Seal(
+        version,
+        version - source.varint(),
+        source.varint(),
+        source.varint(),
+        source.varintUpTo(Integer.MAX_VALUE));
+  }
+
+  static void writeHead(ByteSink sink, long epoch, int sequence, Seal seal) {
+    sink.oneByte(Messages.FRAME).varint(epoch).varint(2L * sequence + (seal == null ? 0 : 1));
+    if (seal != null) {
+      sink.varint(seal.planVersion()).varint(seal.planVersion() - seal.planBaseVersion());
+      sink.varint(seal.bytes()).varint(seal.packets()).varint(seal.samplingRate());
+    }
+  }
+
+  /** A message for a peer, with only the given shards. */
+  public byte[] forward(long shards, long number, ByteSink scratch) {
+    scratch.clear();
+    scratch.oneByte(Messages.FRAME).varint(origin.device()).fixed(origin.incarnation(), 8);
+    scratch.varint(number).fixed(shards, 8).append(bytes, headStart, headEnd - headStart);
+    scratch.fixed(present & shards, 8);
+    for (long rest = present & shards; rest != 0; rest &= rest - 1) {
+      int index = indexOf(Long.numberOfTrailingZeros(rest));
+      scratch.append(bytes, starts[index], starts[index + 1] - starts[index]);
+    }
+    return scratch.toArray();
+  }
+
+  /** Points the source at the shard's blocks, of which there may be none. */
+  void section(int shard, ByteSource source) {
+    if ((present >>> shard & 1) == 0) {
+      source.reset(bytes, 0, 0);
+    } else {
+      int index = indexOf(shard);
+      source.reset(bytes, starts[index], starts[index + 1]).varint();
+    }
+  }
+
+  /** For a shard that has a section. */
+  public int sectionBytes(int shard) {
+    int index = indexOf(shard);
+    return starts[index + 1] - starts[index];
+  }
+
+  private int indexOf(int shard) {
+    return Long.bitCount(present & ~(-1L << shard));
+  }
+
+  public Origin origin() {
+    return origin;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public int sequence() {
+    return sequence;
+  }
+
+  /** Null unless this is the epoch's last frame. */
+  public Seal seal() {
+    return seal;
+  }
+
+  /** The shards that have blocks here. */
+  public long sections() {
+    return present;
+  }
+
+  public int size() {
+    return bytes.length;
+  }
+}

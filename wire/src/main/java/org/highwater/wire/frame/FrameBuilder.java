@@ -1,0 +1,72 @@
+package org.highwater.wire.frame;
+
+import java.util.Arrays;
+import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.ByteSink;
+
+/** Collects one switch's blocks, and cuts them into numbered {@link Frame}s. */
+public final class FrameBuilder {
+  private static final int FULL_BYTES = 14_000;
+
+  /** Receives each finished frame. */
+  public interface Output {
+    void frame(long epoch, byte[] message, boolean sealed);
+  }
+
+  private final Output output;
+  private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
+  private final ByteSink scratch = new ByteSink();
+  private long present;
+  private int size;
+  private long epoch;
+  private int sequence;
+
+  public FrameBuilder(Output output) {
+    this.output = output;
+    Arrays.setAll(sections, shard -> new ByteSink());
+  }
+
+  /** The previous epoch, if any, has been sealed. */
+  public void open(long newEpoch) {
+    epoch = newEpoch;
+    sequence = 0;
+  }
+
+  /** Empties the block into the frame, and returns the bytes that it took. */
+  public int add(long measurement, BlockBuilder block, long scale, Summary summary) {
+    int shard = (int) (measurement % Measurement.SHARDS);
+    int before = sections[shard].size();
+    block.writeTo(sections[shard], measurement, scale, summary, scratch);
+    int added = sections[shard].size() - before;
+    present |= 1L << shard;
+    size += added;
+    if (size >= FULL_BYTES) {
+      flush();
+    }
+    return added;
+  }
+
+  /** Sends what has been added so far, if anything. */
+  public void flush() {
+    if (size > 0) {
+      emit(null);
+    }
+  }
+
+  public void seal(Seal seal) {
+    emit(seal);
+  }
+
+  private void emit(Seal seal) {
+    scratch.clear();
+    Frame.writeHead(scratch, epoch, sequence++, seal);
+    scratch.fixed(present, 8);
+    for (; present != 0; present &= present - 1) {
+      ByteSink section = sections[Long.numberOfTrailingZeros(present)];
+      scratch.varint(section.size()).append(section);
+      section.clear();
+    }
+    size = 0;
+    output.frame(epoch, scratch.toArray(), seal != null);
+  }
+}

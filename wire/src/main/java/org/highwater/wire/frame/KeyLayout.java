@@ -1,0 +1,119 @@
+package org.highwater.wire.frame;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.core.flow.Header;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Prefix;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+
+/**
+ * Which bits of a record make up a key, and how they are packed: each field in whole bytes, in the
+ * order of {@link Field}. A key without addresses is always written as if it were IPv4.
+ */
+public final class KeyLayout {
+  /** For IPv4, over {@code src << 32 | dst}. */
+  public final long v4Mask;
+
+  public final long srcHighMask;
+  public final long srcLowMask;
+  public final long dstHighMask;
+  public final long dstLowMask;
+
+  /** Over a {@link Header}; keeps the family bit if the key has an address. */
+  public final long headerMask;
+
+  private final List<KeyPart> parts;
+
+  /** Packed bytes of each field, for IPv4 and then for IPv6. */
+  private final int[][] widths = new int[2][Field.values().length];
+
+  public KeyLayout(List<KeyPart> parts) {
+    this.parts = parts;
+    int[][] lengths = new int[2][Field.values().length];
+    long header = 0;
+    for (KeyPart part : parts) {
+      int field = part.field().ordinal();
+      int portBits = part.field().isAddress() ? 0 : part.field() == Field.PROTO ? 8 : 16;
+      lengths[0][field] = Math.max(lengths[0][field], part.v4Length() + portBits);
+      lengths[1][field] = Math.max(lengths[1][field], part.v6Length() + portBits);
+      widths[0][field] = (lengths[0][field] + 7) / 8;
+      widths[1][field] = (lengths[1][field] + 7) / 8;
+      header |=
+          switch (part.field()) {
+            case SRC_IP, DST_IP -> Header.V6;
+            case SRC_PORT -> 0xffffL << Header.SRC_PORT_SHIFT;
+            case DST_PORT -> 0xffffL << Header.DST_PORT_SHIFT;
+            case PROTO -> 0xffL << Header.PROTO_SHIFT;
+          };
+    }
+    headerMask = header;
+    v4Mask = Prefix.lowMask(false, lengths[0][0]) << 32 | Prefix.lowMask(false, lengths[0][1]);
+    srcHighMask = Prefix.highMask(true, lengths[1][0]);
+    srcLowMask = Prefix.lowMask(true, lengths[1][0]);
+    dstHighMask = Prefix.highMask(true, lengths[1][1]);
+    dstLowMask = Prefix.lowMask(true, lengths[1][1]);
+  }
+
+  public int bytes(boolean v6) {
+    int[] width = widths[v6 ? 1 : 0];
+    return width[0] + width[1] + width[2] + width[3] + width[4];
+  }
+
+  /** Writes the key of an IPv4 record, whose addresses are {@code src << 32 | dst}. */
+  void writeV4(ByteSink sink, long addresses, long header) {
+    int[] width = widths[0];
+    long masked = addresses & v4Mask;
+    sink.fixed(Long.reverseBytes(masked), width[0])
+        .fixed(Long.reverseBytes(masked << 32), width[1]);
+    writeHeader(sink, header);
+  }
+
+  void writeV6(ByteSink sink, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
+    writeAddress(sink, srcHigh & srcHighMask, srcLow & srcLowMask, widths[1][0]);
+    writeAddress(sink, dstHigh & dstHighMask, dstLow & dstLowMask, widths[1][1]);
+    writeHeader(sink, header);
+  }
+
+  private static void writeAddress(ByteSink sink, long high, long low, int width) {
+    sink.fixed(Long.reverseBytes(high), Math.min(8, width));
+    sink.fixed(Long.reverseBytes(low), Math.max(0, width - 8));
+  }
+
+  private void writeHeader(ByteSink sink, long header) {
+    if ((headerMask & ~Header.V6) != 0) {
+      int[] width = widths[0];
+      sink.fixed(Header.srcPort(header), width[2]).fixed(Header.dstPort(header), width[3]);
+      sink.fixed(Header.proto(header), width[4]);
+    }
+  }
+
+  /** A packed key as an answer shows it, in the order that the query gave its parts. */
+  public List<Object> read(boolean v6, byte[] packed) {
+    int[] width = widths[v6 ? 1 : 0];
+    List<Object> key = new ArrayList<>(parts.size());
+    for (KeyPart part : parts) {
+      int field = part.field().ordinal();
+      int at = 0;
+      for (int earlier = 0; earlier < field; earlier++) {
+        at += width[earlier];
+      }
+      long first = ByteSource.fixedAt(packed, at, Math.min(8, width[field]));
+      if (!part.field().isAddress()) {
+        key.add((int) first);
+        continue;
+      }
+      long high = Long.reverseBytes(first);
+      long low =
+          Long.reverseBytes(ByteSource.fixedAt(packed, at + 8, Math.max(0, width[field] - 8)));
+      Prefix prefix =
+          v6
+              ? new Prefix(true, high, low, part.v6Length())
+              : new Prefix(false, 0, high >>> 32, part.v4Length());
+      key.add(part.asPrefix() ? prefix.toString() : prefix.addressText());
+    }
+    return key;
+  }
+}

@@ -1,0 +1,13 @@
+package org.highwater.wire.frame;
+
+/**
+ * What a switch really did for one measurement in one epoch. An answer's bound is computed from
+ * these alone, never from what the plan asked for. It comes with the measurement's last block.
+ *
+ * @param mass exact: the matching bytes or packets, or for a distinct count the matching records
+ * @param slack the most that any key lost to local thresholds
+ * @param variance a quarter of the squared quantum, over every random rounding
+ * @param gateCode a {@link LogScale} code for the largest gate that it used
+ * @param startLevel for a distinct count, the sampling level at which it began the epoch
+ */
+public record Summary(long mass, long slack, double variance, int gateCode, int startLevel) {}

@@ -1,0 +1,31 @@
+package org.highwater.wire.link;
+
+import org.highwater.wire.tls.Identity;
+
+/**
+ * One authenticated, ordered stream of messages. The switch's and the coordinator's logic see the
+ * network only through this, so they run unchanged over TLS sockets and in a simulation.
+ */
+public interface Connection {
+  /** What happens to a connection. Called on the thread that owns the logic, never reentrantly. */
+  interface Listener {
+    void opened(Connection connection, Identity peer);
+
+    /** May throw {@link BadFrameException}, which closes this connection and nothing else. */
+    void received(Connection connection, byte[] message);
+
+    /** Also when it never opened, or was closed from this side. */
+    void closed(Connection connection);
+  }
+
+  /** Makes connections. */
+  interface Dialer {
+    Connection dial(String address, Listener listener);
+  }
+
+  /** Never blocks. Does nothing once closed. */
+  void send(byte[] message);
+
+  /** Drops whatever has not been sent yet. */
+  void close();
+}

@@ -1,0 +1,179 @@
+package org.highwater.wire.link;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.tls.Identity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Connection} over a mutually authenticated TLS socket. */
+public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(TlsConnection.class);
+  private static final int LENGTH_BYTES = 4;
+  private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+  /** Long enough for thousands of switches that all arrive at once. */
+  private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
+
+  private final Listener listener;
+  private final Executor owner;
+  private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private volatile Channel channel;
+  private volatile boolean closed;
+
+  /**
+   * @param owner runs the listener
+   */
+  public TlsConnection(Listener listener, Executor owner) {
+    this.listener = listener;
+    this.owner = owner;
+  }
+
+  /** Dials {@code host:port}. {@code onSocket} may add handlers that see the encrypted bytes. */
+  public TlsConnection dial(
+      String address, SslContext tls, EventLoopGroup threads, Consumer<ChannelPipeline> onSocket) {
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(threads)
+            .channel(NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel socket) {
+                    onSocket.accept(socket.pipeline());
+                    install(socket, tls, Messages.MAX_BYTES);
+                  }
+                })
+            .connect(unresolved(address));
+    channel = connecting.channel();
+    channel.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
+    return this;
+  }
+
+  /** Takes over a socket that a server accepted. */
+  public void accept(Channel socket, SslContext tls, int maxMessageBytes) {
+    channel = socket;
+    install(socket, tls, maxMessageBytes);
+    socket.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
+  }
+
+  private static InetSocketAddress unresolved(String address) {
+    int colon = address.lastIndexOf(':');
+    String host = address.substring(0, colon).replace("[", "").replace("]", "");
+    return InetSocketAddress.createUnresolved(host, Integer.parseInt(address.substring(colon + 1)));
+  }
+
+  private void install(Channel socket, SslContext tls, int maxMessageBytes) {
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    // A reset, so that bytes stuck in an abandoned socket never leave later on top of the budget.
+    socket.config().setOption(ChannelOption.SO_LINGER, 0);
+    SslHandler handler = tls.newHandler(socket.alloc());
+    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+    handler.setCloseNotifyFlushTimeoutMillis(1);
+    socket
+        .pipeline()
+        .addLast(
+            handler,
+            new LengthFieldBasedFrameDecoder(
+                maxMessageBytes + LENGTH_BYTES, 0, LENGTH_BYTES, 0, LENGTH_BYTES),
+            this);
+  }
+
+  @Override
+  public void send(byte[] message) {
+    if (!closed) {
+      outbox.add(message);
+      if (flushScheduled.compareAndSet(false, true)) {
+        channel.eventLoop().execute(this::flush);
+      }
+    }
+  }
+
+  /** Messages that were sent close together share TLS records and system calls. */
+  private void flush() {
+    flushScheduled.set(false);
+    for (byte[] message; (message = outbox.poll()) != null; ) {
+      channel.write(
+          channel
+              .alloc()
+              .heapBuffer(LENGTH_BYTES + message.length)
+              .writeInt(message.length)
+              .writeBytes(message));
+    }
+    channel.flush();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    channel.close();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws SSLPeerUnverifiedException {
+    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      Identity peer = Identity.of(context.pipeline().get(SslHandler.class).engine().getSession());
+      deliver(() -> listener.opened(this, peer));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    byte[] message = ByteBufUtil.getBytes(frame);
+    deliver(() -> listener.received(this, message));
+  }
+
+  private void deliver(Runnable call) {
+    owner.execute(
+        () -> {
+          try {
+            if (!closed) {
+              call.run();
+            }
+          } catch (BadFrameException e) {
+            LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), e.getMessage());
+            close();
+          }
+        });
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!closed && !(cause instanceof IOException)) {
+      LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), firstLine(cause));
+    }
+    close();
+  }
+
+  private static String firstLine(Throwable cause) {
+    String text = String.valueOf(cause.getMessage()).lines().findFirst().orElse("");
+    return text.substring(0, Math.min(200, text.length()));
+  }
+}
