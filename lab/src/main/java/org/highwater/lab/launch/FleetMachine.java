@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.highwater.coordinator.catalog.Member;
-import org.highwater.coordinator.config.NewCluster;
+import org.highwater.coordinator.log.StartOrders;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.traffic.Workload;
 
@@ -50,7 +50,7 @@ public final class FleetMachine {
     Path configuration = data.configuration(name);
     blueprint.writeConfiguration(configuration, self, "0.0.0.0", fleet.tls(), data.data(name));
     if (isNew) {
-      NewCluster.allowIn(data.data(name));
+      new StartOrders(data.data(name)).formCluster();
     }
     String host = Blueprint.host(self);
     long neighbours =

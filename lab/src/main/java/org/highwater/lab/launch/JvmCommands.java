@@ -69,7 +69,7 @@ final class JvmCommands {
       List<String> extraOptions)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    int threads = Math.min(ids.size(), Math.max(2, (cores + neighbours - 1) / neighbours));
+    int threads = Math.min(ids.size(), Math.max(3, (cores + neighbours - 1) / neighbours));
     List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
     if (ids.size() > 1) {
       command.add("-Xmx" + (128 + HEAP_PER_PACKED_SWITCH_MB * ids.size()) + "m");

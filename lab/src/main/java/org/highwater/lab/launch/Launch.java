@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.coordinator.catalog.Member;
-import org.highwater.coordinator.config.NewCluster;
+import org.highwater.coordinator.log.StartOrders;
 import org.highwater.identity.AdminToken;
 
 /** Turns a {@link LabSpec} into files and running processes. */
@@ -82,7 +82,7 @@ final class Launch {
       String host = Blueprint.host(member);
       blueprint.writeConfiguration(
           directory.configuration(name), member, host, directory.tls(), directory.data(name));
-      NewCluster.allowIn(directory.data(name));
+      new StartOrders(directory.data(name)).formCluster();
       List<String> command =
           commands.coordinator(
               name,
