@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.highwater.coordinator.ledger.message.AnswerHead;
@@ -32,6 +34,8 @@ public final class AnswerBook {
   /** So that a tick from a clock that is wildly wrong can neither settle nor drop much. */
   private static final int EPOCHS_PER_TICK = 4;
 
+  private static final int KEYS_PER_READ = 2_048;
+
   /** Which answers a stream wants. */
   public interface Selection {
     boolean includes(long query, long epoch);
@@ -41,10 +45,11 @@ public final class AnswerBook {
   public record Page(List<StreamEvent> events, long throughPosition) {}
 
   private final Store store;
-  private final Tail tail;
+  private volatile Tail tail;
   private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
   private volatile long lastPosition;
   private volatile long goneThroughPosition;
+  private volatile long droppedThroughPosition;
   private volatile long oldestEpoch;
   private volatile long highestEpoch;
   final Revisions revisions;
@@ -53,6 +58,7 @@ public final class AnswerBook {
     this.store = store;
     lastPosition = saved.getLastPosition();
     goneThroughPosition = saved.getGoneThroughPosition();
+    droppedThroughPosition = saved.getDroppedThroughPosition();
     oldestEpoch = saved.getOldestEpoch();
     highestEpoch = saved.getHighestEpoch();
     saved.getSpansList().forEach(span -> spans.put(span.getEpoch(), span));
@@ -122,34 +128,33 @@ public final class AnswerBook {
 
   /** From disk. Empty if an event that may have been wanted is past retention. */
   public Optional<Page> storedAfter(long position, Selection selection, int maxBytes) {
-    List<byte[]> keys = new ArrayList<>();
-    long wanted = Math.min(lastPosition - position, 2048);
+    long last = lastPosition;
+    NavigableMap<Long, byte[]> keys = new TreeMap<>();
     store.scan(
         Table.POSITIONS,
         Keys.of(position + 1),
-        (row, key) ->
-            Keys.part(row, 0) == position + 1 + keys.size()
-                && keys.add(key)
-                && keys.size() < wanted);
+        (row, key) -> keys.put(Keys.part(row, 0), key) == null && keys.size() < KEYS_PER_READ);
+    if (position < droppedThroughPosition) {
+      return Optional.empty();
+    }
     List<StreamEvent> events = new ArrayList<>();
-    long through = position;
     long bytes = 0;
-    for (byte[] key : keys) {
-      through++;
-      long epoch = Keys.part(key, 0);
-      long query = Keys.part(key, 1);
+    for (Map.Entry<Long, byte[]> row : keys.headMap(last, true).entrySet()) {
+      long epoch = Keys.part(row.getValue(), 0);
+      long query = Keys.part(row.getValue(), 1);
       if (selection.includes(query, epoch)) {
-        byte[] json = store.get(Table.ANSWERS, key);
+        byte[] json = store.get(Table.ANSWERS, row.getValue());
         if (json == null) {
           return Optional.empty();
         }
-        events.add(new StreamEvent(through, query, epoch, json));
+        events.add(new StreamEvent(row.getKey(), query, epoch, json));
         if ((bytes += json.length) >= maxBytes) {
-          break;
+          return Optional.of(new Page(events, row.getKey()));
         }
       }
     }
-    return keys.isEmpty() && wanted > 0 ? Optional.empty() : Optional.of(new Page(events, through));
+    long through = keys.size() < KEYS_PER_READ ? last : Math.min(last, keys.lastKey());
+    return Optional.of(new Page(events, through));
   }
 
   /** Keeps the answers that the rules allow, and says how many those were. */
@@ -205,11 +210,11 @@ public final class AnswerBook {
         goneThroughPosition = Math.max(goneThroughPosition, span.getLastPosition());
       }
       expired.clear();
-      long keptAfter = Math.min(goneThroughPosition, positionBefore(oldestEpoch));
+      droppedThroughPosition = Math.min(goneThroughPosition, positionBefore(oldestEpoch));
       store.write(
           new Changes()
               .dropBelow(Table.ANSWERS, oldestEpoch)
-              .dropBelow(Table.POSITIONS, keptAfter + 1));
+              .dropBelow(Table.POSITIONS, droppedThroughPosition + 1));
     }
   }
 
@@ -219,11 +224,23 @@ public final class AnswerBook {
     oldestEpoch = Math.max(oldestEpoch, epoch);
   }
 
+  /**
+   * Puts every position of an earlier history in the past, where a client that resumes is told of
+   * the gap. Positions stay below 2^53, which browsers can count to.
+   */
+  void skipPositions(long nowMs) {
+    long position = Math.max(lastPosition, nowMs * 1000);
+    tail = new Tail(position + 1);
+    lastPosition = position;
+    goneThroughPosition = position;
+  }
+
   SavedAnswers save() {
     SavedAnswers.Builder saved =
         SavedAnswers.newBuilder()
             .setLastPosition(lastPosition)
             .setGoneThroughPosition(goneThroughPosition)
+            .setDroppedThroughPosition(droppedThroughPosition)
             .setOldestEpoch(oldestEpoch)
             .setHighestEpoch(highestEpoch)
             .addAllSpans(spans.values());

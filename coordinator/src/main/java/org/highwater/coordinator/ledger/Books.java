@@ -41,9 +41,6 @@ final class Books {
   }
 
   static Books formed(Form form, long stampMs, Store store) {
-    // Starting from the time puts every stream position of an earlier cluster in the past, where a
-    // client that resumes is told of the gap. It stays below 2^53, which browsers can count to.
-    long position = stampMs * 1000;
     long minuteAgo = Epochs.at(stampMs - 60_000);
     Snapshot first =
         Snapshot.newBuilder()
@@ -55,11 +52,7 @@ final class Books {
                     .setVersion(stampMs)
                     .setBaseVersion(stampMs)
                     .setValidFromEpoch(minuteAgo))
-            .setAnswers(
-                SavedAnswers.newBuilder()
-                    .setSettledBelowEpoch(minuteAgo)
-                    .setLastPosition(position)
-                    .setGoneThroughPosition(position))
+            .setAnswers(SavedAnswers.newBuilder().setSettledBelowEpoch(minuteAgo))
             .addTokens(
                 Token.newBuilder()
                     .setId(TokenBook.idFor(form.getAdminTokenSha256()))
@@ -69,7 +62,9 @@ final class Books {
                     .setUnlimited(true)
                     .setCreatedAtMs(stampMs))
             .build();
-    return new Books(first, store);
+    Books books = new Books(first, store);
+    books.answers.skipPositions(stampMs);
+    return books;
   }
 
   boolean isFormed() {

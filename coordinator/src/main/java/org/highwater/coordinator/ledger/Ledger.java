@@ -199,6 +199,16 @@ public final class Ledger implements ReplicatedState {
     listeners.forEach(Runnable::run);
   }
 
+  /** Nothing that the lost history may have given out is given out again with a new meaning. */
+  @Override
+  public synchronized void beginHistory(long unixMs) {
+    if (books.isFormed()) {
+      books.queries.rebase(unixMs);
+      books.answers.skipPositions(unixMs);
+      refreshCatalog();
+    }
+  }
+
   /** Keeps the old object if nothing changed, since a new one sets others to work. */
   private void refreshCatalog() {
     Catalog fresh = books.isFormed() ? books.cluster.catalog(books.queries.plan()) : Catalog.EMPTY;

@@ -22,8 +22,8 @@ import org.highwater.core.query.QueryIds;
 
 /** The queries, and the plan that follows from them. Any thread may call the public methods. */
 public final class QueryBook {
-  /** The lost cluster may have given out ids after its backup was taken. None may be reused. */
-  private static final long NUMBERS_SKIPPED_ON_RESTORE = 10_000_000;
+  /** A lost cluster may have given out ids that this state never saw. None may be reused. */
+  private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
 
   /** What one owner's standing queries add up to. */
   public record Usage(int queries, double share) {}
@@ -216,12 +216,19 @@ public final class QueryBook {
   /** The backup's standing queries start again, under their old ids, in a plan of a new base. */
   void restore(SavedQueries saved, List<StoredQuery> queries, long firstEpoch, long nowMs) {
     version = Math.max(version, saved.getVersion());
-    raiseVersion(nowMs);
-    baseVersion = version;
     queries.stream()
         .filter(StoredQuery::isStanding)
-        .forEach(query -> put(query.restarted(firstEpoch, version)));
-    lastNumber = saved.getLastNumber() + NUMBERS_SKIPPED_ON_RESTORE;
+        .forEach(query -> put(query.rebased(firstEpoch, version)));
+    lastNumber = saved.getLastNumber();
+    rebase(nowMs);
+  }
+
+  /** Makes switches fetch the whole plan, since theirs may hold changes that were lost. */
+  void rebase(long nowMs) {
+    raiseVersion(nowMs);
+    baseVersion = version;
+    all().forEach(query -> put(query.rebased(query.planned().firstEpoch(), version)));
+    lastNumber += NUMBERS_SKIPPED_AFTER_LOSS;
     replan();
   }
 

@@ -39,11 +39,11 @@ public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledA
         nowMs);
   }
 
-  StoredQuery restarted(long firstEpoch, long version) {
+  StoredQuery rebased(long firstEpoch, long version) {
     return new StoredQuery(
-        copy(planned, planned.query(), firstEpoch, PlannedQuery.STANDING, version, version),
+        copy(planned, planned.query(), firstEpoch, planned.lastEpoch(), version, version),
         receipt,
-        0);
+        cancelledAtMs);
   }
 
   SavedQuery save() {

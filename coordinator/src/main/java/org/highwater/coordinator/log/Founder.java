@@ -57,6 +57,7 @@ final class Founder {
     Roster alone =
         new Roster(Map.of(settings.name(), settings.self().logAddress()), Map.of(), Map.of());
     Position start = new Position(term, Math.max(era, replica.applied() + 1));
+    replica.beginHistory(era);
     host.disk().found(era, start, alone, replica::saveTo);
   }
 }

@@ -83,6 +83,10 @@ final class Replica {
     furthest = -1;
   }
 
+  synchronized void beginHistory(long unixMs) {
+    state.beginHistory(unixMs);
+  }
+
   synchronized void saveTo(Path directory) throws IOException {
     state.saveTo(directory);
   }

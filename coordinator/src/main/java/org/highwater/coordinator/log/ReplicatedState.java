@@ -16,4 +16,10 @@ public interface ReplicatedState {
    * empty at the start of a process, until this is called or commands are applied.
    */
   void loadFrom(Path directory) throws IOException;
+
+  /**
+   * An operator is founding a new history on this state, and the old one may have gone further.
+   * Called on the founder alone, before the first snapshot.
+   */
+  default void beginHistory(long unixMs) {}
 }

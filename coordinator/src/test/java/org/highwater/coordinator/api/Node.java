@@ -27,6 +27,7 @@ import org.highwater.coordinator.ledger.Clerk;
 import org.highwater.coordinator.ledger.Ledger;
 import org.highwater.coordinator.ledger.Proposals;
 import org.highwater.coordinator.ledger.Upkeep;
+import org.highwater.coordinator.log.ReplicatedLog;
 import org.highwater.coordinator.store.Store;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -41,6 +42,10 @@ final class Node implements AutoCloseable {
        "threshold": {"share": 0.05}, "epsilon": 0.2}""";
   static final JsonMapper JSON = new JsonMapper();
   private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  interface LogStarter {
+    ReplicatedLog start(Ledger ledger, PrometheusMeterRegistry metrics) throws IOException;
+  }
 
   record Response(HttpResponse<String> raw, JsonNode json) {
     int status() {
@@ -63,12 +68,16 @@ final class Node implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Store store;
   private final ApiServer server;
-  private final Proposals proposals;
-  final MemoryLog log;
+  final Proposals proposals;
   final Upkeep upkeep;
   final Backend backend;
 
   Node(Path directory, String name, List<byte[]> committed, StillFleet fleet, ApiConfig api)
+      throws IOException {
+    this(directory, name, (ledger, metrics) -> new MemoryLog(committed, ledger), fleet, api);
+  }
+
+  Node(Path directory, String name, LogStarter starter, StillFleet fleet, ApiConfig api)
       throws IOException {
     CoordinatorConfig config =
         new CoordinatorConfig(
@@ -85,7 +94,7 @@ final class Node implements AutoCloseable {
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
     Ledger ledger = new Ledger(store, metrics);
-    log = new MemoryLog(committed, ledger);
+    ReplicatedLog log = starter.start(ledger, metrics);
     proposals = new Proposals(ledger, log, fleet::clusterTimeMs, timer, metrics);
     upkeep = new Upkeep(config, ledger, log, fleet::clusterTimeMs);
     upkeep.run();
@@ -93,6 +102,10 @@ final class Node implements AutoCloseable {
     Admission admission = Admission.start(config.admission(), fleet, ledger::catalog);
     backend = new Backend(config, ledger, log, clerk, fleet, admission, metrics);
     server = ApiServer.start(backend);
+  }
+
+  MemoryLog log() {
+    return (MemoryLog) backend.log();
   }
 
   int port() {

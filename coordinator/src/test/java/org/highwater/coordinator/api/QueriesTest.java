@@ -37,10 +37,10 @@ class QueriesTest extends TwoNodes {
 
   @Test
   void aLostReplyIsRetriedWithoutSavingTwiceAndTwoAreA503() {
-    a.log.repliesToLose = 1;
+    a.log().repliesToLose = 1;
     assertThat(a.submit().text("id")).isEqualTo("q-1");
     assertThat(b.get("/v1/queries").json().get("queries")).hasSize(1);
-    a.log.repliesToLose = 2;
+    a.log().repliesToLose = 2;
     Response unknown = a.submit();
     assertThat(unknown.status()).isEqualTo(503);
     assertThat(unknown.text("detail")).contains("not known whether");
@@ -56,7 +56,7 @@ class QueriesTest extends TwoNodes {
     assertThat(b.get(path + (epoch + 1)).status()).isEqualTo(404);
     assertThat(b.get("/v1/queries/q-2").status()).isEqualTo(404);
 
-    b.log.cutOff = true;
+    b.log().cutOff = true;
     a.publish(List.of(answer(1, epoch + 1, 0, "0-14")));
     a.submit();
     assertThat(b.get(path + epoch).status()).isEqualTo(200);
@@ -90,7 +90,7 @@ class QueriesTest extends TwoNodes {
     assertThat(b.get(path + "?from_epoch=0&to_epoch=" + epoch).json().get("answers")).hasSize(1);
 
     passEpochs(20);
-    b.log.applyAll();
+    b.log().applyAll();
     assertThat(b.get(path + "/" + epoch).status()).isEqualTo(410);
   }
 

@@ -33,7 +33,7 @@ class StreamsTest extends TwoNodes {
       List<Event> seen = atA.take(4);
       try (Follower atB = new Follower(b, ADMIN, "from_epoch=" + (first + 9), seen.get(3).id())) {
         expected.addAll(publish(first + 2, 1));
-        b.log.applyAll();
+        b.log().applyAll();
         List<Event> rest = atB.take(5);
         assertThat(rest).isEqualTo(atA.take(5));
         seen.addAll(rest);
@@ -79,7 +79,7 @@ class StreamsTest extends TwoNodes {
 
   @Test
   void commentsComeOnlyWhileInTouch() throws Exception {
-    b.log.cutOff = true;
+    b.log().cutOff = true;
     try (Follower silent = new Follower(b, ADMIN, "from_epoch=" + first, null);
         Follower healthy = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
       for (int i = 0; i < 4; i++) {
@@ -87,7 +87,7 @@ class StreamsTest extends TwoNodes {
         assertThat(healthy.line()).isEmpty();
       }
       assertThat(silent.hasInput()).isFalse();
-      b.log.cutOff = false;
+      b.log().cutOff = false;
       assertThat(silent.line()).startsWith(":");
     }
   }

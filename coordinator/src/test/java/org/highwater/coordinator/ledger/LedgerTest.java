@@ -164,6 +164,27 @@ class LedgerTest {
   }
 
   @Test
+  void aForcedStartReusesNoIdOrPositionAndOldAnswersStillStream() {
+    PlannedQuery query = replica.submit();
+    replica.run(3);
+    long lost = ledger.answers().lastPosition() + 500;
+    replica.nowMs += 1_000;
+    ledger.beginHistory(replica.nowMs);
+    replica.run(1);
+
+    Plan plan = ledger.catalog().plan();
+    assertThat(plan.baseVersion()).isGreaterThan(query.addedVersion());
+    assertThat(plan.queries().get(0).addedVersion()).isEqualTo(plan.baseVersion());
+    assertThat(replica.submit().number()).isGreaterThan(1_000_000);
+    AnswerBook answers = ledger.answers();
+    assertThat(answers.goneThroughPosition()).isGreaterThan(lost);
+    assertThat(
+            answers.storedAfter(answers.positionBefore(0), (q, e) -> true, 1 << 20).get().events())
+        .extracting(StreamEvent::epoch)
+        .containsExactly(query.firstEpoch(), query.firstEpoch() + 1, query.firstEpoch() + 2);
+  }
+
+  @Test
   void aRestoredClusterKeepsIdsAndNeverAnswersAnEpochThatTheLostOneMayHave() throws IOException {
     PlannedQuery standing = replica.submit();
     replica.cancel(replica.submit().number());
