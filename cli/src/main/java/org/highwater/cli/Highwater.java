@@ -11,6 +11,7 @@ import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;
 import org.highwater.cli.fleet.StatusCommand;
 import org.highwater.cli.lab.LabCommand;
+import org.highwater.cli.node.SwitchCommand;
 import org.highwater.cli.query.QueryCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -35,6 +36,7 @@ import picocli.CommandLine.ScopeType;
       MembersCommand.class,
       BackupCommand.class,
       DemoCommand.class,
+      SwitchCommand.class,
       CertCommand.class,
       LabCommand.class,
       CompletionCommand.class,

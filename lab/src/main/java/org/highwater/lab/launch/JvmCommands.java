@@ -76,7 +76,7 @@ final class JvmCommands {
       command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads + 1));
     }
     command.addAll(extraOptions);
-    command.addAll(List.of("-cp", switchClassPath(), "org.highwater.lab.launch.LabSwitch"));
+    command.addAll(List.of("-cp", switchClassPath(), LabSwitch.class.getName()));
     command.addAll(List.of("--switches", deviceSet(ids).toString(), "--tls", tls.toString()));
     command.addAll(List.of("--threads", Integer.toString(threads), "--coordinators"));
     command.add(members.stream().map(Member::switchAddress).collect(Collectors.joining(",")));

@@ -1,0 +1,72 @@
+package org.highwater.agent.process;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.highwater.agent.SwitchHost;
+import org.highwater.agent.SwitchSettings;
+import org.highwater.agent.config.SwitchConfig;
+import org.highwater.traffic.Sources;
+import org.highwater.traffic.TraceException;
+import org.highwater.wire.config.ConfigException;
+
+/**
+ * The main class of {@code highwater switch --config FILE}. It stands apart from the rest of the
+ * command line so that a switch's memory holds none of that.
+ */
+public final class SwitchProcess {
+  private static final int FAILED = 1;
+  private static final int BAD_CONFIGURATION = 2;
+
+  private SwitchProcess() {}
+
+  /** The only argument is the configuration file. */
+  public static void main(String[] args) {
+    System.exit(run(Path.of(args[0])));
+  }
+
+  /** Returns only when the switch has failed, with the exit code. */
+  public static int run(Path configuration) {
+    return run(() -> List.of(open(configuration)), 1);
+  }
+
+  /** Returns only when every switch has failed, with the exit code, having said why in a line. */
+  public static int run(Callable<List<SwitchSettings>> switches, int threads) {
+    Throwable failure;
+    try (SwitchHost host = SwitchHost.start(switches.call(), threads)) {
+      failure = host.awaitFailure();
+    } catch (Exception e) {
+      failure = e;
+    }
+    if (failure instanceof UncheckedIOException wrapped) {
+      failure = wrapped.getCause();
+    }
+    if (failure instanceof NoSuchFileException missing) {
+      System.err.println("highwater: " + missing.getFile() + ": no such file");
+    } else if (failure instanceof IOException
+        || failure instanceof TraceException
+        || failure instanceof IllegalArgumentException) {
+      System.err.println("highwater: " + failure.getMessage());
+    } else {
+      System.err.println("highwater: " + failure);
+      failure.printStackTrace();
+    }
+    return failure instanceof ConfigException ? BAD_CONFIGURATION : FAILED;
+  }
+
+  private static SwitchSettings open(Path file) throws IOException {
+    SwitchConfig config = SwitchConfig.load(file);
+    try {
+      return new SwitchSettings(
+          config.id(),
+          config.coordinators(),
+          config.tls(),
+          Sources.open(config.source(), config.options()));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(file + ": source: " + e.getMessage());
+    }
+  }
+}

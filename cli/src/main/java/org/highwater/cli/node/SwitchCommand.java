@@ -1,0 +1,37 @@
+package org.highwater.cli.node;
+
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.highwater.agent.config.SwitchConfig;
+import org.highwater.agent.process.SwitchProcess;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Help and checking. The launch script sends a plain run straight to {@link SwitchProcess}. */
+@Command(
+    name = "switch",
+    description = {
+      "Run one switch: measure its traffic and report to the coordinators.",
+      "The file names its certificate, the coordinators and the source of traffic."
+    })
+public final class SwitchCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "Its configuration, in YAML.")
+  Path file;
+
+  @Option(names = "--check", description = "Only check the configuration.")
+  boolean check;
+
+  @Override
+  public Integer call() {
+    if (!check) {
+      return SwitchProcess.run(file);
+    }
+    SwitchConfig config = SwitchConfig.load(file);
+    System.out.printf("%s is valid: switch %d, reading %s%n", file, config.id(), config.source());
+    return 0;
+  }
+}
