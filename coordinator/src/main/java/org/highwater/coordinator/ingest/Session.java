@@ -1,0 +1,50 @@
+package org.highwater.coordinator.ingest;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.tls.Identity;
+
+/** One switch's connection to this coordinator. */
+final class Session {
+  final Connection connection;
+  final Identity identity;
+  final int device;
+
+  /** Null until the switch has said who it is. */
+  SwitchStatus status;
+
+  long heardMs;
+  long clockOffsetMs;
+  long dueMs;
+  long planVersion;
+  long planBaseVersion;
+  List<String> toldCoordinators = List.of();
+  long tunedMs = Long.MIN_VALUE / 2;
+  boolean busy;
+
+  /** The mesh's numbers for its frames that are not acknowledged yet. */
+  final Deque<Long> unacknowledged = new ArrayDeque<>();
+
+  long acknowledged;
+
+  /** Its bytes in the current second, so that a rogue switch cannot flood the mergers. */
+  long secondStartMs;
+
+  long bytesInSecond;
+
+  Session(Connection connection, Identity identity, long nowMs) {
+    this.connection = connection;
+    this.identity = identity;
+    device = identity.switchId();
+    heardMs = nowMs;
+    dueMs = nowMs;
+    secondStartMs = nowMs;
+  }
+
+  boolean isHome() {
+    return status != null && status.getHome();
+  }
+}

@@ -1,0 +1,146 @@
+package org.highwater.coordinator.merge;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.highwater.core.flow.Hashing;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.frame.KeyLayout;
+
+/**
+ * Adds up a number for each packed key, exactly. A key of up to seven bytes is its own code; a
+ * longer key's code is a hash, and its bytes are kept and compared too.
+ */
+final class KeyTable {
+  private static final int SHORT_KEY_BYTES = 7;
+  private static final long V4 = 1L << 56;
+  private static final long V6 = 1L << 57;
+  private static final long ODD = 0x9e3779b97f4a7c15L;
+
+  private final KeyLayout layout;
+  private final long seed;
+
+  /** Code and number, side by side. A long key's code is negative, and 0 is no key. */
+  private long[] cells;
+
+  private int[] offsets;
+  private byte[] longKeys = new byte[0];
+  private int longKeyBytes;
+  private int shift;
+  private int size;
+
+  KeyTable(KeyLayout layout, int expectedKeys, long seed) {
+    this.layout = layout;
+    this.seed = seed;
+    allocate(Integer.highestOneBit(Math.max(16, expectedKeys) * 3 / 2) * 2);
+  }
+
+  private void allocate(int capacity) {
+    cells = new long[2 * capacity];
+    offsets = layout.bytes(true) > SHORT_KEY_BYTES ? new int[capacity] : null;
+    shift = Long.numberOfLeadingZeros(capacity) + 1;
+  }
+
+  long code(byte[] bytes, int at, int length, boolean v6) {
+    long family = v6 ? V6 : V4;
+    if (length <= SHORT_KEY_BYTES) {
+      return ByteSource.fixedAt(bytes, at, length) | family;
+    }
+    long hash = seed;
+    for (int done = 0; done < length; done += 8) {
+      long word = ByteSource.fixedAt(bytes, at + done, Math.min(8, length - done));
+      hash = Hashing.fold(word ^ hash, seed ^ ODD) + done;
+    }
+    return hash & ~(V4 | V6) | family | Long.MIN_VALUE;
+  }
+
+  private int home(long code) {
+    return (int) (Hashing.fold(code ^ seed, ODD) * ODD >>> shift);
+  }
+
+  /** Reads the key's first cell, so that it is in the cache by the time it is needed. */
+  long touch(long code) {
+    return cells[2 * home(code)];
+  }
+
+  void add(long code, byte[] bytes, int at, int length, long amount) {
+    long[] table = cells;
+    int mask = table.length / 2 - 1;
+    int cell = home(code);
+    for (long found; (found = table[2 * cell]) != 0; cell = cell + 1 & mask) {
+      if (found == code && (code > 0 || sameBytes(cell, bytes, at, length))) {
+        table[2 * cell + 1] += amount;
+        return;
+      }
+    }
+    table[2 * cell] = code;
+    table[2 * cell + 1] = amount;
+    if (code < 0) {
+      keepBytes(cell, bytes, at, length);
+    }
+    if (++size > table.length / 3) {
+      grow();
+    }
+  }
+
+  private boolean sameBytes(int cell, byte[] bytes, int at, int length) {
+    return Arrays.equals(longKeys, offsets[cell], offsets[cell] + length, bytes, at, at + length);
+  }
+
+  private void keepBytes(int cell, byte[] bytes, int at, int length) {
+    if (longKeyBytes + length > longKeys.length) {
+      longKeys = Arrays.copyOf(longKeys, 2 * longKeys.length + 1024);
+    }
+    System.arraycopy(bytes, at, longKeys, longKeyBytes, length);
+    offsets[cell] = longKeyBytes;
+    longKeyBytes += length;
+  }
+
+  private void grow() {
+    long[] old = cells;
+    int[] oldOffsets = offsets;
+    allocate(old.length);
+    int mask = cells.length / 2 - 1;
+    for (int from = 0; from < old.length; from += 2) {
+      if (old[from] != 0) {
+        int cell = home(old[from]);
+        while (cells[2 * cell] != 0) {
+          cell = cell + 1 & mask;
+        }
+        cells[2 * cell] = old[from];
+        cells[2 * cell + 1] = old[from + 1];
+        if (old[from] < 0) {
+          offsets[cell] = oldOffsets[from / 2];
+        }
+      }
+    }
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Visits the cells whose number is at least the cutoff, which is positive. */
+  void forEachFrom(long cutoff, IntConsumer visitor) {
+    for (int at = 1; at < cells.length; at += 2) {
+      if (cells[at] >= cutoff) {
+        visitor.accept(at / 2);
+      }
+    }
+  }
+
+  long number(int cell) {
+    return cells[2 * cell + 1];
+  }
+
+  List<Object> key(int cell) {
+    long code = cells[2 * cell];
+    boolean v6 = (code & V6) != 0;
+    byte[] packed =
+        code > 0
+            ? new ByteSink().fixed(code, layout.bytes(v6)).toArray()
+            : Arrays.copyOfRange(longKeys, offsets[cell], offsets[cell] + layout.bytes(v6));
+    return layout.read(v6, packed);
+  }
+}

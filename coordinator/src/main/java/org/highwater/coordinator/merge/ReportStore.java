@@ -1,0 +1,71 @@
+package org.highwater.coordinator.merge;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Collections;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.wire.frame.Frame;
+
+/** The frames that a coordinator holds, in memory only, and within a limit. */
+public final class ReportStore {
+  private final NavigableMap<Long, EpochReports> epochs = new TreeMap<>();
+  private final long byteLimit;
+  private final Counter kept;
+  private final Counter repeated;
+  private final Counter outOfWindow;
+  private final Counter evicted;
+  private long firstEpoch = Long.MAX_VALUE;
+  private long lastEpoch;
+  private volatile long bytes;
+
+  public ReportStore(long byteLimit, MeterRegistry metrics) {
+    this.byteLimit = byteLimit;
+    kept = metrics.counter("highwater.frames", "outcome", "kept");
+    repeated = metrics.counter("highwater.frames", "outcome", "repeated");
+    outOfWindow = metrics.counter("highwater.frames", "outcome", "out_of_window");
+    evicted = metrics.counter("highwater.epochs.evicted");
+    metrics.gauge("highwater.held.report.bytes", this, store -> store.bytes);
+  }
+
+  /** Forgets epochs before the first, and from now on takes only those in this range. */
+  public void setWindow(long first, long last) {
+    firstEpoch = first;
+    lastEpoch = last;
+    while (!epochs.isEmpty() && epochs.firstKey() < first) {
+      forget(epochs.firstKey());
+    }
+  }
+
+  public void forget(long epoch) {
+    EpochReports gone = epochs.remove(epoch);
+    bytes -= gone == null ? 0 : gone.bytes();
+  }
+
+  /** Whether the frame is of an epoch that can still use it. */
+  public boolean add(Frame frame, boolean own) {
+    if (frame.epoch() < firstEpoch || frame.epoch() > lastEpoch) {
+      outOfWindow.increment();
+      return false;
+    }
+    while (bytes > byteLimit) {
+      // The oldest have their answers, and were only kept for revisions.
+      evicted.increment();
+      forget(epochs.firstKey());
+    }
+    EpochReports reports = of(frame.epoch());
+    long before = reports.bytes();
+    (reports.add(frame, own) ? kept : repeated).increment();
+    bytes += reports.bytes() - before;
+    return true;
+  }
+
+  public EpochReports of(long epoch) {
+    return epochs.computeIfAbsent(epoch, unused -> new EpochReports());
+  }
+
+  /** A view, by rising epoch. */
+  public NavigableMap<Long, EpochReports> epochs() {
+    return Collections.unmodifiableNavigableMap(epochs);
+  }
+}

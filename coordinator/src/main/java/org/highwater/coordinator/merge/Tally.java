@@ -1,0 +1,150 @@
+package org.highwater.coordinator.merge;
+
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
+import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.frame.Block;
+import org.highwater.wire.frame.KeyLayout;
+
+/** One measurement's reports, merged by key; or those of one part of its keys. */
+final class Tally {
+  private static final int CHUNK = 64;
+
+  /**
+   * Scratch space of one thread. Reports are decoded a chunk ahead of the tables that they go to.
+   */
+  static final class Chunk {
+    final long[] codes = new long[CHUNK];
+    final long[] numbers = new long[CHUNK];
+    final int[] positions = new int[CHUNK];
+
+    /** Keeps the reads that warm the cache from being optimised away. */
+    long touched;
+
+    long reports;
+  }
+
+  final Declared declared = new Declared();
+  final KeyTable keys;
+  private final KeyLayout layout;
+  private final PairSampling sampling;
+  private final PairSet pairs;
+  private final long seed;
+  private final int part;
+  private final int parts;
+  private boolean stale;
+
+  Tally(Measurement measurement, ShardMerge.Size expected, long seed, int part, int parts) {
+    layout = new KeyLayout(measurement.key());
+    keys = new KeyTable(layout, expected.keys() / parts, seed);
+    sampling = PairSampling.of(measurement.exactPairs());
+    pairs = measurement.measure().isDistinct() ? new PairSet(expected.pairs() / parts) : null;
+    this.seed = seed;
+    this.part = part;
+    this.parts = parts;
+  }
+
+  void add(Block block, int device, Chunk chunk) {
+    if (pairs != null && block.scale() > declared.level()) {
+      if (block.scale() > PairSampling.MAX_LEVEL) {
+        throw new BadFrameException("no such sampling level: " + block.scale());
+      }
+      stale |= pairs.size() > 0;
+      declared.raiseLevel((int) block.scale(), device);
+    }
+    if (block.summary() != null) {
+      declared.add(block.summary(), device);
+    }
+    ByteSource source = block.reports();
+    for (int left = block.v4Reports(); left > 0; left -= CHUNK) {
+      if (merge(source, Math.min(left, CHUNK), false, block.scale(), chunk)
+          < Math.min(left, CHUNK)) {
+        throw new BadFrameException("fewer reports than stated");
+      }
+    }
+    if (source.remaining() > 0 && (layout.headerMask & Header.V6) == 0) {
+      throw new BadFrameException("IPv6 reports for a key without addresses");
+    }
+    while (source.remaining() > 0) {
+      merge(source, CHUNK, true, block.scale(), chunk);
+    }
+  }
+
+  /** Returns how many reports it read. */
+  private int merge(ByteSource source, int most, boolean v6, long scale, Chunk chunk) {
+    int read =
+        pairs == null
+            ? mergeSums(source, most, v6, scale, chunk)
+            : mergePairs(source, most, v6, (int) scale, chunk);
+    chunk.reports += read;
+    return read;
+  }
+
+  private int mergeSums(ByteSource source, int most, boolean v6, long quantum, Chunk chunk) {
+    byte[] bytes = source.array();
+    int length = layout.bytes(v6);
+    int read = 0;
+    int kept = 0;
+    long touched = 0;
+    for (; read < most && source.remaining() > 0; read++) {
+      int at = source.skip(length);
+      long code = keys.code(bytes, at, length, v6);
+      chunk.codes[kept] = code;
+      chunk.positions[kept] = at;
+      chunk.numbers[kept] = source.varint() * quantum;
+      touched += keys.touch(code);
+      kept += parts == 1 || isOwn(Hashing.mix(code ^ seed, ~seed)) ? 1 : 0;
+    }
+    chunk.touched += touched;
+    for (int i = 0; i < kept; i++) {
+      keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
+    }
+    return read;
+  }
+
+  private int mergePairs(ByteSource source, int most, boolean v6, int level, Chunk chunk) {
+    byte[] bytes = source.array();
+    int length = layout.bytes(v6);
+    int couponBytes = sampling.couponBytes(level);
+    long cut = sampling.cut(declared.level());
+    int read = 0;
+    int kept = 0;
+    for (; read < most && source.remaining() > 0; read++) {
+      int at = source.skip(length + couponBytes);
+      long code = keys.code(bytes, at, length, v6);
+      long coupon = ByteSource.fixedAt(bytes, at + length, couponBytes);
+      long keyHash = Hashing.mix(code ^ seed, ~seed);
+      chunk.codes[kept] = code;
+      chunk.positions[kept] = at;
+      chunk.numbers[kept] = coupon ^ keyHash;
+      kept += (coupon < cut ? 1 : 0) & (isOwn(keyHash) ? 1 : 0);
+    }
+    long touched = 0;
+    for (int i = 0; i < kept; i++) {
+      touched += pairs.touch(chunk.numbers[i]) + keys.touch(chunk.codes[i]);
+    }
+    chunk.touched += touched;
+    for (int i = 0; i < kept; i++) {
+      if (pairs.add(chunk.numbers[i])) {
+        keys.add(chunk.codes[i], bytes, chunk.positions[i], length, 1);
+      }
+    }
+    return read;
+  }
+
+  private boolean isOwn(long keyHash) {
+    return Hashing.index(keyHash, parts) == part;
+  }
+
+  /** Whether it holds pairs that a later, higher level has ruled out. */
+  boolean isStale() {
+    return stale;
+  }
+
+  int pairs() {
+    return pairs == null ? 0 : pairs.size();
+  }
+}

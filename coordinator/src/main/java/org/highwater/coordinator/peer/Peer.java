@@ -1,0 +1,189 @@
+package org.highwater.coordinator.peer;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.core.time.Clock;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.frame.Frame;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.tls.Identity;
+
+/** Another coordinator: the connection to it, and what it has been sent and has acknowledged. */
+final class Peer implements Connection.Listener {
+  private static final int SILENCE_MS = 750;
+  private static final int REDIAL_SILENT_MS = 2_500;
+  private static final int REDIAL_PAUSE_MS = 200;
+
+  /** Repeats wait while this much is unacknowledged, so that new frames never queue behind them. */
+  private static final int REPEAT_WINDOW_BYTES = 4 << 20;
+
+  /** A peer this far behind is cut off, which bounds the memory that it can hold up. */
+  private static final int MAX_UNACKNOWLEDGED_BYTES = 192 << 20;
+
+  private record Repeat(Frame frame, long shards) {}
+
+  final Member member;
+  final ClockOffset offset = new ClockOffset();
+  boolean reachable;
+
+  /** The shards whose frames it has been sent without a gap. */
+  long shards;
+
+  /** Shards that it has given up, but is still sent until this epoch ends. */
+  long lingering;
+
+  long lingerThroughEpoch;
+
+  /** The number of the last of this node's frames that it holds. */
+  long acknowledged;
+
+  long incarnation;
+  long receivedNumber;
+  long receivedBytes;
+  Connection inbound;
+
+  private final Deque<Repeat> repeats = new ArrayDeque<>();
+  private final Clock clock;
+  private Connection outbound;
+  private boolean open;
+  private long dialedMs = Long.MIN_VALUE / 2;
+  private long heardMs = Long.MIN_VALUE / 2;
+  private long heardUsMs = Long.MIN_VALUE / 2;
+  private long sentBytes;
+  private long acknowledgedBytes;
+
+  Peer(Member member, Clock clock) {
+    this.member = member;
+    this.clock = clock;
+  }
+
+  void keepConnected(Connection.Dialer dialer, long now) {
+    boolean silent = now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * (open ? 1 : 4);
+    if (silent || sentBytes - acknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
+      hangUp();
+    }
+    if (outbound == null && now - dialedMs > REDIAL_PAUSE_MS) {
+      dialedMs = now;
+      outbound = dialer.dial(member.peerAddress(), this);
+    }
+  }
+
+  void hangUp() {
+    if (outbound != null) {
+      outbound.close();
+    }
+    outbound = null;
+    open = false;
+    sentBytes = 0;
+    acknowledgedBytes = 0;
+    heardUsMs = Long.MIN_VALUE / 2;
+  }
+
+  boolean isHeard(long now) {
+    return now - heardMs < SILENCE_MS;
+  }
+
+  /** Whether messages get through in both directions. */
+  boolean answers(long now) {
+    return open && isHeard(now) && now - heardUsMs < 2 * SILENCE_MS;
+  }
+
+  /** This node stood still, so the silence was its own. */
+  void excuse(long now) {
+    if (reachable) {
+      heardMs = now;
+      heardUsMs = now;
+    }
+  }
+
+  void heard(long now) {
+    heardMs = now;
+  }
+
+  void lostInbound() {
+    inbound = null;
+    heardMs = Long.MIN_VALUE / 2;
+  }
+
+  void hear(PeerHeartbeat heartbeat, long ownIncarnation, long now) {
+    if (heartbeat.getIncarnation() != incarnation) {
+      if (incarnation != 0) {
+        // It has restarted and holds nothing; the old socket may not have noticed.
+        hangUp();
+      }
+      incarnation = heartbeat.getIncarnation();
+      receivedNumber = 0;
+    }
+    offset.sample(heartbeat.getUnixMs(), now);
+    if (heartbeat.getHears() == ownIncarnation) {
+      heardUsMs = now;
+      acknowledged = Math.max(acknowledged, heartbeat.getAcknowledged());
+      acknowledgedBytes = Math.min(sentBytes, heartbeat.getReceivedBytes());
+    } else {
+      heardUsMs = Math.min(heardUsMs, now - 2 * SILENCE_MS);
+    }
+  }
+
+  void sendControl(byte[] message) {
+    if (open) {
+      outbound.send(message);
+    }
+  }
+
+  /** Returns the bytes sent. */
+  int sendFrame(Frame frame, long forShards, long number, ByteSink scratch) {
+    if (!open) {
+      return 0;
+    }
+    byte[] message = frame.forward(forShards, number, scratch);
+    sentBytes += message.length;
+    outbound.send(message);
+    return message.length;
+  }
+
+  void repeatLater(Frame frame, long forShards) {
+    repeats.add(new Repeat(frame, forShards));
+  }
+
+  /** Returns the bytes sent. */
+  long sendRepeats(ByteSink scratch) {
+    if (!reachable) {
+      repeats.clear();
+    }
+    long bytes = 0;
+    while (!repeats.isEmpty() && sentBytes - acknowledgedBytes < REPEAT_WINDOW_BYTES) {
+      Repeat repeat = repeats.poll();
+      bytes += sendFrame(repeat.frame(), repeat.shards(), 0, scratch);
+    }
+    return bytes;
+  }
+
+  @Override
+  public void opened(Connection connection, Identity peer) {
+    if (connection == outbound) {
+      open = peer.role() == Identity.Role.COORDINATOR && peer.name().equals(member.name());
+      dialedMs = clock.monotonicMs();
+      // Whatever was in flight on an earlier connection may be lost.
+      reachable = false;
+      shards = 0;
+      if (!open) {
+        hangUp();
+      }
+    }
+  }
+
+  @Override
+  public void received(Connection connection, byte[] message) {
+    throw new BadFrameException("a peer speaks only on the connection that it dialed");
+  }
+
+  @Override
+  public void closed(Connection connection) {
+    if (connection == outbound) {
+      hangUp();
+    }
+  }
+}

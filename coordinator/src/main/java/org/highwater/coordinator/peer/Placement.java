@@ -1,0 +1,27 @@
+package org.highwater.coordinator.peer;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Which coordinators merge which shard. Each shard has a fixed order of preference, and its reports
+ * go to the first two that the sender can reach. Senders need not agree: a wrong view costs
+ * contributors or time, never truth.
+ */
+final class Placement {
+  static final int MERGERS = 2;
+
+  private Placement() {}
+
+  /** The shard's order among the reachable members. */
+  static List<String> order(int shard, List<String> members, Set<String> reachable) {
+    List<String> order = new ArrayList<>(members);
+    Collections.rotate(order, -shard);
+    // So that a failed node's shards fall to all the others, not to one neighbour.
+    Collections.rotate(order.subList(1, order.size()), -(shard / order.size()));
+    order.retainAll(reachable);
+    return order;
+  }
+}

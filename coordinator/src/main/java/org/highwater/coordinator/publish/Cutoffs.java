@@ -1,0 +1,58 @@
+package org.highwater.coordinator.publish;
+
+import org.highwater.core.time.Epochs;
+
+/**
+ * When a merger proposes. Nothing here waits for a failure to be detected: every coordinator has a
+ * time at which it proposes whatever it has, and the log keeps the first. The times are ordered so
+ * that the best-informed one gets there first.
+ */
+final class Cutoffs {
+  /** A second merger leaves a whole answer to the first for this long, which saves the work. */
+  private static final int HEDGE_MS = 450;
+
+  private static final int INCOMPLETE_MS = 1_650;
+  private static final int INCOMPLETE_PER_RANK_MS = 100;
+  private static final int INCOMPLETE_MOST_EXTRA_MS = 550;
+
+  /** Past the deadline a good answer matters more than a quick one, and merges may be queued. */
+  private static final int OVERDUE_PER_RANK_MS = 1_200;
+
+  /** After an outage, switches need this long to come back before their absence means anything. */
+  static final int RECONNECT_MS = 2_000;
+
+  /** Late switches tend to come together, and each revision merges the whole shard again. */
+  private static final int GATHER_LATE_MS = 1_000;
+
+  private static final int REVISION_PER_RANK_MS = 2_000;
+
+  private Cutoffs() {}
+
+  /** From having every switch that is expected. */
+  static long whenCompleteMs(int rank) {
+    return (long) HEDGE_MS * Math.min(rank, 2);
+  }
+
+  /** From the close, or from regaining a majority if that is later. */
+  static long whenIncompleteMs(int rank, double lackingShare) {
+    return INCOMPLETE_MS
+        + (long) INCOMPLETE_PER_RANK_MS * Math.min(rank, 2)
+        + (long) (INCOMPLETE_MOST_EXTRA_MS * Math.sqrt(lackingShare));
+  }
+
+  /** From the cutoff, for an epoch that was already overdue by then. */
+  static long whenOverdueMs(int rank) {
+    return (long) OVERDUE_PER_RANK_MS * Math.min(rank, 2);
+  }
+
+  /** From first having a switch that the latest revision lacks. */
+  static long whenRevisingMs(int rank) {
+    return GATHER_LATE_MS + (long) REVISION_PER_RANK_MS * Math.min(rank, 2);
+  }
+
+  /** Revisions keep clear of the close, when the mergers are needed for revision 0. */
+  static boolean mayRevise(long unixMs) {
+    long phaseMs = Math.floorMod(unixMs, Epochs.LENGTH_MS);
+    return phaseMs > 700 && phaseMs < 4_200;
+  }
+}

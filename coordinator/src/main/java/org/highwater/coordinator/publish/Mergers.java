@@ -1,0 +1,178 @@
+package org.highwater.coordinator.publish;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.highwater.coordinator.catalog.AnswerLog;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.merge.Answers;
+import org.highwater.coordinator.merge.Contribution;
+import org.highwater.coordinator.merge.EpochReports;
+import org.highwater.coordinator.merge.ShardMerge;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.time.Clock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs merges on worker threads and proposes their answers. Called from the owner's thread. */
+public final class Mergers {
+  private static final Logger LOG = LoggerFactory.getLogger(Mergers.class);
+
+  /** A shard is split into one more part for each so many bytes in the last epoch. */
+  private static final long BYTES_PER_PART = 12 << 20;
+
+  private static final int MAX_PARTS = 4;
+
+  /** The log's verdict takes a moment to reach this node's own state. */
+  private static final int REST_MS = 250;
+
+  private final AnswerLog log;
+  private final Executor workers;
+  private final Executor owner;
+  private final int threads;
+  private final Clock clock;
+  private final LongSupplier clusterTimeMs;
+  private final SplittableRandom random;
+  private final Counter reports;
+  private final Counter damaged;
+  private final Counter failedProposals;
+  private final Timer mergeTime;
+  private final List<Map<Long, ShardMerge.Size>> sizes =
+      new ArrayList<>(Collections.nCopies(Measurement.SHARDS, Map.of()));
+  private final long[] lastBytes = new long[Measurement.SHARDS];
+  private int running;
+
+  /**
+   * @param threads how many the workers have
+   * @param owner the thread that calls this
+   */
+  public Mergers(
+      AnswerLog log,
+      Executor workers,
+      int threads,
+      Executor owner,
+      Clock clock,
+      LongSupplier clusterTimeMs,
+      SplittableRandom random,
+      MeterRegistry metrics) {
+    this.log = log;
+    this.workers = workers;
+    this.threads = threads;
+    this.owner = owner;
+    this.clock = clock;
+    this.clusterTimeMs = clusterTimeMs;
+    this.random = random;
+    reports = metrics.counter("highwater.reports.merged");
+    damaged = metrics.counter("highwater.contributions.damaged");
+    failedProposals = metrics.counter("highwater.merge.proposals.failed");
+    mergeTime = metrics.timer("highwater.merge");
+  }
+
+  void noteBytes(int shard, long bytes) {
+    lastBytes[shard] = bytes;
+  }
+
+  /** Whether the shard is too large to merge from scratch between a failure and the deadline. */
+  boolean isLarge(int shard) {
+    return lastBytes[shard] > BYTES_PER_PART;
+  }
+
+  long expectedBytes(int shard) {
+    return lastBytes[shard];
+  }
+
+  boolean hasIdleThreads() {
+    return running < Math.max(1, threads / 2);
+  }
+
+  /** Merges the frames that have come so far. */
+  void workAhead(ShardWork work, EpochReports held) {
+    ShardMerge merge = mergeFor(work);
+    List<EpochReports.Piece> pieces = held.pieces();
+    work.ahead = merge;
+    work.bytesAhead = held.bytes(work.shard);
+    work.busy = true;
+    workers.execute(
+        () -> {
+          boolean sound = attempt(() -> merge.advance(pieces));
+          owner.execute(
+              () -> {
+                work.ahead = sound ? work.ahead : null;
+                work.busy = false;
+              });
+        });
+  }
+
+  void propose(ShardWork work, List<Answers.Wanted> wanted, EpochReports held, Catalog catalog) {
+    ShardMerge merge = mergeFor(work);
+    List<EpochReports.Piece> pieces = held.pieces();
+    List<Contribution> complete = held.contributions(work.shard, catalog.enrolled());
+    int available = held.complete(work.shard).cardinality();
+    work.ahead = null;
+    work.busy = true;
+    running++;
+    workers.execute(
+        () -> {
+          List<Answer> answers = new ArrayList<>();
+          Answers maker = new Answers(work.epoch, catalog, clusterTimeMs);
+          attempt(() -> answers.addAll(maker.make(wanted, merge, pieces, complete)));
+          CompletableFuture<Void> proposal =
+              answers.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.completedFuture(answers).thenCompose(log::propose);
+          reports.increment(merge.reports());
+          damaged.increment(merge.damaged());
+          Map<Long, ShardMerge.Size> grownTo = merge.sizes();
+          owner.execute(() -> merged(work.shard, grownTo));
+          proposal.whenCompleteAsync((unused, failure) -> decided(work, available, failure), owner);
+        });
+  }
+
+  private boolean attempt(Runnable merging) {
+    try {
+      mergeTime.record(merging);
+      return true;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      LOG.error("A merge failed", e);
+      return false;
+    }
+  }
+
+  private void merged(int shard, Map<Long, ShardMerge.Size> grownTo) {
+    running--;
+    if (!grownTo.isEmpty()) {
+      sizes.set(shard, grownTo);
+    }
+  }
+
+  private void decided(ShardWork work, int available, Throwable failure) {
+    work.busy = false;
+    work.restUntilMs = clock.monotonicMs() + (failure == null ? REST_MS : 0);
+    if (failure == null) {
+      work.proposedWith = available;
+      work.revisableSinceMs = ShardWork.NEVER;
+    } else {
+      failedProposals.increment();
+      work.restUntilMs += REST_MS / 2;
+    }
+  }
+
+  private ShardMerge mergeFor(ShardWork work) {
+    Map<Long, Measurement> measurements = work.measurements();
+    if (work.ahead != null && work.ahead.covers(measurements.keySet())) {
+      return work.ahead;
+    }
+    long parts = Math.min(Math.min(MAX_PARTS, threads), 1 + lastBytes[work.shard] / BYTES_PER_PART);
+    return new ShardMerge(
+        work.shard, measurements, sizes.get(work.shard), (int) parts, random.nextLong());
+  }
+}

@@ -1,0 +1,228 @@
+package org.highwater.coordinator.publish;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.highwater.coordinator.catalog.AnswerLog;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.merge.Answers;
+import org.highwater.coordinator.merge.EpochReports;
+import org.highwater.coordinator.merge.ReportStore;
+import org.highwater.coordinator.peer.Mesh;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Decides when each shard of each epoch is merged: ahead of the close, at it, and for revisions.
+ */
+public final class Publisher {
+  private static final int SLOW_TICK_MS = 100;
+
+  /** After a long outage, this many of the missed epochs are worked on at a time. */
+  private static final int BACKLOG_EPOCHS = 16;
+
+  /** Working ahead is not worth a task for less, except just before the close. */
+  private static final int WORK_AHEAD_BYTES = 200_000;
+
+  private final AnswerLog log;
+  private final ReportStore store;
+  private final Mesh mesh;
+  private final Settlement settlement;
+  private final Mergers mergers;
+  private final Supplier<BitSet> expected;
+  private final Clock clock;
+  private final MeterRegistry metrics;
+  private final NavigableMap<Long, EpochWork> epochs = new TreeMap<>();
+  private long slowTickMs;
+
+  private static final class EpochWork {
+    /** Largest first, so that the longest merge starts first. */
+    final List<ShardWork> shards = new ArrayList<>();
+
+    Plan plan;
+    boolean published;
+  }
+
+  /**
+   * @param expected a new set of the switches that are alive and keeping up
+   */
+  public Publisher(
+      AnswerLog log,
+      ReportStore store,
+      Mesh mesh,
+      Settlement settlement,
+      Mergers mergers,
+      Supplier<BitSet> expected,
+      Clock clock,
+      MeterRegistry metrics) {
+    this.log = log;
+    this.store = store;
+    this.mesh = mesh;
+    this.settlement = settlement;
+    this.mergers = mergers;
+    this.expected = expected;
+    this.clock = clock;
+    this.metrics = metrics;
+    slowTickMs = clock.monotonicMs();
+  }
+
+  /** Called every few milliseconds, while this node has a majority. */
+  public void tick(Catalog catalog) {
+    long now = clock.monotonicMs();
+    long clusterTime = mesh.clusterTimeMs();
+    long current = Epochs.at(clusterTime);
+    long first = settlement.firstOpenEpoch();
+    for (long epoch = current - 1; epoch >= first; epoch--) {
+      publish(epoch, catalog, now);
+      epoch = epoch == current - 2 ? Math.min(epoch, first + BACKLOG_EPOCHS) : epoch;
+    }
+    if (now - slowTickMs >= SLOW_TICK_MS) {
+      slowTickMs = now;
+      epochs.headMap(settlement.windowStart()).clear();
+      workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
+      for (long epoch : List.copyOf(store.epochs().headMap(current).keySet())) {
+        if (settlement.isFinal(epoch, catalog.enrolled())) {
+          store.forget(epoch);
+          epochs.remove(epoch);
+        } else if (Cutoffs.mayRevise(clusterTime)) {
+          revise(epoch, catalog, now);
+        }
+      }
+    }
+  }
+
+  private EpochWork workOn(long epoch, Plan plan) {
+    EpochWork work = epochs.computeIfAbsent(epoch, unused -> new EpochWork());
+    if (work.plan != plan) {
+      work.plan = plan;
+      work.published = false;
+      for (int shard = work.shards.size(); shard < Measurement.SHARDS; shard++) {
+        work.shards.add(new ShardWork(epoch, shard));
+      }
+      work.shards.sort(Comparator.comparingLong(each -> -mergers.expectedBytes(each.shard)));
+      Map<Integer, List<PlannedQuery>> byShard =
+          plan.activeIn(epoch).stream()
+              .collect(Collectors.groupingBy(query -> query.measurement().shard()));
+      work.shards.forEach(each -> each.queries = byShard.getOrDefault(each.shard, List.of()));
+    }
+    return work;
+  }
+
+  private void workAhead(long epoch, Catalog catalog, long untilCloseMs) {
+    EpochReports held = store.of(epoch);
+    for (ShardWork work : workOn(epoch, catalog.plan()).shards) {
+      boolean mine = mesh.rank(work.shard) <= (mergers.isLarge(work.shard) ? 1 : 0);
+      long waiting = held.bytes(work.shard) - work.bytesAhead;
+      boolean worthIt =
+          waiting > WORK_AHEAD_BYTES || (untilCloseMs < 400 && (waiting > 0 || work.ahead == null));
+      if (mine && worthIt && !work.busy && !work.queries.isEmpty() && untilCloseMs > 40) {
+        mergers.workAhead(work, held);
+      }
+    }
+  }
+
+  private void publish(long epoch, Catalog catalog, long now) {
+    EpochWork all = workOn(epoch, catalog.plan());
+    if (all.published) {
+      return;
+    }
+    EpochReports held = store.of(epoch);
+    BitSet enrolled = catalog.enrolled().toBitSet();
+    // Just after an outage nobody has been heard from, which does not mean that nobody is there.
+    BitSet awaited = mesh.steadyForMs() < Cutoffs.RECONNECT_MS ? enrolled : expected.get();
+    awaited.and(enrolled);
+    awaited.andNot(held.abstaining());
+    all.published = true;
+    for (ShardWork work : all.shards) {
+      List<Answers.Wanted> wanted = unpublished(work);
+      mergers.noteBytes(work.shard, held.bytes(work.shard));
+      if (wanted.isEmpty()) {
+        work.ahead = null;
+        continue;
+      }
+      all.published = false;
+      String occasion =
+          work.busy || now < work.restUntilMs ? null : occasion(work, held, awaited, now);
+      if (occasion != null) {
+        metrics.counter("highwater.merges", "occasion", occasion).increment();
+        mergers.propose(work, wanted, held, catalog);
+      }
+    }
+  }
+
+  private List<Answers.Wanted> unpublished(ShardWork work) {
+    List<Answers.Wanted> wanted = new ArrayList<>();
+    for (PlannedQuery query : work.queries) {
+      if (work.epoch >= log.firstUnpublishedEpoch(query.number())
+          && log.latest(query.number(), work.epoch) == null) {
+        wanted.add(new Answers.Wanted(query, 0, null));
+      }
+    }
+    return wanted;
+  }
+
+  /** Why this node should propose now; null if it should not. */
+  private String occasion(ShardWork work, EpochReports held, BitSet awaited, long now) {
+    BitSet lacking = (BitSet) awaited.clone();
+    lacking.andNot(held.complete(work.shard));
+    int rank = mesh.rank(work.shard);
+    if (lacking.isEmpty() && !held.complete(work.shard).isEmpty()) {
+      work.completeSinceMs = Math.min(work.completeSinceMs, now);
+      if (now - work.completeSinceMs >= Cutoffs.whenCompleteMs(rank)) {
+        return rank == 0 ? "complete" : "hedge";
+      }
+    }
+    long sinceClose = mesh.clusterTimeMs() - Epochs.closeMs(work.epoch);
+    double share = (double) lacking.cardinality() / Math.max(1, awaited.cardinality());
+    if (Math.min(sinceClose, mesh.steadyForMs()) < Cutoffs.whenIncompleteMs(rank, share)) {
+      return null;
+    }
+    if (sinceClose < Epochs.DEADLINE_MS) {
+      return "cutoff";
+    }
+    work.overdueSinceMs = Math.min(work.overdueSinceMs, now);
+    return now - work.overdueSinceMs >= Cutoffs.whenOverdueMs(rank) ? "overdue" : null;
+  }
+
+  private void revise(long epoch, Catalog catalog, long now) {
+    EpochReports held = store.of(epoch);
+    for (ShardWork work : workOn(epoch, catalog.plan()).shards) {
+      BitSet complete = held.complete(work.shard);
+      if (work.busy || now < work.restUntilMs || complete.cardinality() <= work.proposedWith) {
+        continue;
+      }
+      List<Answers.Wanted> wanted =
+          revisable(work, DeviceSet.copyOf(complete).intersect(catalog.enrolled()));
+      work.revisableSinceMs =
+          wanted.isEmpty() ? ShardWork.NEVER : Math.min(work.revisableSinceMs, now);
+      if (!wanted.isEmpty()
+          && now - work.revisableSinceMs >= Cutoffs.whenRevisingMs(mesh.rank(work.shard))
+          && mergers.hasIdleThreads()) {
+        metrics.counter("highwater.merges", "occasion", "revision").increment();
+        mergers.propose(work, wanted, held, catalog);
+      }
+    }
+  }
+
+  private List<Answers.Wanted> revisable(ShardWork work, DeviceSet complete) {
+    List<Answers.Wanted> wanted = new ArrayList<>();
+    for (PlannedQuery query : work.queries) {
+      AnswerLog.Published latest = log.latest(query.number(), work.epoch);
+      if (latest != null && complete.isStrictSupersetOf(latest.contributors())) {
+        wanted.add(new Answers.Wanted(query, latest.revision() + 1, latest.contributors()));
+      }
+    }
+    return wanted;
+  }
+}
