@@ -13,5 +13,6 @@ import picocli.CommandLine.Command;
       HealCommand.class,
       FleetCommand.class,
       GenerateCommand.class,
+      BenchCommand.class,
     })
 public final class LabCommand {}

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.highwater.core.answer.DeviceSet;
 
 /** What {@link Cluster#up} should start. Every setter returns this. */
 public final class LabSpec {
@@ -15,6 +16,7 @@ public final class LabSpec {
   int nonVoters;
   int switchesPerProcess = 1;
   boolean isolate;
+  DeviceSet dead = DeviceSet.EMPTY;
   double headroom = 2;
   int retentionSeconds = 3600;
   List<String> coordinatorJvmOptions = List.of();
@@ -47,6 +49,12 @@ public final class LabSpec {
   /** Gives each process a network namespace, which {@link Cluster#cut} needs. Needs root. */
   public LabSpec isolate(boolean isolate) {
     this.isolate = isolate;
+    return this;
+  }
+
+  /** These switches are enrolled and never started. */
+  public LabSpec dead(DeviceSet switches) {
+    dead = switches;
     return this;
   }
 

@@ -97,7 +97,8 @@ final class Launch {
   }
 
   private List<LabProcess> planSwitches(Blueprint blueprint, List<Integer> ids) throws IOException {
-    List<List<Integer>> groups = Packing.of(ids, spec.switchesPerProcess);
+    List<Integer> living = ids.stream().filter(id -> !spec.dead.contains(id)).toList();
+    List<List<Integer>> groups = Packing.of(living, spec.switchesPerProcess);
     List<LabProcess> planned = new ArrayList<>();
     for (List<Integer> group : groups) {
       String name = Packing.name(group);

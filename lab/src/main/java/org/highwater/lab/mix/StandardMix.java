@@ -30,7 +30,11 @@ public final class StandardMix {
    *
    * @param operator who asks, from 0
    */
-  public record Entry(int seat, int operator, Query query) {}
+  public record Entry(int seat, int operator, Query query) {
+    public boolean isExample() {
+      return seat < EXAMPLES;
+    }
+  }
 
   /** Absolute thresholds follow the workload's size. Its seed and its events change nothing. */
   public StandardMix(Workload workload, int queries) {

@@ -44,7 +44,7 @@ public final class Oracle {
   }
 
   /** Answers that one replay can serve. */
-  record Scope(long epoch, DeviceSet contributors) {}
+  public record Scope(long epoch, DeviceSet contributors) {}
 
   /**
    * @param expectedRecords roughly how many an epoch has; sizes tables, and never changes a result
@@ -88,7 +88,7 @@ public final class Oracle {
     return tallies.parallelStream().map(Tally::truth).toList();
   }
 
-  static Map<Scope, List<Claim>> byScope(List<Claim> claims) {
+  public static Map<Scope, List<Claim>> byScope(List<Claim> claims) {
     return claims.stream()
         .collect(
             Collectors.groupingBy(c -> new Scope(c.answer().epoch(), c.answer().contributors())));

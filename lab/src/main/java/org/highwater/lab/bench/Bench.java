@@ -1,0 +1,189 @@
+package org.highwater.lab.bench;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.drive.Churn;
+import org.highwater.lab.bench.drive.Gauges;
+import org.highwater.lab.bench.drive.Operators;
+import org.highwater.lab.bench.drive.Pace;
+import org.highwater.lab.bench.drive.Reading;
+import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.scenario.Scenario;
+import org.highwater.lab.bench.score.Audit;
+import org.highwater.lab.bench.score.Check;
+import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.score.Figures;
+import org.highwater.lab.bench.score.Outcome;
+import org.highwater.lab.bench.score.Report;
+import org.highwater.lab.bench.score.Transcript;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * One run of a scenario: {@link #drive} a cluster as its operators would, then {@link #score} what
+ * they read. Scoring takes all cores, so a cluster on this machine is best stopped in between.
+ */
+public final class Bench {
+  /** A whole epoch must have been reported before admission knows the traffic. */
+  private static final int EPOCHS_TO_SETTLE = 2;
+
+  private static final int PATIENCE_FOR_ANSWERS_MS = 20_000;
+
+  private final Settings settings;
+  private final Scenario scenario;
+  private final Workload workload;
+  private final Transcript transcript = new Transcript();
+
+  private int coordinators;
+  private double admitMs;
+  private long firstEpoch;
+  private long lastEpoch;
+  private List<Submission> submissions;
+  private List<Due> dues;
+  private List<Reading> readings;
+  private List<String> failures;
+  private int clients;
+  private int streamMoves;
+
+  /**
+   * @param epochs how many are measured, at the least
+   * @param dead switches that are not expected to contribute
+   * @param oracleTime no further sample of answers is begun after this long
+   * @param cleanUp whether to cancel the run's queries at its end
+   */
+  public record Settings(
+      String scenario,
+      int queries,
+      int warmUpEpochs,
+      int epochs,
+      boolean churn,
+      DeviceSet dead,
+      Duration oracleTime,
+      boolean cleanUp,
+      Consumer<String> progress) {}
+
+  /**
+   * @param workload the one that the cluster's switches play
+   */
+  public Bench(Settings settings, Workload workload) {
+    this.settings = settings;
+    this.scenario = Scenario.named(settings.scenario());
+    this.workload = workload;
+  }
+
+  /** From connected switches to the first measured epoch, if the cluster is quick to admit. */
+  public static int epochsToWarm(int warmUpEpochs) {
+    return EPOCHS_TO_SETTLE + 3 + warmUpEpochs;
+  }
+
+  public void drive(Cluster cluster) throws InterruptedException {
+    long lastEpochNeeded = scenario.lastEpochNeeded(workload);
+    coordinators = cluster.coordinators().size();
+    try (Operators operators = new Operators(cluster.apis(), cluster.token());
+        Gauges gauges = new Gauges(cluster, workload.switches())) {
+      Pace.until(Epochs.startMs(Pace.epoch() + EPOCHS_TO_SETTLE) + Epochs.DEADLINE_MS / 2);
+      scenario.beforeMix(operators, workload);
+      StandardMix mix = new StandardMix(workload, settings.queries());
+      Churn churn = new Churn(operators, mix, seat(operators, mix));
+      lastEpoch = Math.max(firstEpoch + settings.epochs() - 1, lastEpochNeeded);
+      try {
+        if (settings.churn() && scenario.wantsWholeMix() && mix.canChurn()) {
+          churn.start();
+        }
+        watch();
+      } finally {
+        churn.stop();
+      }
+      long before = Pace.epoch();
+      scenario.afterChurn(operators, workload);
+      lastEpoch = Pace.epoch() > before + 1 ? Pace.epoch() - 1 : lastEpoch;
+      Pace.until(Epochs.closeMs(lastEpoch) + Gauges.AFTER_CLOSE_MS + 200);
+      readings = gauges.stop();
+      collect(operators);
+      if (settings.cleanUp()) {
+        operators.cancelAll();
+      }
+    }
+  }
+
+  public Report score() {
+    settings.progress().accept("checking " + dues.size() + " answers");
+    Outcome outcome =
+        new Outcome(
+            workload,
+            DeviceSet.parse("0-" + (workload.switches() - 1)).minus(settings.dead()),
+            firstEpoch,
+            lastEpoch,
+            submissions,
+            admitMs,
+            dues,
+            Audit.of(workload, transcript, dues, settings.oracleTime()),
+            readings,
+            clients,
+            streamMoves,
+            failures);
+    Figures figures = Figures.of(outcome);
+    return new Report(
+        Report.FORMAT,
+        settings.scenario(),
+        Runtime.getRuntime().availableProcessors() + " cores, Java " + Runtime.version().feature(),
+        coordinators,
+        Check.promises(outcome, figures),
+        scenario.criteria(outcome, figures),
+        figures);
+  }
+
+  /** Submits the mix, and decides when measuring begins. */
+  private List<Submission> seat(Operators operators, StandardMix mix) {
+    List<StandardMix.Entry> entries =
+        mix.initial().stream().filter(e -> scenario.wantsWholeMix() || !e.isExample()).toList();
+    long startNanos = System.nanoTime();
+    List<Submission> seated = operators.submitAll(Submission.Purpose.MIX, entries);
+    admitMs = (System.nanoTime() - startNanos) / 1e6;
+    operators.follow(seated);
+    List<Submission> admitted = seated.stream().filter(Submission::isAdmitted).toList();
+    long allStand =
+        admitted.stream().mapToLong(one -> one.saved().firstEpoch()).max().orElse(Pace.epoch() + 1);
+    firstEpoch =
+        workload.startEpoch() >= allStand
+            ? workload.startEpoch()
+            : allStand + settings.warmUpEpochs();
+    settings
+        .progress()
+        .accept(
+            "admitted %d of %d in %.1f s; measuring from epoch %d"
+                .formatted(admitted.size(), seated.size(), admitMs / 1000, firstEpoch));
+    return seated;
+  }
+
+  private void watch() throws InterruptedException {
+    for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+      Pace.until(Epochs.closeMs(epoch));
+      long done = epoch - firstEpoch + 1;
+      if (done % 12 == 0) {
+        settings.progress().accept(done + " of " + (lastEpoch - firstEpoch + 1) + " epochs");
+      }
+    }
+  }
+
+  private void collect(Operators operators) throws InterruptedException {
+    submissions = operators.submissions();
+    while (true) {
+      boolean lastTry =
+          System.currentTimeMillis() > Epochs.closeMs(lastEpoch) + PATIENCE_FOR_ANSWERS_MS;
+      transcript.add(operators.audience().drain());
+      dues = transcript.dues(submissions, lastEpoch);
+      if (lastTry || dues.stream().noneMatch(Due::isMissing)) {
+        break;
+      }
+      Thread.sleep(1_000);
+    }
+    failures = operators.failures();
+    clients = operators.audience().clients();
+    streamMoves = operators.audience().moves();
+  }
+}

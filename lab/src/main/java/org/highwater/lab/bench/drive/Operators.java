@@ -1,0 +1,142 @@
+package org.highwater.lab.bench.drive;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
+import org.highwater.client.SavedQuery;
+import org.highwater.client.UnavailableException;
+import org.highwater.core.query.Query;
+import org.highwater.lab.bench.drive.Submission.Purpose;
+import org.highwater.lab.mix.StandardMix.Entry;
+
+/** Submits, cancels and follows queries as operators would, and keeps the record. Thread-safe. */
+public final class Operators implements AutoCloseable {
+  private static final int SUBMITTERS = 8;
+
+  private final List<HighwaterClient> clients = new ArrayList<>();
+  private final Audience audience;
+  private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
+  private final Queue<String> failures = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger turn = new AtomicInteger();
+  private final ExecutorService threads = Executors.newFixedThreadPool(SUBMITTERS);
+
+  /** Each submitting client prefers another coordinator. */
+  public Operators(List<URI> coordinators, String token) {
+    for (int i = 0; i < SUBMITTERS; i++) {
+      List<URI> order = new ArrayList<>(coordinators);
+      Collections.rotate(order, -i);
+      clients.add(HighwaterClient.connect(order, token));
+    }
+    audience = new Audience(clients.get(0));
+  }
+
+  public Audience audience() {
+    return audience;
+  }
+
+  public HighwaterClient client() {
+    return clients.get(Math.floorMod(turn.getAndIncrement(), SUBMITTERS));
+  }
+
+  public List<Submission> submissions() {
+    return List.copyOf(submissions);
+  }
+
+  /** Requests that were neither granted nor refused, and streams that ended. */
+  public List<String> failures() {
+    List<String> all = new ArrayList<>(failures);
+    all.addAll(audience.failures());
+    return all;
+  }
+
+  /** From eight clients at once. The results are in the entries' order. */
+  public List<Submission> submitAll(Purpose purpose, List<Entry> entries) {
+    Submission[] results = new Submission[entries.size()];
+    AtomicInteger next = new AtomicInteger();
+    clients.stream()
+        .map(
+            client ->
+                CompletableFuture.runAsync(
+                    () -> {
+                      for (int i; (i = next.getAndIncrement()) < results.length; ) {
+                        Entry entry = entries.get(i);
+                        results[i] = offer(client, purpose, entry.operator(), entry.query());
+                      }
+                    },
+                    threads))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return List.of(results);
+  }
+
+  public void follow(List<Submission> admitted) {
+    audience.follow(admitted);
+  }
+
+  /** Submits, and follows if it is admitted. */
+  public Submission submit(Purpose purpose, int operator, Query query) {
+    Submission submission = offer(client(), purpose, operator, query);
+    follow(List.of(submission));
+    return submission;
+  }
+
+  /** Does nothing unless the query stands. */
+  public void cancel(Submission submission) {
+    if (submission.isAdmitted() && submission.lastEpoch() == Long.MAX_VALUE) {
+      try {
+        submission.cancelled(client().cancel(submission.saved().id()));
+      } catch (ProblemException | UnavailableException e) {
+        failures.add("cancel: " + e.getMessage());
+      }
+    }
+  }
+
+  /** So that a cluster which outlives the run is left as it was found. */
+  public void cancelAll() {
+    submissions.stream()
+        .map(submission -> CompletableFuture.runAsync(() -> cancel(submission), threads))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    clients.forEach(HighwaterClient::close);
+  }
+
+  private Submission offer(HighwaterClient client, Purpose purpose, int operator, Query query) {
+    long startNanos = System.nanoTime();
+    SavedQuery saved = null;
+    int status = 201;
+    JsonNode problem = null;
+    try {
+      saved = client.submit(query);
+    } catch (ProblemException e) {
+      status = e.status();
+      problem = e.problem();
+    } catch (UnavailableException e) {
+      status = 0;
+      problem = JsonNodeFactory.instance.objectNode().put("detail", e.getMessage());
+    }
+    double replyMs = (System.nanoTime() - startNanos) / 1e6;
+    Submission submission =
+        new Submission(purpose, operator, query, replyMs, saved, status, problem);
+    if (!submission.isAdmitted() && !submission.isRefused()) {
+      failures.add("submit: status " + status + ": " + problem.path("detail").asText());
+    }
+    submissions.add(submission);
+    return submission;
+  }
+}

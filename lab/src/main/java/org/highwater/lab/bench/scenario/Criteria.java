@@ -1,0 +1,51 @@
+package org.highwater.lab.bench.scenario;
+
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.score.Check;
+import org.highwater.lab.bench.score.Contribution;
+import org.highwater.lab.bench.score.Figures;
+import org.highwater.lab.traffic.Event;
+import org.highwater.lab.traffic.Workload;
+
+/** What several scenarios ask. */
+final class Criteria {
+  private static final double NEARLY_ALL = 0.999;
+
+  private Criteria() {}
+
+  static Check allAdmitted(Figures figures) {
+    int offered = figures.mix().offered() + figures.churn().offered();
+    int admitted = figures.mix().admitted() + figures.churn().admitted();
+    return Check.of("the whole mix admitted", admitted == offered, "%d of %d", admitted, offered);
+  }
+
+  static Check nearlyAllOk(Figures figures) {
+    double share = figures.answers().shareOk();
+    return Check.of("99.9% of answers ok", share >= NEARLY_ALL, "%.3f%%", 100 * share);
+  }
+
+  static Check nearlyAllContribute(Figures figures) {
+    Contribution share = figures.contributing();
+    double least = Math.min(share.switches(), Math.min(share.traffic(), share.busiest()));
+    return Check.of(
+        "99.9% of switches, of traffic and of the busiest contributing",
+        least >= NEARLY_ALL, "%.3f%% at the least", 100 * least);
+  }
+
+  static Check onTime(Figures figures) {
+    double slowest = figures.readMs().max();
+    return Check.of(
+        "every answer read within 3 s",
+        slowest <= Epochs.DEADLINE_MS,
+        "the slowest in %,.0f ms",
+        slowest);
+  }
+
+  static Event eventOf(Workload workload, Event.Kind kind) {
+    return workload.events().stream()
+        .filter(event -> event.kind() == kind)
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("the workload " + workload + " has no " + kind));
+  }
+}

@@ -1,0 +1,58 @@
+package org.highwater.lab.bench.score;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.oracle.Oracle.Scope;
+
+/**
+ * How much of the healthy network is in revision 0, averaged over answers. Nothing is in a missing
+ * one.
+ *
+ * @param traffic the contributors' share of the records
+ * @param busiest the share of the busiest hundredth of the switches
+ */
+public record Contribution(double switches, double traffic, double busiest) {
+  static Contribution of(Outcome outcome, List<Due> dues) {
+    Map<Scope, Long> scopes =
+        dues.stream()
+            .filter(due -> !due.isMissing())
+            .collect(
+                Collectors.groupingBy(
+                    due -> new Scope(due.epoch(), due.answer().contributors()),
+                    Collectors.counting()));
+    double switches = 0;
+    double traffic = 0;
+    double busiest = 0;
+    for (Map.Entry<Scope, Long> scope : scopes.entrySet()) {
+      Contribution one = of(outcome, scope.getKey().epoch(), scope.getKey().contributors());
+      switches += one.switches * scope.getValue();
+      traffic += one.traffic * scope.getValue();
+      busiest += one.busiest * scope.getValue();
+    }
+    return new Contribution(switches / dues.size(), traffic / dues.size(), busiest / dues.size());
+  }
+
+  private static Contribution of(Outcome outcome, long epoch, DeviceSet contributors) {
+    if (contributors.containsAll(outcome.healthy())) {
+      return new Contribution(1, 1, 1);
+    }
+    long[] all = records(outcome, epoch, outcome.healthy());
+    long[] present = records(outcome, epoch, outcome.healthy().intersect(contributors));
+    long busyFrom = all[all.length - Math.max(1, all.length / 100)];
+    return new Contribution(
+        (double) present.length / all.length,
+        (Arrays.stream(present).sum() + 1.0) / (Arrays.stream(all).sum() + 1.0),
+        (double) Arrays.stream(present).filter(records -> records >= busyFrom).count()
+            / Arrays.stream(all).filter(records -> records >= busyFrom).count());
+  }
+
+  private static long[] records(Outcome outcome, long epoch, DeviceSet devices) {
+    return devices.stream()
+        .mapToLong(id -> outcome.workload().records(id, epoch))
+        .sorted()
+        .toArray();
+  }
+}

@@ -1,0 +1,198 @@
+package org.highwater.lab.bench.score;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.drive.Submission.Purpose;
+
+/**
+ * A run's figures. Their names, in snake case, are those of the JSON report, and so must not
+ * change.
+ *
+ * @param waitMs from the close until a client had read the answer; infinite if it was missing,
+ *     wrong or not {@code ok}
+ * @param readMs the same for the answers that were read, whatever they said
+ * @param proposedMs from the close until a coordinator proposed the answer, by its own clock
+ * @param replyMs until a query was acknowledged or refused
+ * @param churnReplyMs the same for churn's arrivals alone, which meet a loaded cluster
+ */
+public record Figures(
+    String workload,
+    long firstEpoch,
+    int epochs,
+    int clients,
+    int healthySwitches,
+    Admitted mix,
+    Admitted churn,
+    double admitMs,
+    Spread replyMs,
+    Spread churnReplyMs,
+    Answers answers,
+    Contribution contributing,
+    Spread waitMs,
+    Spread readMs,
+    Spread proposedMs,
+    Usage usage,
+    int streamMoves,
+    List<Reason> degradedReasons,
+    List<Reason> refusalReasons,
+    List<Reason> failures,
+    List<String> wrongAnswers,
+    List<String> missingAnswers,
+    List<Epoch> series) {
+  private static final int EXAMPLES = 5;
+
+  /** Of the queries that were offered. */
+  public record Admitted(int offered, int admitted) {}
+
+  /**
+   * @param due in the measured epochs, as are {@code ok} and {@code revisions}
+   * @param notOkInWarmUp read before the measured epochs
+   * @param missing in the whole run, as are the rest
+   */
+  public record Answers(
+      int due,
+      long ok,
+      double shareOk,
+      long revisions,
+      long notOkInWarmUp,
+      long missing,
+      int wrong,
+      int checkedInFormAndPlantedKeys,
+      int checkedExactly,
+      int epochsCheckedExactly) {}
+
+  /** Messages that differ only in their numbers count as one. */
+  public record Reason(int count, String example) {}
+
+  /** One epoch of the run, warm-up included. */
+  public record Epoch(
+      long epoch,
+      int due,
+      double shareOk,
+      Contribution contributing,
+      Spread readMs,
+      Spread proposedMs,
+      Usage usage) {}
+
+  private record Message(String subject, String text) {
+    String pattern() {
+      return subject.replaceAll("-.*", "") + text.replaceAll("\\d[\\d.,eE-]*", "");
+    }
+  }
+
+  public static Figures of(Outcome outcome) {
+    List<Due> dues = outcome.measured();
+    List<Submission> asked =
+        outcome.submissions().stream().filter(one -> one.purpose() != Purpose.PROBE).toList();
+    return new Figures(
+        outcome.workload().toString(),
+        outcome.firstEpoch(),
+        (int) (outcome.lastEpoch() - outcome.firstEpoch() + 1),
+        outcome.clients(),
+        outcome.healthy().size(),
+        admitted(outcome.submitted(Purpose.MIX)),
+        admitted(outcome.submitted(Purpose.CHURN)),
+        outcome.admitMs(),
+        replies(outcome.submissions()),
+        replies(outcome.submitted(Purpose.CHURN)),
+        answers(outcome, dues),
+        Contribution.of(outcome, dues),
+        Spread.of(dues.stream().mapToDouble(outcome::waitMs)),
+        read(dues),
+        proposed(dues),
+        Usage.of(outcome.readings(), outcome.firstEpoch(), outcome.lastEpoch()),
+        outcome.streamMoves(),
+        commonest(arrived(outcome.dues()).filter(due -> !due.isOk()).map(Figures::whyNotOk)),
+        commonest(asked.stream().filter(Submission::isRefused).map(Figures::whyRefused)),
+        commonest(outcome.failures().stream().map(failure -> new Message("", failure))),
+        outcome.audit().wrong().stream().limit(EXAMPLES).map(Object::toString).toList(),
+        outcome.dues().stream()
+            .filter(Due::isMissing)
+            .limit(EXAMPLES)
+            .map(due -> due.submission().saved().id() + " epoch " + due.epoch())
+            .toList(),
+        series(outcome));
+  }
+
+  private static Admitted admitted(List<Submission> offered) {
+    return new Admitted(
+        offered.size(), (int) offered.stream().filter(Submission::isAdmitted).count());
+  }
+
+  private static Answers answers(Outcome outcome, List<Due> dues) {
+    return new Answers(
+        dues.size(),
+        dues.stream().filter(Due::isOk).count(),
+        Outcome.shareOk(dues),
+        arrived(dues).mapToLong(due -> due.revisions().size() - 1).sum(),
+        arrived(outcome.between(0, outcome.firstEpoch() - 1)).filter(due -> !due.isOk()).count(),
+        outcome.dues().stream().filter(Due::isMissing).count(),
+        outcome.audit().wrong().size(),
+        outcome.audit().checkedInForm(),
+        outcome.audit().checkedExactly(),
+        outcome.audit().epochsCheckedExactly());
+  }
+
+  private static List<Epoch> series(Outcome outcome) {
+    List<Epoch> series = new ArrayList<>();
+    outcome.dues().stream()
+        .collect(Collectors.groupingBy(Due::epoch, TreeMap::new, Collectors.toList()))
+        .forEach(
+            (epoch, dues) ->
+                series.add(
+                    new Epoch(
+                        epoch,
+                        dues.size(),
+                        Outcome.shareOk(dues),
+                        Contribution.of(outcome, dues),
+                        read(dues),
+                        proposed(dues),
+                        Usage.of(outcome.readings(), epoch, epoch))));
+    return series;
+  }
+
+  private static Spread replies(List<Submission> submissions) {
+    return Spread.of(submissions.stream().mapToDouble(Submission::replyMs));
+  }
+
+  private static Spread read(List<Due> dues) {
+    return Spread.of(arrived(dues).mapToDouble(Due::readAfterMs));
+  }
+
+  private static Spread proposed(List<Due> dues) {
+    return Spread.of(
+        arrived(dues)
+            .mapToDouble(due -> due.answer().publishedAtMs() - Epochs.closeMs(due.epoch())));
+  }
+
+  private static Stream<Due> arrived(List<Due> dues) {
+    return dues.stream().filter(due -> !due.isMissing());
+  }
+
+  private static Message whyNotOk(Due due) {
+    Answer answer = due.answer();
+    String reason = answer.reason() == null ? answer.status().toString() : answer.reason();
+    return new Message(due.submission().query().name() + ": ", reason);
+  }
+
+  private static Message whyRefused(Submission refused) {
+    return new Message(refused.query().name() + ": ", refused.problem().path("detail").asText());
+  }
+
+  private static List<Reason> commonest(Stream<Message> messages) {
+    Map<String, List<Message>> alike = messages.collect(Collectors.groupingBy(Message::pattern));
+    return alike.values().stream()
+        .map(group -> new Reason(group.size(), group.get(0).subject() + group.get(0).text()))
+        .sorted(Comparator.comparingInt(Reason::count).reversed())
+        .limit(EXAMPLES)
+        .toList();
+  }
+}

@@ -1,0 +1,54 @@
+package org.highwater.lab.bench.score;
+
+import java.util.List;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.bench.drive.Reading;
+import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * All that a run saw.
+ *
+ * @param healthy the switches that are expected to contribute
+ * @param firstEpoch the first that is measured. Earlier answers must be there and right too
+ * @param admitMs how long the mix took to submit
+ * @param failures requests that were neither granted nor refused, and streams that ended
+ */
+public record Outcome(
+    Workload workload,
+    DeviceSet healthy,
+    long firstEpoch,
+    long lastEpoch,
+    List<Submission> submissions,
+    double admitMs,
+    List<Due> dues,
+    Audit audit,
+    List<Reading> readings,
+    int clients,
+    int streamMoves,
+    List<String> failures) {
+
+  public List<Due> measured() {
+    return between(firstEpoch, lastEpoch);
+  }
+
+  public List<Due> between(long first, long last) {
+    return dues.stream().filter(due -> due.epoch() >= first && due.epoch() <= last).toList();
+  }
+
+  public List<Submission> submitted(Submission.Purpose purpose) {
+    return submissions.stream().filter(submission -> submission.purpose() == purpose).toList();
+  }
+
+  /** An answer that is missing, wrong or not {@code ok} is infinitely late. */
+  public double waitMs(Due due) {
+    return due.isOk() && !audit.isWrong(due.answer())
+        ? due.readAfterMs()
+        : Double.POSITIVE_INFINITY;
+  }
+
+  /** NaN if there are none. */
+  public static double shareOk(List<Due> dues) {
+    return (double) dues.stream().filter(Due::isOk).count() / dues.size();
+  }
+}

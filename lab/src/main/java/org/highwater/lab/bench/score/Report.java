@@ -1,0 +1,50 @@
+package org.highwater.lab.bench.score;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * The result of a run.
+ *
+ * @param format rises if a figure's meaning ever changes
+ * @param machine the one that the benchmark ran on
+ * @param promises what every run must show
+ * @param criteria what this scenario must show as well
+ */
+public record Report(
+    int format,
+    String scenario,
+    String machine,
+    int coordinators,
+    List<Check> promises,
+    List<Check> criteria,
+    Figures figures) {
+  public static final int FORMAT = 1;
+
+  public boolean keptPromises() {
+    return promises.stream().allMatch(Check::passed);
+  }
+
+  public boolean metCriteria() {
+    return criteria.stream().allMatch(Check::passed);
+  }
+
+  /** Figures that are infinite or unknown are the strings "Infinity" and "NaN". */
+  public String json() {
+    try {
+      return new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .writerWithDefaultPrettyPrinter()
+          .writeValueAsString(this);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public String table() {
+    return Table.of(this);
+  }
+}

@@ -1,0 +1,88 @@
+package org.highwater.lab.bench.score;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.drive.Reading;
+
+/**
+ * What some epochs cost. What could not be read is NaN. Memory and disk are the most that any one
+ * process used, and CPU and upstream bytes are of all together unless the name says otherwise.
+ *
+ * @param busiestCoordinatorBusy its CPU time as a share of its machine's cores
+ */
+public record Usage(
+    double coordinatorCpuMsPerEpoch,
+    double busiestCoordinatorBusy,
+    double coordinatorResidentBytes,
+    double coordinatorJvmUsedBytes,
+    double coordinatorDiskBytes,
+    double switchCpuMsPerEpoch,
+    double switchProcessResidentBytes,
+    double upstreamBytesPerEpoch,
+    double busiestSwitchUpstreamBytesPerEpoch,
+    double upstreamBytesPerSecondPeak,
+    double countersPeak) {
+
+  public static Usage of(List<Reading> all, long firstEpoch, long lastEpoch) {
+    List<Reading> span =
+        all.stream().filter(r -> r.epoch() >= firstEpoch - 1 && r.epoch() <= lastEpoch).toList();
+    List<Reading> heard = span.stream().filter(reading -> reading.switches() != null).toList();
+    int coordinators = span.isEmpty() ? 0 : span.get(0).coordinators().size();
+    int switches = heard.isEmpty() ? 0 : heard.get(0).switches().upstreamBytes().length;
+    double[] cpuMs =
+        IntStream.range(0, coordinators)
+            .mapToDouble(i -> perEpoch(span, reading -> reading.coordinators().get(i).cpuMs()))
+            .toArray();
+    double[] upstream =
+        IntStream.range(0, switches)
+            .mapToDouble(id -> perEpoch(heard, reading -> reading.switches().upstreamBytes()[id]))
+            .toArray();
+    List<Reading.Switches> fleet =
+        span.stream().map(Reading::switches).filter(Objects::nonNull).toList();
+    return new Usage(
+        sum(cpuMs),
+        most(DoubleStream.of(cpuMs)) / Epochs.LENGTH_MS / most(span, Reading.Coordinator::cores),
+        most(span, Reading.Coordinator::residentBytes),
+        most(span, Reading.Coordinator::heapBytes),
+        most(span, Reading.Coordinator::diskBytes),
+        perEpoch(span, Reading::switchCpuMs),
+        most(span.stream().mapToDouble(Reading::switchPeakResidentBytes)),
+        sum(upstream),
+        most(DoubleStream.of(upstream)),
+        most(fleet.stream().mapToDouble(Reading.Switches::upstreamBytesPerSecondPeak)),
+        most(fleet.stream().mapToDouble(Reading.Switches::countersPeak)));
+  }
+
+  /** The growth of a counter, leaving out the steps over which it was unknown or began again. */
+  private static double perEpoch(List<Reading> span, ToDoubleFunction<Reading> counter) {
+    double growth = 0;
+    double elapsedMs = 0;
+    for (int i = 1; i < span.size(); i++) {
+      double step = counter.applyAsDouble(span.get(i)) - counter.applyAsDouble(span.get(i - 1));
+      if (step >= 0) {
+        growth += step;
+        elapsedMs += span.get(i).atMs() - span.get(i - 1).atMs();
+      }
+    }
+    return growth / elapsedMs * Epochs.LENGTH_MS;
+  }
+
+  private static double most(List<Reading> span, ToDoubleFunction<Reading.Coordinator> gauge) {
+    return most(span.stream().flatMap(r -> r.coordinators().stream()).mapToDouble(gauge));
+  }
+
+  private static double most(DoubleStream values) {
+    return Spread.of(values).max();
+  }
+
+  private static double sum(double[] values) {
+    return DoubleStream.of(values)
+        .filter(value -> !Double.isNaN(value))
+        .reduce(Double::sum)
+        .orElse(Double.NaN);
+  }
+}
