@@ -4,15 +4,15 @@ package org.highwater.coordinator.admit;
  * What admission assumes.
  *
  * @param headroom recent traffic is multiplied by this
- * @param expectedLoad assumed instead wherever it is larger
+ * @param expectedLoad assumed instead where it is larger
  * @param mergeReportsPerSecond what one coordinator can receive and merge
  */
 public record AdmissionSettings(
     double headroom, ExpectedLoad expectedLoad, long mergeReportsPerSecond) {
   public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 40_000_000;
 
-  /** Flow records a second in the whole network and at its busiest switch. */
-  public record ExpectedLoad(double totalRecordsPerSecond, double busiestRecordsPerSecond) {
+  /** Traffic entering the whole network, and its busiest switch. */
+  public record ExpectedLoad(double totalBitsPerSecond, double busiestBitsPerSecond) {
     public static final ExpectedLoad NONE = new ExpectedLoad(0, 0);
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.admit;
 
+import java.util.List;
 import java.util.Locale;
 
 /** Something that there is only so much of, and that a query can be refused for. */
@@ -15,6 +16,9 @@ public enum Budget {
   /** No budget could buy what is asked: the switches' input or the method rules it out. */
   ACCURACY("epsilon");
 
+  /** Those that a {@link Cost} has an amount of. */
+  static final List<Budget> COSTED = List.of(values()).subList(0, ACCURACY.ordinal());
+
   private final String unit;
 
   Budget(String unit) {
@@ -23,6 +27,10 @@ public enum Budget {
 
   public String unit() {
     return unit;
+  }
+
+  public boolean isPerSwitch() {
+    return this == COUNTERS || this == UPLINK || this == CLOSING_BURST;
   }
 
   /** The name in JSON and in metrics. */

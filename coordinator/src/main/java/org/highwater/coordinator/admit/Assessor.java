@@ -1,0 +1,120 @@
+package org.highwater.coordinator.admit;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.highwater.coordinator.admit.Fit.Shortage;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.query.Query;
+
+/** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
+public final class Assessor {
+  /** An offer leaves some room, so that it still fits after the next epoch's sample. */
+  private static final double OFFERED_PART = 0.8;
+
+  private final AdmissionSettings settings;
+  private final CostModel model = new CostModel();
+  private Reservations reservations;
+
+  public Assessor(AdmissionSettings settings) {
+    this.settings = settings;
+    reservations =
+        Reservations.of(model, new Survey(List.of(), Catalog.EMPTY.enrolled(), settings), Plan.NONE);
+  }
+
+  /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
+  public void study(List<SwitchCensus> recent, Catalog catalog) {
+    Survey survey = new Survey(recent, catalog.enrolled(), settings);
+    Reservations studied = Reservations.of(model, survey, catalog.plan());
+    // Most of what changed during the study is caught up with before anyone has to wait for it.
+    Plan latest = standing(catalog).plan;
+    studied = studied.with(latest);
+    synchronized (this) {
+      reservations = studied;
+    }
+  }
+
+  public Verdict assess(Query query, Catalog catalog) {
+    Reservations standing = standing(catalog);
+    Limits limits = limits(catalog);
+    Fit fit = new Fit(query, standing, model, limits);
+    Shortage shortage = fit.shortage(1);
+    if (shortage == null) {
+      Booking booking = new Booking(standing.plan.version(), fit.added.highest(), fit.roomLeft());
+      return new Verdict.Admitted(fit.envelope, booking);
+    }
+    Predicate<Query> fits =
+        other -> new Fit(other, standing, model, limits).shortage(OFFERED_PART) == null;
+    OptionalDouble epsilon = Offers.epsilon(query, fits);
+    OptionalDouble threshold = Offers.threshold(query, fits);
+    return new Verdict.Refused(
+        fit.envelope,
+        fit.added.highest(),
+        shortage.budget(),
+        shortage.needed(),
+        shortage.available(),
+        shortage.sentence() + offerSentence(epsilon, threshold),
+        epsilon,
+        threshold);
+  }
+
+  public Capacity capacity(Catalog catalog) {
+    Reservations standing = standing(catalog);
+    Survey survey = standing.survey;
+    List<Capacity.Use> uses = new ArrayList<>();
+    for (Budget budget : Budget.COSTED) {
+      int place = standing.held.fullestPlace(budget);
+      long reserved = Math.round(standing.held.at(budget, place));
+      long measured =
+          switch (budget) {
+            case COUNTERS -> highest(survey, SwitchCensus::countersNeeded);
+            case UPLINK -> highest(survey, SwitchCensus::reportBytes);
+            case PLAN_ENTRIES -> reserved;
+            default -> -1;
+          };
+      int device = budget.isPerSwitch() && !survey.isIdle() ? survey.device(place) : -1;
+      uses.add(new Capacity.Use(budget, limits(catalog).of(budget), reserved, measured, device));
+    }
+    return new Capacity(survey.epoch, standing.queries(), standing.measurements(), uses);
+  }
+
+  /** With the catalog's plan, or a newer one that another caller has brought. */
+  private synchronized Reservations standing(Catalog catalog) {
+    Plan plan = catalog.plan();
+    if (plan.version() > reservations.plan.version()
+        || plan.baseVersion() != reservations.plan.baseVersion()) {
+      reservations = reservations.with(plan);
+    }
+    return reservations;
+  }
+
+  private Limits limits(Catalog catalog) {
+    return new Limits(settings.mergeReportsPerSecond(), catalog.members().size());
+  }
+
+  private static long highest(Survey survey, ToLongFunction<SwitchCensus> amount) {
+    long highest = -1;
+    for (SwitchCensus census : survey.newest) {
+      highest = census == null ? highest : Math.max(highest, amount.applyAsLong(census));
+    }
+    return highest;
+  }
+
+  private static String offerSentence(OptionalDouble epsilon, OptionalDouble threshold) {
+    List<String> offers = new ArrayList<>();
+    epsilon.ifPresent(value -> offers.add("an epsilon of " + plain(value)));
+    threshold.ifPresent(value -> offers.add("a threshold of " + plain(value)));
+    return offers.isEmpty()
+        ? " No other epsilon or threshold would fit."
+        : " It would fit with " + String.join(", or with ", offers) + ".";
+  }
+
+  private static String plain(double value) {
+    return BigDecimal.valueOf(value).stripTrailingZeros().toPlainString();
+  }
+}

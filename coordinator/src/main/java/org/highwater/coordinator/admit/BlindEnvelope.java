@@ -1,0 +1,65 @@
+package org.highwater.coordinator.admit;
+
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+
+/**
+ * The envelope of a query whose traffic has not been seen: the most that its reservation carries in
+ * the worst case, where every packet is as small as can be and has a key of its own.
+ *
+ * <p>No number of such queries may be refused or overbook, so the reservation shrinks as the plan
+ * grows. With {@code n} standing it is {@code K / ((n + K)(n + K + 1))} of a switch, and these add
+ * up to less than one.
+ */
+final class BlindEnvelope {
+  private static final double K = 512;
+
+  /** Five seconds of a 100 Gbps link. */
+  private static final double LINK_BYTES = 62.5e9;
+
+  private static final double SMALLEST_PACKET_BYTES = 20;
+
+  /** The most that a key's count or a pair's coupon takes. */
+  private static final int VALUE_BYTES = 9;
+
+  /** The part of a measurement's credit that is sure to go to its local threshold. */
+  private static final double SWEEP_PART = 0.75;
+
+  private BlindEnvelope() {}
+
+  static Envelope of(Query query, Limits limits, int standing, int enrolled) {
+    double part = K / ((standing + K) * (standing + K + 1));
+    int switches = Math.max(1, enrolled);
+    double reportBytes = new KeyShape(query.key()).bytes(1) + VALUE_BYTES;
+    double reports = part * limits.of(Budget.UPLINK) / reportBytes;
+    double entries = Math.min(reports, part * Limits.SPARE_COUNTERS);
+    entries = Math.max(1, Math.min(entries, part * limits.of(Budget.MERGE) / switches));
+    if (query.measure().isDistinct()) {
+      PairSampling sampling = PairSampling.neededBy(query);
+      int level = DistinctBound.levelFor(query, sampling);
+      return everywhere(entries / sampling.probability(level), switches);
+    }
+    double smallest = query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;
+    double link = LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
+    Envelope exact = everywhere(entries * smallest, switches);
+    // No more keys can stay above a local threshold than the traffic has room for.
+    double total = link * switches;
+    for (; total > exact.total(); total /= 1.25) {
+      Envelope swept = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
+      double mass = swept.busiestSwitch();
+      double credit = new SumAllowance(query, swept).credit(mass, mass, 0, switches);
+      if (mass <= entries * SumAllowance.slackFor(SWEEP_PART * credit)) {
+        return swept;
+      }
+    }
+    return exact;
+  }
+
+  private static Envelope everywhere(double each, int switches) {
+    return new Envelope(Math.floor(each) * switches, Math.floor(each));
+  }
+}

@@ -1,0 +1,161 @@
+package org.highwater.coordinator.admit;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+
+/**
+ * What one query would take on each switch. It asks the code that switches run ({@link
+ * SumAllowance}, {@link DistinctBound}) for the local threshold, quantum or probability, and the
+ * survey for how many keys those leave. docs/admission.md compares the result with real use.
+ */
+final class CostModel {
+  /** A measurement's own state and its filter's. */
+  static final int FIXED_COUNTERS = 8 + 3;
+
+  /** The summary that closes a measurement's reports. */
+  static final int SUMMARY_BYTES = 10;
+
+  /** A sweep spends this much of a measurement's credit, and the close the rest. */
+  private static final double SWEEP_PART = 0.75;
+
+  /** The part of the keys below the local threshold that a sweep finds still above it. */
+  private static final double TAIL_PART = 0.15;
+
+  private static final double COUNT_BYTES = 1.3;
+  private static final double FILTER_BITS_A_PAIR = 10.5;
+  private static final int MOST_LEVELS_KEPT = 4096;
+
+  /** Finding a level takes longer than all the rest of a query's cost. */
+  private final Map<Query, Integer> levels =
+      new LinkedHashMap<>(16, 0.75f, true) {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Query, Integer> eldest) {
+          return size() > MOST_LEVELS_KEPT;
+        }
+      };
+
+  /**
+   * @param growth how many times the surveyed matching traffic to assume
+   * @param wholeGrowth the same for all other traffic
+   * @param enrolled how many switches there are, idle ones too
+   */
+  Load of(
+      Query query,
+      Envelope envelope,
+      Matching matching,
+      double growth,
+      double wholeGrowth,
+      int enrolled) {
+    Load load = new Load(matching.mass.length);
+    load.fixedCounters = FIXED_COUNTERS;
+    load.planEntries = planEntries(query.filter());
+    if (query.measure().isDistinct()) {
+      addPairs(load, query, matching, growth);
+    } else {
+      addSums(load, new SumAllowance(query, envelope), matching, growth, wholeGrowth, enrolled);
+    }
+    load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
+    return load;
+  }
+
+  static int planEntries(Filter filter) {
+    return 1
+        + filter.srcIp().size()
+        + filter.dstIp().size()
+        + filter.srcPort().size()
+        + filter.dstPort().size()
+        + filter.proto().size();
+  }
+
+  private static void addSums(
+      Load load,
+      SumAllowance allowance,
+      Matching matching,
+      double growth,
+      double wholeGrowth,
+      int enrolled) {
+    double total = matching.total * growth;
+    // A larger share of the total is cheaper, so the rest of the traffic is not taken to follow.
+    double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
+    double price = allowance.variancePrice(allowance.thresholdAtLeast(total, wholeTotal));
+    double reportBytes = matching.keyBytes + COUNT_BYTES;
+    for (int at = 0; at < matching.mass.length; at++) {
+      double mass = matching.mass[at] * growth;
+      if (mass <= 0) {
+        continue;
+      }
+      double records = matching.draws[at] * growth;
+      double whole = Math.max(mass, matching.whole[at] * wholeGrowth);
+      double credit = allowance.credit(mass, whole, total, enrolled);
+      double present = matching.keys.keysIn(records);
+      double swept = SumAllowance.slackFor(SWEEP_PART * credit) / mass;
+      double survivors =
+          matching.keys.keysAbove(swept) + TAIL_PART * matching.keys.keysIn(1 / swept);
+      double rest = (1 - SWEEP_PART) * credit;
+      double quantum = Math.max(SumAllowance.slackFor(rest), SumAllowance.randomQuantum(rest, price));
+      load.counters[at] = Math.min(present, survivors);
+      double reports = Math.min(present, matching.keys.keysIn(mass / Math.max(quantum, swept * mass)));
+      load.closingBytes[at] = reports * reportBytes + SUMMARY_BYTES * Math.min(1, records);
+      load.uplinkBytes[at] = load.closingBytes[at];
+      load.mergeReports += reports + Math.min(1, records);
+    }
+  }
+
+  private void addPairs(Load load, Query query, Matching matching, double growth) {
+    PairSampling sampling = PairSampling.neededBy(query);
+    int level = level(query, sampling);
+    double sampled = sampling.probability(level) * growth;
+    double reportBytes = matching.keyBytes + sampling.couponBytes(level);
+    double countersEach = sampling == PairSampling.EXACT ? 1 : FILTER_BITS_A_PAIR / Long.SIZE;
+    for (int at = 0; at < matching.mass.length; at++) {
+      double reports = matching.mass[at] * sampled;
+      double present = Math.min(1, matching.draws[at] * growth);
+      load.counters[at] = reports * countersEach;
+      load.closingBytes[at] = SUMMARY_BYTES * present;
+      load.uplinkBytes[at] = reports * reportBytes + load.closingBytes[at];
+      load.mergeReports += reports + present;
+    }
+  }
+
+  private int level(Query query, PairSampling sampling) {
+    Integer level;
+    synchronized (levels) {
+      level = levels.get(query);
+    }
+    if (level == null) {
+      level = DistinctBound.levelFor(query, sampling);
+      synchronized (levels) {
+        levels.put(query, level);
+      }
+    }
+    return level;
+  }
+
+  /** About how many keys an answer would list. */
+  private static double listedKeys(
+      Query query, Matching matching, double growth, double wholeGrowth) {
+    double total = matching.total * growth;
+    if (total <= 0) {
+      return 0;
+    }
+    Threshold threshold = query.threshold();
+    double base =
+        switch (threshold.basis()) {
+          case ABSOLUTE -> 1;
+          case MATCHED -> total;
+          case TOTAL -> Math.max(total, matching.wholeTotal * wholeGrowth);
+        };
+    double share = Math.max(1, threshold.value() * base) / total;
+    double flows = matching.flows * growth;
+    // As the threshold nears the size of one flow, a key needs no repeats to pass it.
+    double single = matching.keys.keysIn(Math.min(flows, 1 / share)) * Math.min(1, 1 / share / flows);
+    return Math.min(matching.keys.keysIn(flows), Math.max(matching.keys.keysAbove(share), single));
+  }
+}

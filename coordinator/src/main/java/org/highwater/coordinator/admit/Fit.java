@@ -1,0 +1,150 @@
+package org.highwater.coordinator.admit;
+
+import java.util.Locale;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.Listing;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Planner;
+import org.highwater.core.query.Query;
+
+/** One query tried against the standing ones. */
+final class Fit {
+  /** A budget that does not cover what is needed. */
+  record Shortage(Budget budget, double needed, double available, String sentence) {}
+
+  /** A filter's prefixes and ranges. */
+  private static final int MOST_ENTRIES_A_QUERY = 4096;
+
+  final Envelope envelope;
+  final Load added;
+
+  private final Query query;
+  private final Reservations standing;
+  private final Limits limits;
+
+  Fit(Query query, Reservations standing, CostModel model, Limits limits) {
+    this.query = query;
+    this.standing = standing;
+    this.limits = limits;
+    Survey survey = standing.survey;
+    int enrolled = standing.plan.switches();
+    Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
+    Matching matching = standing.matching(measurement);
+    Envelope surveyed = matching.times(survey.growth);
+    if (matching.seen) {
+      envelope = surveyed;
+    } else {
+      Envelope blind = BlindEnvelope.of(query, limits, standing.queries(), enrolled);
+      envelope = blind.busiestSwitch() > surveyed.busiestSwitch() ? blind : surveyed;
+    }
+    double growth = Math.max(survey.growth, matching.growthWithin(envelope));
+    Load shared = standing.heldBy(measurement);
+    added =
+        model.of(query, envelope, matching, growth, survey.growth, enrolled).share(shared).add(shared, -1);
+  }
+
+  /**
+   * The worst shortage; null if there is none.
+   *
+   * @param usable the part of the free room that may be taken
+   */
+  Shortage shortage(double usable) {
+    Shortage worst = inItself(usable);
+    if (worst != null) {
+      return worst;
+    }
+    double worstRatio = 1;
+    for (Budget budget : Budget.COSTED) {
+      for (int place = 0; place < added.places(budget); place++) {
+        double needed = added.at(budget, place);
+        double free = Math.max(0, limits.of(budget) - standing.held.at(budget, place));
+        // Less than one counter, byte or key is rounding, or a shared measurement's nothing.
+        if (needed >= 1 && needed > worstRatio * usable * Math.max(free, 0.5)) {
+          worstRatio = needed / (usable * Math.max(free, 0.5));
+          worst = new Shortage(budget, needed, free, where(budget, place));
+        }
+      }
+    }
+    return worst == null ? null : described(worst);
+  }
+
+  /** The least room at any place once this query is in. */
+  Cost roomLeft() {
+    Load after = standing.held.copy().add(added, 1);
+    long[] room = after.highest().toArray();
+    for (Budget budget : Budget.COSTED) {
+      room[budget.ordinal()] = Math.max(0, limits.of(budget) - room[budget.ordinal()]);
+    }
+    return Cost.of(room);
+  }
+
+  /** What would rule the query out even if it were the only one. */
+  private Shortage inItself(double usable) {
+    int entries = CostModel.planEntries(query.filter());
+    if (entries > MOST_ENTRIES_A_QUERY) {
+      return shortage(
+          Budget.PLAN_ENTRIES,
+          entries,
+          MOST_ENTRIES_A_QUERY,
+          "Its filter needs %,.0f entries in the plan, and one query may have %,.0f.");
+    }
+    boolean needsAllTraffic = query.measure().isDistinct() || query.threshold().isShare();
+    if (needsAllTraffic && !standing.survey.sampledInputs.isEmpty()) {
+      SwitchCensus sampled = standing.survey.sampledInputs.get(0);
+      String sentence =
+          ("Switch %d sees only 1 packet in %d, which gives no exact total to take a share of and"
+                  + " no bound on a distinct count. Ask for bytes or packets above an absolute"
+                  + " threshold.")
+              .formatted(sampled.device(), sampled.samplingRate());
+      return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
+    }
+    if (query.measure().isDistinct() && !standing.survey.isIdle()) {
+      double records = Math.max(0x1p31, envelope.total());
+      double best = DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, records);
+      if (best > query.epsilon()) {
+        return shortage(
+            Budget.ACCURACY,
+            query.epsilon(),
+            best,
+            "It asks for an epsilon of %.3g, and reporting every pair would give %.3g.");
+      }
+    }
+    if (added.answerKeys > usable * Listing.MAX_KEYS) {
+      return shortage(
+          Budget.ANSWER_KEYS,
+          added.answerKeys,
+          Listing.MAX_KEYS,
+          "Its answers would list about %,.0f keys, and one answer can list %,.0f.");
+    }
+    return null;
+  }
+
+  private String where(Budget budget, int place) {
+    if (!budget.isPerSwitch()) {
+      return "";
+    }
+    int device = standing.survey.isIdle() ? -1 : standing.survey.device(place);
+    return device < 0 ? "" : " (switch " + device + ")";
+  }
+
+  private Shortage described(Shortage bare) {
+    return shortage(
+        bare.budget,
+        bare.needed,
+        bare.available,
+        "It needs %,.0f "
+            + bare.budget.unit()
+            + bare.sentence
+            + String.format(
+                Locale.ROOT, ", and %%,.0f of %,d are free.", limits.of(bare.budget)));
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod")
+  private static Shortage shortage(Budget budget, double needed, double available, String format) {
+    return new Shortage(
+        budget, needed, available, String.format(Locale.ROOT, format, needed, available));
+  }
+}

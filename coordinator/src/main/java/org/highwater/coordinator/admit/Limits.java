@@ -1,0 +1,42 @@
+package org.highwater.coordinator.admit;
+
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+
+/** How much of each budget may be reserved. */
+record Limits(long mergeReportsPerSecond, int coordinators) {
+  /** A switch's counters less those of its census. */
+  static final int COUNTERS = Budgets.COUNTERS - 1_500;
+
+  /** What is left of them when the plan is as large as it may be. */
+  static final int SPARE_COUNTERS = COUNTERS / 2;
+
+  /** Leaves a switch in 1.2 s, which keeps the deadline with a failover's time to spare. */
+  private static final int CLOSING_BYTES = 300_000;
+
+  /** Every listed key goes through the log, to every disk and to every stream. */
+  private static final int ANSWER_KEYS = 200_000;
+
+  /** Bounds the plan on the wire, and the tables that a switch compiles its filters into. */
+  private static final int PLAN_ENTRIES = 50_000;
+
+  private static final int MERGERS_A_SHARD = 2;
+
+  long of(Budget budget) {
+    return switch (budget) {
+      case COUNTERS -> COUNTERS;
+      case UPLINK -> Budgets.REPORT_BYTES_PER_EPOCH;
+      case CLOSING_BURST -> CLOSING_BYTES;
+      case MERGE -> mergeReports();
+      case ANSWER_KEYS -> ANSWER_KEYS;
+      case PLAN_ENTRIES -> PLAN_ENTRIES;
+      case ACCURACY -> 0;
+    };
+  }
+
+  /** With one coordinator down, the others must still merge every shard twice. */
+  private long mergeReports() {
+    int survivors = Math.max(MERGERS_A_SHARD, coordinators - 1);
+    return mergeReportsPerSecond * Epochs.LENGTH_MS / 1000 * survivors / MERGERS_A_SHARD;
+  }
+}

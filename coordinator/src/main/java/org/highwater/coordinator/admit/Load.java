@@ -1,0 +1,86 @@
+package org.highwater.coordinator.admit;
+
+/** An amount of each budget, switch by switch. Arrays are indexed as the survey's. */
+final class Load {
+  final double[] counters;
+  final double[] uplinkBytes;
+  final double[] closingBytes;
+
+  /** Taken on every switch whatever its traffic, on top of {@link #counters}. */
+  double fixedCounters;
+
+  double mergeReports;
+  double answerKeys;
+  double planEntries;
+
+  Load(int switches) {
+    counters = new double[switches];
+    uplinkBytes = new double[switches];
+    closingBytes = new double[switches];
+  }
+
+  Load copy() {
+    return new Load(counters.length).add(this, 1);
+  }
+
+  Load add(Load other, double times) {
+    for (int at = 0; at < counters.length; at++) {
+      counters[at] += times * other.counters[at];
+      uplinkBytes[at] += times * other.uplinkBytes[at];
+      closingBytes[at] += times * other.closingBytes[at];
+    }
+    fixedCounters += times * other.fixedCounters;
+    mergeReports += times * other.mergeReports;
+    answerKeys += times * other.answerKeys;
+    planEntries += times * other.planEntries;
+    return this;
+  }
+
+  /** Adds a query of the same measurement: it is run once, as the stricter needs it. */
+  Load share(Load other) {
+    for (int at = 0; at < counters.length; at++) {
+      counters[at] = Math.max(counters[at], other.counters[at]);
+      uplinkBytes[at] = Math.max(uplinkBytes[at], other.uplinkBytes[at]);
+      closingBytes[at] = Math.max(closingBytes[at], other.closingBytes[at]);
+    }
+    fixedCounters = Math.max(fixedCounters, other.fixedCounters);
+    mergeReports = Math.max(mergeReports, other.mergeReports);
+    answerKeys += other.answerKeys;
+    planEntries += other.planEntries;
+    return this;
+  }
+
+  /** How many places have their own amount of a budget: each switch, or only the network. */
+  int places(Budget budget) {
+    return budget.isPerSwitch() ? Math.max(1, counters.length) : 1;
+  }
+
+  double at(Budget budget, int place) {
+    boolean idle = counters.length == 0;
+    return switch (budget) {
+      case COUNTERS -> fixedCounters + (idle ? 0 : counters[place]);
+      case UPLINK -> idle ? 0 : uplinkBytes[place];
+      case CLOSING_BURST -> idle ? 0 : closingBytes[place];
+      case MERGE -> mergeReports;
+      case ANSWER_KEYS -> answerKeys;
+      case PLAN_ENTRIES -> planEntries;
+      case ACCURACY -> 0;
+    };
+  }
+
+  int fullestPlace(Budget budget) {
+    int fullest = 0;
+    for (int place = 1; place < places(budget); place++) {
+      fullest = at(budget, place) > at(budget, fullest) ? place : fullest;
+    }
+    return fullest;
+  }
+
+  Cost highest() {
+    long[] amounts = new long[Budget.COSTED.size()];
+    for (Budget budget : Budget.COSTED) {
+      amounts[budget.ordinal()] = (long) Math.ceil(at(budget, fullestPlace(budget)));
+    }
+    return Cost.of(amounts);
+  }
+}

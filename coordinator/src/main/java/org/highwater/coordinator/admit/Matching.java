@@ -1,0 +1,129 @@
+package org.highwater.coordinator.admit;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Measure;
+
+/** The surveyed traffic as one measurement would see it. Arrays are indexed as the survey's. */
+final class Matching {
+  /** Whether any sampled row passes the filter. */
+  final boolean seen;
+
+  /** Records for a sum, flows for a distinct count. */
+  final double[] draws;
+
+  /** In the measure: bytes, packets or distinct pairs. */
+  final double[] mass;
+
+  /** The switch's whole traffic in the measure; null for a distinct count. */
+  final double[] whole;
+
+  final double total;
+  final double wholeTotal;
+  final double busiest;
+
+  /** Matching flows in the network. */
+  final double flows;
+
+  final Diversity keys;
+  final double keyBytes;
+
+  Matching(Survey survey, Measurement measurement) {
+    boolean distinct = measurement.measure().isDistinct();
+    boolean unfiltered = measurement.filter().equals(Filter.ALL);
+    Sample sample = distinct ? survey.flowSample : survey.recordSample;
+    double[] population = distinct ? survey.flows : survey.records;
+    int[] rows = sample.select(measurement.filter());
+    seen = rows.length > 0 || (unfiltered && !survey.isIdle());
+    draws = unfiltered ? population : Spread.of(sample, rows, population);
+    double v6Share = v6Share(sample, rows);
+    KeyShape key = new KeyShape(measurement.key());
+    keys = new Diversity(sample, rows, key, v6Share);
+    keyBytes = key.bytes(v6Share);
+    if (distinct) {
+      whole = null;
+      KeyShape pair =
+          new KeyShape(
+              Stream.concat(measurement.key().stream(), measurement.measure().items().stream())
+                  .toList());
+      mass = pairs(survey, pair, new Diversity(sample, rows, pair, v6Share));
+    } else {
+      boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+      whole = inBytes ? survey.bytes : survey.packets;
+      mass = unfiltered ? whole : volumes(survey, rows, inBytes);
+    }
+    double sum = 0;
+    double wholeSum = 0;
+    double most = 0;
+    double flowSum = 0;
+    for (int at = 0; at < mass.length; at++) {
+      sum += mass[at];
+      wholeSum += distinct ? 0 : whole[at];
+      most = Math.max(most, mass[at]);
+      flowSum += draws[at] * survey.flows[at] / Math.max(1, population[at]);
+    }
+    total = sum;
+    wholeTotal = wholeSum;
+    busiest = most;
+    flows = flowSum;
+  }
+
+  Envelope times(double growth) {
+    return new Envelope(Math.ceil(total * growth), Math.ceil(busiest * growth));
+  }
+
+  /** How far this traffic could grow, keeping its shape, and stay inside the envelope. */
+  double growthWithin(Envelope envelope) {
+    return total > 0 ? Math.min(envelope.total() / total, envelope.busiestSwitch() / busiest) : 1;
+  }
+
+  private double[] pairs(Survey survey, KeyShape pair, Diversity diversity) {
+    boolean addressesOnly = pair.isAddressesOnly();
+    double[] pairs = new double[draws.length];
+    for (int at = 0; at < pairs.length; at++) {
+      double most = addressesOnly ? survey.addressPairs[at] : survey.flows[at];
+      pairs[at] = Math.min(most, diversity.keysIn(draws[at]));
+    }
+    return pairs;
+  }
+
+  private double[] volumes(Survey survey, int[] rows, boolean inBytes) {
+    double meanOfAll = Arrays.stream(whole).sum() / Math.max(1, Arrays.stream(survey.records).sum());
+    double mean = meanWeight(survey.recordSample, rows, inBytes, meanOfAll);
+    double[] volumes = new double[draws.length];
+    Arrays.setAll(volumes, at -> Math.min(whole[at], draws[at] * mean));
+    return volumes;
+  }
+
+  /**
+   * Record sizes have a heavy tail, so a sample's mean is usually too low and now and then far too
+   * high. One standard error covers the first case, and the switch's exact total caps the second.
+   */
+  private static double meanWeight(Sample sample, int[] rows, boolean inBytes, double meanOfAll) {
+    double sum = meanOfAll;
+    double squares = meanOfAll * meanOfAll;
+    for (int row : rows) {
+      SampledRecord record = sample.records[row];
+      double weight = inBytes ? record.bytes() : record.packets();
+      sum += weight;
+      squares += weight * weight;
+    }
+    return (sum + Math.sqrt(squares)) / (rows.length + 1);
+  }
+
+  private static double v6Share(Sample sample, int[] rows) {
+    int stride = 1 + rows.length / 4096;
+    // One made-up row, a quarter IPv6, decides when there are no others.
+    double v6 = 0.25;
+    double looked = 1;
+    for (int i = 0; i < rows.length; i += stride, looked++) {
+      v6 += Header.isV6(sample.records[rows[i]].header()) ? 1 : 0;
+    }
+    return v6 / looked;
+  }
+}

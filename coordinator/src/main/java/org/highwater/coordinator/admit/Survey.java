@@ -1,0 +1,156 @@
+package org.highwater.coordinator.admit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.highwater.coordinator.admit.AdmissionSettings.ExpectedLoad;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.time.Epochs;
+
+/**
+ * The last few epochs' traffic: exact totals of each switch's busiest recent epoch, and samples.
+ * Arrays are indexed by a switch's place among those that had traffic.
+ */
+final class Survey {
+  /** Keeps one pass over a sample to a fraction of a millisecond. */
+  private static final int MOST_ROWS = 1 << 17;
+
+  /** The shape of traffic that is expected but has not been seen: that of a backbone link. */
+  private static final double TYPICAL_PACKET_BYTES = 800;
+
+  private static final double TYPICAL_FLOW_BYTES = 50_000;
+
+  /** Of the newest census; -1 if the network is idle. */
+  final long epoch;
+
+  /** Each switch's newest census; null where the traffic is only expected. */
+  final SwitchCensus[] newest;
+
+  final double[] records;
+  final double[] packets;
+  final double[] bytes;
+  final double[] flows;
+  final double[] addressPairs;
+  final Sample recordSample;
+  final Sample flowSample;
+
+  /** The switches whose input is itself a sample. */
+  final List<SwitchCensus> sampledInputs;
+
+  /** What all of this is multiplied by to give the traffic that admission assumes. */
+  final double growth;
+
+  Survey(List<SwitchCensus> recent, DeviceSet enrolled, AdmissionSettings settings) {
+    List<List<SwitchCensus>> bySwitch = newestFirst(recent, enrolled);
+    sampledInputs =
+        bySwitch.stream().map(all -> all.get(0)).filter(one -> one.samplingRate() > 1).toList();
+    bySwitch.removeIf(all -> all.stream().allMatch(one -> one.records() == 0));
+    ExpectedLoad expected = settings.expectedLoad();
+    boolean imagined = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
+    int size = imagined ? Math.max(1, enrolled.size()) : bySwitch.size();
+    newest = new SwitchCensus[size];
+    records = new double[size];
+    packets = new double[size];
+    bytes = new double[size];
+    flows = new double[size];
+    addressPairs = new double[size];
+    if (imagined) {
+      imagine(expected);
+    }
+    for (int at = 0; at < bySwitch.size(); at++) {
+      newest[at] = bySwitch.get(at).get(0);
+      for (SwitchCensus census : bySwitch.get(at)) {
+        takePeak(at, census);
+      }
+    }
+    epoch = bySwitch.stream().mapToLong(all -> all.get(0).epoch()).max().orElse(-1);
+    recordSample = pool(bySwitch, SwitchCensus::sample, false);
+    flowSample = pool(bySwitch, SwitchCensus::sample, true);
+    growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
+  }
+
+  int switches() {
+    return records.length;
+  }
+
+  boolean isIdle() {
+    return switches() == 0;
+  }
+
+  /** The id of a switch; -1 if it stands for expected traffic. */
+  int device(int at) {
+    return at < 0 || newest[at] == null ? -1 : newest[at].device();
+  }
+
+  private static List<List<SwitchCensus>> newestFirst(
+      List<SwitchCensus> recent, DeviceSet enrolled) {
+    Map<Integer, List<SwitchCensus>> byDevice = new TreeMap<>();
+    for (SwitchCensus census : recent) {
+      if (enrolled.contains(census.device())) {
+        byDevice.computeIfAbsent(census.device(), device -> new ArrayList<>()).add(census);
+      }
+    }
+    byDevice
+        .values()
+        .forEach(all -> all.sort(Comparator.comparingLong(SwitchCensus::epoch).reversed()));
+    return new ArrayList<>(byDevice.values());
+  }
+
+  private void takePeak(int at, SwitchCensus census) {
+    records[at] = Math.max(records[at], census.records());
+    packets[at] = Math.max(packets[at], census.packets());
+    bytes[at] = Math.max(bytes[at], census.bytes());
+    flows[at] = Math.max(flows[at], census.records());
+    addressPairs[at] = Math.max(addressPairs[at], census.records());
+  }
+
+  private void imagine(ExpectedLoad expected) {
+    double total = bytesPerEpoch(expected.totalBitsPerSecond());
+    double busiest = Math.max(total / switches(), bytesPerEpoch(expected.busiestBitsPerSecond()));
+    for (int at = 0; at < switches(); at++) {
+      bytes[at] = at == 0 ? busiest : Math.max(1, (total - busiest) / (switches() - 1));
+      packets[at] = records[at] = Math.ceil(bytes[at] / TYPICAL_PACKET_BYTES);
+      flows[at] = addressPairs[at] = Math.ceil(bytes[at] / TYPICAL_FLOW_BYTES);
+    }
+  }
+
+  private double growthTo(ExpectedLoad expected) {
+    double total = Math.max(1, Arrays.stream(bytes).sum());
+    double busiest = Math.max(1, Arrays.stream(bytes).max().orElse(0));
+    return Math.max(
+        bytesPerEpoch(expected.totalBitsPerSecond()) / total,
+        bytesPerEpoch(expected.busiestBitsPerSecond()) / busiest);
+  }
+
+  private static double bytesPerEpoch(double bitsPerSecond) {
+    return bitsPerSecond / Byte.SIZE * Epochs.LENGTH_MS / 1000;
+  }
+
+  /** Each switch's rows, newest first, cut alike everywhere if there are too many. */
+  private Sample pool(
+      List<List<SwitchCensus>> bySwitch,
+      Function<SwitchCensus, List<SampledRecord>> sampleOf,
+      boolean onceEach) {
+    long offered =
+        bySwitch.stream().flatMap(List::stream).mapToLong(one -> sampleOf.apply(one).size()).sum();
+    double kept = Math.min(1, (double) MOST_ROWS / Math.max(1, offered));
+    List<List<SampledRecord>> pooled = new ArrayList<>();
+    for (List<SwitchCensus> all : bySwitch) {
+      List<SampledRecord> rows = new ArrayList<>();
+      all.forEach(census -> rows.addAll(sampleOf.apply(census)));
+      List<SampledRecord> taken = rows.subList(0, (int) Math.ceil(kept * rows.size()));
+      pooled.add(onceEach ? List.copyOf(new LinkedHashSet<>(taken)) : taken);
+    }
+    while (pooled.size() < switches()) {
+      pooled.add(List.of());
+    }
+    return new Sample(pooled);
+  }
+}
