@@ -1,0 +1,168 @@
+package org.highwater.coordinator.admit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.highwater.coordinator.admit.AdmissionSettings.ExpectedLoad;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
+import org.junit.jupiter.api.Test;
+
+class AssessorTest {
+  private static final String SPREADERS =
+      "'key':['src_ip'],'measure':{'distinct':['dst_ip']},'threshold':{'absolute':2000}";
+
+  private final Network network = new Network();
+
+  private static Query query(String fields) {
+    return QueryJson.parse(("{" + fields + "}").replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static Query spreaders(double epsilon) {
+    return query(SPREADERS + ",'epsilon':" + epsilon);
+  }
+
+  /** A measurement of its own for each {@code n}, which matches nearly all traffic. */
+  private static Query greedy(int n) {
+    return query(SPREADERS + ",'epsilon':0.5,'filter':{'src_port':[[" + n + ",65535]]}");
+  }
+
+  private static Query heavy(String filter, double share) {
+    return query(
+        "'key':['dst_ip'],'measure':'bytes','epsilon':0.1,'filter':{%s},".formatted(filter)
+            + "'threshold':{'share':%s,'of':'matched'}".formatted(share));
+  }
+
+  private int fill(IntFunction<Query> queries) {
+    int admitted = 0;
+    while (admitted < 1_000 && network.submit(queries.apply(admitted))) {
+      admitted++;
+    }
+    return admitted;
+  }
+
+  @Test
+  void theEnvelopeIsTheMatchingTrafficWithHeadroom() {
+    network.carry(100_000);
+    double bytes = 100_000.0 * Network.RECORD_BYTES;
+    assertThat(network.assess(heavy("", 0.01)).envelope())
+        .isEqualTo(new Envelope(2 * bytes * Network.SWITCHES, 2 * bytes));
+    Envelope tenth = network.assess(heavy("'dst_port':[53]", 0.01)).envelope();
+    assertThat(tenth.total() / bytes / Network.SWITCHES).isBetween(0.2, 0.25);
+    Envelope oneSwitch = network.assess(heavy("'src_ip':['3.0.0.0/8']", 0.01)).envelope();
+    assertThat(oneSwitch.total() / bytes).isBetween(1.99, 2.2);
+    assertThat(oneSwitch.busiestSwitch() / bytes).isBetween(1.99, 2.0);
+  }
+
+  @Test
+  void anIdleNetworkAdmitsWhateverItsPlanCanHold() {
+    IntStream.range(0, 2_000).forEach(n -> assertThat(network.submit(heavy("'src_port':[" + n + "]", 1e-5))).isTrue());
+    Verdict verdict = network.assess(spreaders(0.01));
+    assertThat(verdict).isInstanceOf(Verdict.Admitted.class);
+    assertThat(verdict.envelope().busiestSwitch()).isPositive();
+  }
+
+  @Test
+  void anExpectedLoadRefusesBeforeThereIsTraffic() {
+    ExpectedLoad fullLinks = new ExpectedLoad(1.6e12, 1e11);
+    Network expecting = new Network(new AdmissionSettings(2, fullLinks, 40_000_000));
+    assertThat(expecting.submit(heavy("", 0.01))).isTrue();
+    assertThat(expecting.submit(spreaders(0.1))).isFalse();
+  }
+
+  @Test
+  void bothOffersAreAdmittedEvenAfterAnotherEpoch() {
+    network.carry(400_000);
+    Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.05));
+    assertThat(refused.budget()).isIn(Budget.UPLINK, Budget.COUNTERS);
+    assertThat(refused.needed()).isGreaterThan(refused.available());
+    assertThat(refused.detail()).contains("(switch ", "It would fit with an epsilon of");
+    network.carry(420_000);
+    Query looser = spreaders(refused.offeredEpsilon().orElseThrow());
+    Query higher = spreaders(0.05).withThreshold(refused.offeredThreshold().orElseThrow());
+    assertThat(network.assess(looser)).isInstanceOf(Verdict.Admitted.class);
+    assertThat(network.assess(higher)).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void cancelledCapacityComesBack() {
+    network.carry(50_000);
+    int admitted = fill(AssessorTest::greedy);
+    assertThat(admitted).isBetween(5, 50);
+    network.cancelAll();
+    assertThat(fill(AssessorTest::greedy)).isEqualTo(admitted);
+  }
+
+  @Test
+  void aQuietEpochFreesNoReservation() {
+    network.carry(50_000);
+    int admitted = fill(AssessorTest::greedy);
+    long reserved = network.use(Budget.UPLINK).reserved();
+    network.carry(device -> network.census(device, 10_000, (int) reserved / 10, 1));
+    assertThat(network.use(Budget.UPLINK).reserved()).isGreaterThan(reserved * 9 / 10);
+    assertThat(network.submit(spreaders(0.05))).as("beside %d", admitted).isFalse();
+  }
+
+  @Test
+  void aSharedMeasurementIsChargedOnce() {
+    network.carry(50_000);
+    assertThat(network.submit(spreaders(0.25))).isTrue();
+    Cost looser = network.assess(spreaders(0.5)).cost();
+    assertThat(List.of(looser.counters(), looser.uplinkBytes())).containsOnly(0L);
+  }
+
+  @Test
+  void trafficCostsOnlyWhereItEnters() {
+    network.carry(1_000_000);
+    IntFunction<IntFunction<Query>> at =
+        device -> n -> heavy("'src_ip':['%d.0.0.0/8'],'src_port':[[%d,65535]]".formatted(device, n), 0.001);
+    int first = fill(at.apply(0));
+    assertThat(first).isBetween(2, 200);
+    assertThat(fill(at.apply(1))).isGreaterThan(first * 2 / 3);
+  }
+
+  @Test
+  void useThatTheModelMissedIsReservedToo() {
+    network.carry(device -> network.census(device, 50_000, device == 5 ? 520_000 : 0, 1));
+    Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.25));
+    assertThat(refused.detail()).contains("(switch 5)");
+  }
+
+  @Test
+  void concurrentAssessmentsCannotOverbook() {
+    network.carry(50_000);
+    List<Verdict> verdicts = IntStream.range(0, 100).mapToObj(n -> network.assess(greedy(n))).toList();
+    long saved =
+        IntStream.range(0, 100)
+            .filter(n -> network.apply(greedy(n), (Verdict.Admitted) verdicts.get(n)))
+            .count();
+    assertThat(network.use(Budget.UPLINK).reserved()).isLessThanOrEqualTo(network.use(Budget.UPLINK).limit());
+    network.cancelAll();
+    assertThat(saved).isGreaterThanOrEqualTo(fill(AssessorTest::greedy) - 1);
+  }
+
+  @Test
+  void sampledInputAllowsOnlyAbsoluteSums() {
+    network.carry(device -> network.census(device, 1_000, 0, device == 2 ? 4096 : 1));
+    for (Query query : List.of(spreaders(0.5), heavy("", 0.1))) {
+      Verdict.Refused refused = (Verdict.Refused) network.assess(query);
+      assertThat(refused.detail()).startsWith("Switch 2 sees only 1 packet in 4096");
+      assertThat(refused.offeredEpsilon()).isEmpty();
+    }
+    String sum = "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':1e9},'epsilon':0.2";
+    assertThat(network.submit(query(sum))).isTrue();
+  }
+
+  @Test
+  void anAnswerThatCouldNotBeListedIsRefused() {
+    network.carry(2_000);
+    String every = "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':100},'epsilon':0.2";
+    Verdict.Refused refused = (Verdict.Refused) network.assess(query(every));
+    assertThat(refused.budget()).isEqualTo(Budget.ANSWER_KEYS);
+    assertThat(network.submit(query(every).withThreshold(refused.offeredThreshold().orElseThrow()))).isTrue();
+  }
+}

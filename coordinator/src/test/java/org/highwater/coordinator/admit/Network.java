@@ -1,0 +1,135 @@
+package org.highwater.coordinator.admit;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Planner;
+import org.highwater.core.query.Query;
+
+/** A plan and its switches' censuses, as a test wants them. Switch n's sources are in n.0.0.0/8. */
+final class Network {
+  static final int SWITCHES = 16;
+  static final int RECORD_BYTES = 1_000;
+
+  final Assessor assessor;
+
+  private final List<PlannedQuery> queries = new ArrayList<>();
+  private final Map<Long, Cost> booked = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long version = 1;
+  private long epoch = 100;
+
+  Network() {
+    this(AdmissionSettings.withHeadroom(2));
+  }
+
+  Network(AdmissionSettings settings) {
+    assessor = new Assessor(settings);
+    assessor.study(List.of(), catalog());
+  }
+
+  Catalog catalog() {
+    Plan plan = new Plan(version, 1, 0, 0, SWITCHES, queries);
+    return new Catalog(plan, DeviceSet.parse("0-" + (SWITCHES - 1)), List.of(), Set.of());
+  }
+
+  /** An epoch in which every switch has this many records, each a flow of its own. */
+  Network carry(long records) {
+    return carry(device -> census(device, records, 0, 1));
+  }
+
+  Network carry(IntFunction<SwitchCensus> census) {
+    epoch++;
+    List<SwitchCensus> all = new ArrayList<>();
+    for (int device = 0; device < SWITCHES; device++) {
+      all.add(census.apply(device));
+    }
+    assessor.study(all, catalog());
+    return this;
+  }
+
+  SwitchCensus census(int device, long records, int reportBytes, int samplingRate) {
+    List<SampledRecord> sample = new ArrayList<>();
+    for (int row = 0; row < Math.min(512, records); row++) {
+      long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? 53 : 443, 17, 0);
+      long src = (long) device << 24 | random.nextInt(1 << 24);
+      sample.add(new SampledRecord(0, src, 0, random.nextLong(1L << 32), header, 1, RECORD_BYTES));
+    }
+    return new SwitchCensus(
+        device,
+        epoch,
+        version,
+        records,
+        records,
+        records * RECORD_BYTES,
+        sample,
+        sample,
+        records,
+        records,
+        0,
+        0,
+        reportBytes,
+        0,
+        0,
+        samplingRate);
+  }
+
+  Verdict assess(Query query) {
+    return assessor.assess(query, catalog());
+  }
+
+  boolean submit(Query query) {
+    return assess(query) instanceof Verdict.Admitted admitted && apply(query, admitted);
+  }
+
+  /** What the ledger does. */
+  boolean apply(Query query, Verdict.Admitted admitted) {
+    Plan plan = catalog().plan();
+    if (!admitted.booking().holds(plan, booked::get)) {
+      return false;
+    }
+    long number = ++version;
+    booked.put(number, admitted.cost());
+    queries.add(
+        new PlannedQuery(
+            number,
+            query,
+            Planner.measurementFor(query, number, plan),
+            admitted.envelope(),
+            epoch + 1,
+            PlannedQuery.STANDING,
+            version,
+            version));
+    return true;
+  }
+
+  void cancelAll() {
+    version++;
+    queries.replaceAll(
+        was ->
+            new PlannedQuery(
+                was.number(),
+                was.query(),
+                was.measurement(),
+                was.envelope(),
+                was.firstEpoch(),
+                epoch,
+                was.addedVersion(),
+                version));
+  }
+
+  Capacity.Use use(Budget budget) {
+    return assessor.capacity(catalog()).budgets().get(budget.ordinal());
+  }
+}
