@@ -47,7 +47,8 @@ public final class Admission implements AutoCloseable {
 
   /** Starts the thread that studies each epoch's traffic, off the request path. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public static Admission start(AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
+  public static Admission start(
+      AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
     Admission admission = new Admission(settings, fleet, catalog);
     admission.thread.scheduleWithFixedDelay(admission::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
     return admission;

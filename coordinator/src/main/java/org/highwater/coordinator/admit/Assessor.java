@@ -24,7 +24,8 @@ public final class Assessor {
   public Assessor(AdmissionSettings settings) {
     this.settings = settings;
     reservations =
-        Reservations.of(model, new Survey(List.of(), Catalog.EMPTY.enrolled(), settings), Plan.NONE);
+        Reservations.of(
+            model, new Survey(List.of(), Catalog.EMPTY.enrolled(), settings), Plan.NONE);
   }
 
   /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */

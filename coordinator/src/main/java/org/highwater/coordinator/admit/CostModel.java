@@ -99,9 +99,11 @@ final class CostModel {
       double survivors =
           matching.keys.keysAbove(swept) + TAIL_PART * matching.keys.keysIn(1 / swept);
       double rest = (1 - SWEEP_PART) * credit;
-      double quantum = Math.max(SumAllowance.slackFor(rest), SumAllowance.randomQuantum(rest, price));
+      double quantum =
+          Math.max(SumAllowance.slackFor(rest), SumAllowance.randomQuantum(rest, price));
       load.counters[at] = Math.min(present, survivors);
-      double reports = Math.min(present, matching.keys.keysIn(mass / Math.max(quantum, swept * mass)));
+      double reports =
+          Math.min(present, matching.keys.keysIn(mass / Math.max(quantum, swept * mass)));
       load.closingBytes[at] = reports * reportBytes + SUMMARY_BYTES * Math.min(1, records);
       load.uplinkBytes[at] = load.closingBytes[at];
       load.mergeReports += reports + Math.min(1, records);
@@ -155,7 +157,8 @@ final class CostModel {
     double share = Math.max(1, threshold.value() * base) / total;
     double flows = matching.flows * growth;
     // As the threshold nears the size of one flow, a key needs no repeats to pass it.
-    double single = matching.keys.keysIn(Math.min(flows, 1 / share)) * Math.min(1, 1 / share / flows);
+    double single =
+        matching.keys.keysIn(Math.min(flows, 1 / share)) * Math.min(1, 1 / share / flows);
     return Math.min(matching.keys.keysIn(flows), Math.max(matching.keys.keysAbove(share), single));
   }
 }

@@ -43,7 +43,10 @@ final class Fit {
     double growth = Math.max(survey.growth, matching.growthWithin(envelope));
     Load shared = standing.heldBy(measurement);
     added =
-        model.of(query, envelope, matching, growth, survey.growth, enrolled).share(shared).add(shared, -1);
+        model
+            .of(query, envelope, matching, growth, survey.growth, enrolled)
+            .share(shared)
+            .add(shared, -1);
   }
 
   /**
@@ -138,8 +141,7 @@ final class Fit {
         "It needs %,.0f "
             + bare.budget.unit()
             + bare.sentence
-            + String.format(
-                Locale.ROOT, ", and %%,.0f of %,d are free.", limits.of(bare.budget)));
+            + String.format(Locale.ROOT, ", and %%,.0f of %,d are free.", limits.of(bare.budget)));
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

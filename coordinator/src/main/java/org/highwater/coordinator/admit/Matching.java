@@ -93,7 +93,8 @@ final class Matching {
   }
 
   private double[] volumes(Survey survey, int[] rows, boolean inBytes) {
-    double meanOfAll = Arrays.stream(whole).sum() / Math.max(1, Arrays.stream(survey.records).sum());
+    double meanOfAll =
+        Arrays.stream(whole).sum() / Math.max(1, Arrays.stream(survey.records).sum());
     double mean = meanWeight(survey.recordSample, rows, inBytes, meanOfAll);
     double[] volumes = new double[draws.length];
     Arrays.setAll(volumes, at -> Math.min(whole[at], draws[at] * mean));

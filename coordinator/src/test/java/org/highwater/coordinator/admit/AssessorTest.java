@@ -60,7 +60,8 @@ class AssessorTest {
 
   @Test
   void anIdleNetworkAdmitsWhateverItsPlanCanHold() {
-    IntStream.range(0, 2_000).forEach(n -> assertThat(network.submit(heavy("'src_port':[" + n + "]", 1e-5))).isTrue());
+    IntStream.range(0, 2_000)
+        .forEach(n -> assertThat(network.submit(heavy("'src_port':[" + n + "]", 1e-5))).isTrue());
     Verdict verdict = network.assess(spreaders(0.01));
     assertThat(verdict).isInstanceOf(Verdict.Admitted.class);
     assertThat(verdict.envelope().busiestSwitch()).isPositive();
@@ -119,7 +120,10 @@ class AssessorTest {
   void trafficCostsOnlyWhereItEnters() {
     network.carry(1_000_000);
     IntFunction<IntFunction<Query>> at =
-        device -> n -> heavy("'src_ip':['%d.0.0.0/8'],'src_port':[[%d,65535]]".formatted(device, n), 0.001);
+        device ->
+            n ->
+                heavy(
+                    "'src_ip':['%d.0.0.0/8'],'src_port':[[%d,65535]]".formatted(device, n), 0.001);
     int first = fill(at.apply(0));
     assertThat(first).isBetween(2, 200);
     assertThat(fill(at.apply(1))).isGreaterThan(first * 2 / 3);
@@ -135,12 +139,14 @@ class AssessorTest {
   @Test
   void concurrentAssessmentsCannotOverbook() {
     network.carry(50_000);
-    List<Verdict> verdicts = IntStream.range(0, 100).mapToObj(n -> network.assess(greedy(n))).toList();
+    List<Verdict> verdicts =
+        IntStream.range(0, 100).mapToObj(n -> network.assess(greedy(n))).toList();
     long saved =
         IntStream.range(0, 100)
             .filter(n -> network.apply(greedy(n), (Verdict.Admitted) verdicts.get(n)))
             .count();
-    assertThat(network.use(Budget.UPLINK).reserved()).isLessThanOrEqualTo(network.use(Budget.UPLINK).limit());
+    assertThat(network.use(Budget.UPLINK).reserved())
+        .isLessThanOrEqualTo(network.use(Budget.UPLINK).limit());
     network.cancelAll();
     assertThat(saved).isGreaterThanOrEqualTo(fill(AssessorTest::greedy) - 1);
   }
@@ -163,6 +169,7 @@ class AssessorTest {
     String every = "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':100},'epsilon':0.2";
     Verdict.Refused refused = (Verdict.Refused) network.assess(query(every));
     assertThat(refused.budget()).isEqualTo(Budget.ANSWER_KEYS);
-    assertThat(network.submit(query(every).withThreshold(refused.offeredThreshold().orElseThrow()))).isTrue();
+    assertThat(network.submit(query(every).withThreshold(refused.offeredThreshold().orElseThrow())))
+        .isTrue();
   }
 }
