@@ -19,6 +19,10 @@
       <groupId>org.highwater</groupId>
       <artifactId>highwater-traffic</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.dynatrace.hash4j</groupId>
+      <artifactId>hash4j</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

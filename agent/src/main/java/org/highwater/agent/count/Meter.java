@@ -34,6 +34,7 @@ public final class Meter {
   private final SumCounter sums;
   private final PairSampler pairs;
   private final RecordSample sample;
+  private final FlowSample flows;
 
   private Plan plan;
   private Program program;
@@ -54,6 +55,7 @@ public final class Meter {
     sums = new SumCounter(budget, totals, outlook, reporter, random);
     pairs = new PairSampler(budget, totals, reporter, random);
     sample = new RecordSample(random);
+    flows = new FlowSample(random);
   }
 
   /** Starts an epoch. The previous one, if any, has been sealed. */
@@ -83,7 +85,8 @@ public final class Meter {
     overflowed = false;
     frames.open(epoch);
     sample.open(totals.records, plan.switches());
-    budget.open(next, sample.counters());
+    flows.open(sample.capacity() / 2);
+    budget.open(next, sample.counters() + flows.counters());
     outlook.open(epoch, next, previousSums, plan.switches());
     totals.open(next.filters);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
@@ -119,6 +122,7 @@ public final class Meter {
     totals.bytes += allBytes;
     totals.packets += allPackets;
     sample.offer(batch, from, to);
+    flows.offer(batch, from, to);
 
     Classifier classifier = program.classifier;
     for (int row = from; row < to; row++) {
@@ -204,6 +208,7 @@ public final class Meter {
                         .filter(this::isCoarsened)
                         .count());
     sample.addTo(census);
+    flows.addTo(census);
     return census;
   }
 }

@@ -30,6 +30,10 @@ final class RecordSample {
     weight = 1;
   }
 
+  int capacity() {
+    return capacity;
+  }
+
   /** A record is a flow key with two values. */
   int counters() {
     return 2 * capacity;

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
@@ -17,7 +18,7 @@ import org.highwater.core.query.Threshold;
  */
 final class CostModel {
   /** A measurement's own state and its filter's. */
-  static final int FIXED_COUNTERS = 8 + 3;
+  static final int FIXED_COUNTERS = Budgets.COUNTERS_PER_MEASUREMENT + Budgets.COUNTERS_PER_FILTER;
 
   /** The summary that closes a measurement's reports. */
   static final int SUMMARY_BYTES = 10;

@@ -6,7 +6,7 @@ import org.highwater.core.time.Epochs;
 /** How much of each budget may be reserved. */
 record Limits(long mergeReportsPerSecond, int coordinators) {
   /** A switch's counters less those of its census. */
-  static final int COUNTERS = Budgets.COUNTERS - 1_500;
+  static final int COUNTERS = Budgets.COUNTERS - 1_600;
 
   /** What is left of them when the plan is as large as it may be. */
   static final int SPARE_COUNTERS = COUNTERS / 2;

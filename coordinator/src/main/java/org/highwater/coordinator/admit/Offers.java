@@ -32,11 +32,18 @@ final class Offers {
   /** Whatever it returns has been tried and fits, even where cost does not fall steadily. */
   private static OptionalDouble least(double above, double most, DoublePredicate fits) {
     List<Double> ladder = roundNumbers(above, most);
-    int good = ladder.size() - 1;
-    if (good < 0 || !fits.test(ladder.get(good))) {
-      return OptionalDouble.empty();
-    }
     int bad = -1;
+    int good = -1;
+    for (int stride = 4; good < 0; stride += stride / 2) {
+      int next = Math.min(ladder.size() - 1, bad + stride);
+      if (next == bad) {
+        return OptionalDouble.empty();
+      } else if (fits.test(ladder.get(next))) {
+        good = next;
+      } else {
+        bad = next;
+      }
+    }
     while (good - bad > 1) {
       int middle = (good + bad) / 2;
       if (fits.test(ladder.get(middle))) {

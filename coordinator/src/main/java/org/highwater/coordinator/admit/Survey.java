@@ -72,7 +72,7 @@ final class Survey {
     }
     epoch = bySwitch.stream().mapToLong(all -> all.get(0).epoch()).max().orElse(-1);
     recordSample = pool(bySwitch, SwitchCensus::sample, false);
-    flowSample = pool(bySwitch, SwitchCensus::sample, true);
+    flowSample = pool(bySwitch, SwitchCensus::flowSample, true);
     growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
   }
 
@@ -107,8 +107,8 @@ final class Survey {
     records[at] = Math.max(records[at], census.records());
     packets[at] = Math.max(packets[at], census.packets());
     bytes[at] = Math.max(bytes[at], census.bytes());
-    flows[at] = Math.max(flows[at], census.records());
-    addressPairs[at] = Math.max(addressPairs[at], census.records());
+    flows[at] = Math.max(flows[at], census.flows());
+    addressPairs[at] = Math.max(addressPairs[at], census.addressPairs());
   }
 
   private void imagine(ExpectedLoad expected) {

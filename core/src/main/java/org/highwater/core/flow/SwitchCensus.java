@@ -6,6 +6,9 @@ import java.util.List;
  * What one switch says about one epoch, apart from its reports.
  *
  * @param sample drawn uniformly from the epoch's records; busy switches send more
+ * @param flowSample drawn uniformly from its different flows, with no packets or bytes
+ * @param flows about how many different combinations of addresses, ports and flags it saw
+ * @param addressPairs about how many different pairs of addresses
  * @param countersPeak the most counters that it held at once
  * @param countersNeeded counters still in use right after making room, at the worst moment: what
  *     the plan needs there, as opposed to what it was lent
@@ -22,6 +25,9 @@ public record SwitchCensus(
     long packets,
     long bytes,
     List<SampledRecord> sample,
+    List<SampledRecord> flowSample,
+    long flows,
+    long addressPairs,
     int countersPeak,
     int countersNeeded,
     int reportBytes,

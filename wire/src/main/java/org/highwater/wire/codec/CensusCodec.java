@@ -11,6 +11,8 @@ public final class CensusCodec {
   /** Numbers for each sampled record. */
   public static final int RECORD_WORDS = 7;
 
+  public static final int FLOW_WORDS = 5;
+
   private CensusCodec() {}
 
   public static SwitchCensus decode(Census census) {
@@ -34,11 +36,30 @@ public final class CensusCodec {
         census.getPackets(),
         census.getBytes(),
         sample,
+        flowSample(census),
+        census.getFlows(),
+        census.getAddressPairs(),
         census.getCountersPeak(),
         census.getCountersNeeded(),
         census.getReportBytes(),
         census.getSampledPairs(),
         census.getThrottled(),
         census.getSamplingRate());
+  }
+
+  private static List<SampledRecord> flowSample(Census census) {
+    List<SampledRecord> flows = new ArrayList<>();
+    for (int at = 0; at + FLOW_WORDS <= census.getFlowSampleCount(); at += FLOW_WORDS) {
+      flows.add(
+          new SampledRecord(
+              census.getFlowSample(at),
+              census.getFlowSample(at + 1),
+              census.getFlowSample(at + 2),
+              census.getFlowSample(at + 3),
+              census.getFlowSample(at + 4),
+              0,
+              0));
+    }
+    return flows;
   }
 }
