@@ -90,14 +90,12 @@ public record CoordinatorConfig(
   private static AdmissionSettings admission(Setting admission) {
     admission.allowing("headroom", "expected_load", "merge_reports_per_second");
     Setting load =
-        admission
-            .get("expected_load")
-            .allowing("total_records_per_second", "busiest_records_per_second");
+        admission.get("expected_load").allowing("total_bits_per_second", "busiest_bits_per_second");
     return new AdmissionSettings(
         admission.get("headroom").number(2, 1),
         new AdmissionSettings.ExpectedLoad(
-            load.get("total_records_per_second").number(0, 0),
-            load.get("busiest_records_per_second").number(0, 0)),
+            load.get("total_bits_per_second").number(0, 0),
+            load.get("busiest_bits_per_second").number(0, 0)),
         (long)
             admission
                 .get("merge_reports_per_second")
