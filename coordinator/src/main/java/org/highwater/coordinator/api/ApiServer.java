@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import io.micrometer.core.instrument.Counter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Context;
 import io.vertx.core.DeploymentOptions;
@@ -55,6 +56,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Limits limits;
   private final StreamMeters meters;
+  private final Counter failedConnections;
   private volatile int port;
 
   private ApiServer(Backend backend) {
@@ -62,7 +64,13 @@ public final class ApiServer implements AutoCloseable {
     config = backend.config().api();
     limits = new Limits(config.requestsPerSecond(), config.streamsPerToken());
     meters = StreamMeters.in(backend.metrics());
+    failedConnections =
+        Counter.builder("highwater.api.failed.connections")
+            .description("Connections that failed before a request, as in a TLS handshake")
+            .register(backend.metrics());
+    new Health(backend).registerGauges();
     workers.allowCoreThreadTimeOut(true);
+    workers.execute(QueryViews::warmUp);
   }
 
   public static ApiServer start(Backend backend) throws IOException {
@@ -101,8 +109,7 @@ public final class ApiServer implements AutoCloseable {
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();
     return vertx
         .createHttpServer(options())
-        .exceptionHandler(
-            failure -> backend.metrics().counter("highwater.api.failed.connections").increment())
+        .exceptionHandler(failure -> failedConnections.increment())
         .requestHandler(dispatcher.router(vertx, Endpoints.of(backend, streams)))
         .listen(asked, config.listen().getAddress().getHostAddress())
         .onSuccess(server -> port = server.actualPort());

@@ -2,6 +2,7 @@ package org.highwater.coordinator.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Gauge;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,16 @@ final class Health {
     this.backend = backend;
   }
 
+  /** Once, though each event loop has its own endpoints. */
+  void registerGauges() {
+    Gauge.builder("highwater.ready", () -> backend.inTouch() ? 1 : 0)
+        .description("1 while caught up and in touch with a majority")
+        .register(backend.metrics());
+    Gauge.builder("highwater.unpublished.epochs", this::unpublishedEpochs)
+        .description("Closed epochs since the oldest that any query lacks an answer for")
+        .register(backend.metrics());
+  }
+
   Reply ready(Call call) {
     if (!backend.inTouch()) {
       return backend.notReady();
@@ -38,7 +49,7 @@ final class Health {
     Catalog catalog = backend.ledger().catalog();
     AnswerBook answers = backend.ledger().answers();
     long nowMs = backend.fleet().clusterTimeMs();
-    long unpublished = backend.ledger().firstUnpublishedEpoch();
+
     ObjectNode json =
         Json.object()
             .put("name", backend.config().name())
@@ -51,7 +62,7 @@ final class Health {
             .put(
                 "newest_published_epoch",
                 answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
-            .put("unpublished_epochs", Math.max(0, Epochs.at(nowMs) - unpublished))
+            .put("unpublished_epochs", unpublishedEpochs())
             .put("plan_version", catalog.plan().version())
             .put("standing_queries", catalog.plan().activeIn(PlannedQuery.STANDING).size());
     json.putObject("switches")
@@ -63,6 +74,11 @@ final class Health {
     addCoordinators(json.putArray("coordinators"), catalog);
     return Reply.json(
         json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
+  }
+
+  private long unpublishedEpochs() {
+    long epoch = Epochs.at(backend.fleet().clusterTimeMs());
+    return Math.max(0, epoch - backend.ledger().firstUnpublishedEpoch());
   }
 
   private void addCoordinators(ArrayNode list, Catalog catalog) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import org.highwater.coordinator.ledger.message.AnswerHead;
 import org.highwater.coordinator.ledger.message.Bundle;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
 
 /** Answers as they travel through the log: rendered once, by their merger, and compressed. */
@@ -20,6 +21,28 @@ final class Bundles {
   private static final int ZSTD_LEVEL = 1;
 
   private Bundles() {}
+
+  /** Loads the code that the first answers would otherwise wait for, the compressor's above all. */
+  static void warmUp() {
+    DeviceSet none = DeviceSet.EMPTY;
+    Answer empty =
+        new Answer(
+            1,
+            0,
+            0,
+            Answer.Status.NO_DATA,
+            null,
+            0,
+            false,
+            none,
+            none,
+            null,
+            0.5,
+            0.5,
+            0.5,
+            List.of());
+    unpack(pack(List.of(empty)).get(0));
+  }
 
   static List<Bundle> pack(List<Answer> answers) {
     List<Bundle> bundles = new ArrayList<>();

@@ -61,6 +61,7 @@ public final class Proposals implements AnswerLog {
     this.ledger = ledger;
     this.log = log;
     this.sender = sender;
+    sender.execute(Bundles::warmUp);
     this.clusterTimeMs = clusterTimeMs;
     commits =
         Timer.builder("highwater.proposals.commit")

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.ledger;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -148,7 +149,9 @@ public final class QueryBook {
     put(stored);
     // Only now, or a reader could take the new query for a forgotten one.
     lastNumber = number;
-    replan();
+    List<PlannedQuery> queries = new ArrayList<>(plan.queries());
+    queries.add(planned);
+    setPlan(queries);
     return stored;
   }
 
@@ -255,11 +258,14 @@ public final class QueryBook {
   }
 
   private void replan() {
-    List<PlannedQuery> planned =
+    setPlan(
         byNumber.values().stream()
             .map(StoredQuery::planned)
             .filter(query -> query.lastEpoch() >= validFromEpoch)
-            .toList();
+            .toList());
+  }
+
+  private void setPlan(List<PlannedQuery> planned) {
     plan = new Plan(version, baseVersion, validFromEpoch, secret, switches, planned);
   }
 }

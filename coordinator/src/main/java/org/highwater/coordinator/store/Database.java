@@ -1,5 +1,6 @@
 package org.highwater.coordinator.store;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
@@ -24,10 +26,6 @@ import org.rocksdb.WriteOptions;
  */
 final class Database implements AutoCloseable {
   private static final long MB = 1 << 20;
-
-  static {
-    RocksDB.loadLibrary();
-  }
 
   private final List<AbstractNativeReference> settings = new ArrayList<>();
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -59,6 +57,15 @@ final class Database implements AutoCloseable {
             .setMaxLogFileSize(MB)
             .setKeepLogFileNum(2);
     rocks = RocksDB.open(options, directory.toString(), descriptors, families);
+  }
+
+  /**
+   * Unpacks RocksDB's native code here and not in the temporary folder, where every crash would
+   * leave a copy behind. Call it before the first database is made.
+   */
+  static void loadLibrary(Path directory) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
   }
 
   ColumnFamilyHandle family(Table table) {

@@ -205,6 +205,7 @@ public final class Store implements AutoCloseable {
       for (Path file : files) {
         adopt(file, directory.resolve(file.getFileName()));
       }
+      Database.loadLibrary(directory);
       database = new Database(directory);
     } catch (RocksDBException e) {
       throw new IOException("cannot open " + directory + ": " + e.getMessage(), e);
