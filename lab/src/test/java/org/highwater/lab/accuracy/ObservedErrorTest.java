@@ -1,0 +1,189 @@
+package org.highwater.lab.accuracy;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.highwater.lab.accuracy.Pipeline.Row;
+
+/**
+ * Holds the estimators, as they are really coded, to their stated bounds. Delta is large, so that
+ * failures could be counted, and keys sit just outside the band on both sides.
+ */
+class ObservedErrorTest {
+  private static final double DELTA = 0.3;
+  private static final int TRIALS = 300;
+  private static final List<KeyPart> SOURCE = List.of(KeyPart.whole(Field.SRC_IP));
+  private static final Measure DESTINATIONS = Measure.distinct(List.of(KeyPart.whole(Field.DST_IP)));
+
+  /** Traffic whose true values are known by construction. */
+  private static final class Scene {
+    final List<List<Row>> switches = new ArrayList<>();
+    final Map<String, Long> truth = new HashMap<>();
+    final SplittableRandom random = new SplittableRandom(7);
+
+    Scene(int count) {
+      IntStream.range(0, count).forEach(id -> switches.add(new ArrayList<>()));
+    }
+
+    void addBytes(long source, int records, int bytesEach) {
+      for (int i = 0; i < records; i++) {
+        switches.get(random.nextInt(switches.size())).add(Row.v4(source, 1, bytesEach));
+      }
+      truth.put(text(source), (long) records * bytesEach);
+    }
+
+    /** Every pair enters twice, often at two switches. */
+    void addDestinations(long source, int count) {
+      for (int i = 0; i < 2 * count; i++) {
+        switches.get(random.nextInt(switches.size())).add(Row.v4(source, i / 2, 100));
+      }
+      truth.put(text(source), (long) count);
+    }
+
+    Scene shuffled() {
+      switches.forEach(rows -> Collections.shuffle(rows, new Random(1)));
+      return this;
+    }
+
+    private static String text(long address) {
+      return new Prefix(false, 0, address, 32).addressText();
+    }
+
+    boolean contradicts(Answer answer) {
+      Set<String> listed = new HashSet<>();
+      for (Answer.ListedKey key : answer.keys()) {
+        long value = truth.get((String) key.key().get(0));
+        listed.add((String) key.key().get(0));
+        if (value < key.lower() || value > key.upper() || value < (1 - answer.epsilon()) * answer.threshold()) {
+          return true;
+        }
+      }
+      double mustList = (1 + answer.epsilon()) * answer.threshold();
+      return truth.entrySet().stream().anyMatch(key -> key.getValue() > mustList && !listed.contains(key.getKey()));
+    }
+
+    /** The largest part of the way from an estimate to its interval's end that the truth went. */
+    double strain(Answer answer) {
+      double most = 0;
+      for (Answer.ListedKey key : answer.keys()) {
+        double error = truth.get((String) key.key().get(0)) - key.estimate();
+        most = Math.max(most, error / ((error > 0 ? key.upper() : key.lower()) - key.estimate()));
+      }
+      return most;
+    }
+  }
+
+  private static Query query(Measure measure, Threshold threshold, double epsilon, double delta) {
+    return new Query("", SOURCE, measure, Filter.ALL, threshold, epsilon, delta);
+  }
+
+  private static List<Answer> trials(Query query, Scene scene, int count) {
+    return IntStream.range(0, count)
+        .parallel()
+        .mapToObj(seed -> Pipeline.run(List.of(query), scene.switches, seed).answers().get(0))
+        .toList();
+  }
+
+  private static void assertHeldToBound(String name, Scene scene, List<Answer> answers) {
+    long failures = answers.stream().filter(scene::contradicts).count();
+    double strain = answers.stream().mapToDouble(scene::strain).max().orElseThrow();
+    System.out.printf(
+        "%s: %d of %d answers wrong, stated epsilon %.3f, worst error %.2f of its bound%n",
+        name, failures, answers.size(), answers.get(0).epsilon(), strain);
+    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK);
+    assertThat((double) failures).isLessThanOrEqualTo(DELTA * answers.size());
+    assertThat(strain).as("the scene must make real errors").isGreaterThan(0.3);
+  }
+
+  @Test
+  void sumsSpreadOverManySwitches() {
+    Scene scene = new Scene(300);
+    for (int key = 0; key < 20; key++) {
+      scene.addBytes(1 + key, key % 2 == 0 ? 2_402 : 1_598, 100);
+    }
+    Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.TOTAL, 0.05), 0.2, DELTA);
+    assertHeldToBound("spread sums", scene, trials(query, scene.shuffled(), TRIALS));
+  }
+
+  @Test
+  void sumsOnFewSwitchesWithMoreKeysThanCounters() {
+    Scene scene = new Scene(2);
+    for (int key = 0; key < 20; key++) {
+      scene.addBytes(1 + key, key % 2 == 0 ? 1_201 : 799, 100);
+    }
+    for (int key = 0; key < 180_000; key++) {
+      scene.addBytes(1_000 + key, 1, 100);
+    }
+    Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.MATCHED, 0.005), 0.2, DELTA);
+    assertHeldToBound("crowded sums", scene, trials(query, scene.shuffled(), TRIALS / 10));
+  }
+
+  @Test
+  void distinctCounts() {
+    Scene scene = new Scene(20);
+    for (int key = 0; key < 20; key++) {
+      scene.addDestinations(1 + key, key % 2 == 0 ? 1_251 : 749);
+    }
+    Query query = query(DESTINATIONS, Threshold.absolute(1_000), 0.25, DELTA);
+    assertHeldToBound("distinct counts", scene, trials(query, scene.shuffled(), TRIALS));
+  }
+
+  @Test
+  void theSmallestDistinctThresholdsAreExact() {
+    Scene scene = new Scene(3);
+    for (int key = 1; key <= 5; key++) {
+      scene.addDestinations(key, key);
+    }
+    Answer answer = trials(query(DESTINATIONS, Threshold.absolute(2), 0.1, 1e-6), scene, 1).get(0);
+    assertThat(answer.epsilon()).isZero();
+    assertThat(answer.keys()).extracting(Answer.ListedKey::upper).containsExactly(5.0, 4.0, 3.0, 2.0);
+    assertThat(answer.keys()).extracting(Answer.ListedKey::lower).containsExactly(5.0, 4.0, 3.0, 2.0);
+  }
+
+  @Test
+  void anOverloadWidensOnlyTheBoundOfItsCause() {
+    Scene scene = new Scene(1);
+    for (int key = 0; key < 700; key++) {
+      scene.addDestinations(1 + key, 300 + key);
+    }
+    Query modest = query(Measure.BYTES, new Threshold(Threshold.Basis.TOTAL, 0.01), 0.1, 1e-6);
+    Query greedyPairs = query(DESTINATIONS, Threshold.absolute(900), 0.07, 1e-6);
+    Query greedySums =
+        new Query(
+            "",
+            List.of(KeyPart.whole(Field.SRC_IP), KeyPart.whole(Field.DST_IP)),
+            Measure.PACKETS,
+            Filter.ALL,
+            Threshold.absolute(3),
+            0.01,
+            1e-6);
+    Pipeline.Result result = Pipeline.run(List.of(modest, greedyPairs, greedySums), scene.shuffled().switches, 1);
+
+    assertThat(result.countersPeak()).isBetween(60_000, Budgets.COUNTERS);
+    assertThat(result.reportBytes()).isLessThan(Budgets.SEND_BUFFER_BYTES * 3 / 4);
+    assertThat(result.answers())
+        .extracting(Answer::status)
+        .containsExactly(Answer.Status.OK, Answer.Status.DEGRADED, Answer.Status.DEGRADED);
+    assertThat(result.answers().get(1).reason()).contains("uplink budget of switch 0");
+    assertThat(scene.contradicts(result.answers().get(1))).isFalse();
+  }
+}

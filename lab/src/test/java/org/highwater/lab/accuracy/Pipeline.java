@@ -1,0 +1,124 @@
+package org.highwater.lab.accuracy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.plan.Program;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.merge.EpochReports;
+import org.highwater.coordinator.merge.ShardMerge;
+import org.highwater.coordinator.tune.Tuner;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.Fidelity;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.message.Tuning;
+
+import org.highwater.wire.frame.Frame;
+import org.highwater.coordinator.merge.Answers;
+
+/** The real meters, tuner and merger for one epoch, with nothing in between. */
+final class Pipeline {
+  static final long EPOCH = 360_000_000;
+
+  private static final int STEPS = 5;
+
+  /** What came out, and the most that any switch used of each budget. */
+  record Result(List<Answer> answers, int countersPeak, int reportBytes) {}
+
+  private Pipeline() {}
+
+  /** One record. Addresses are IPv4 unless the header says otherwise. */
+  record Row(long srcHigh, long srcLow, long dstHigh, long dstLow, long header, long packets, long bytes) {
+    static Row v4(long src, long dst, long bytes) {
+      return new Row(0, src, 0, dst, Header.of(false, 1, 2, 17, 0), 1, bytes);
+    }
+  }
+
+  static Result run(List<Query> queries, List<List<Row>> traffic, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Plan plan = planOf(queries, traffic.size(), random.nextLong());
+    Program program = new PlanCompiler().compile(plan, EPOCH);
+    EpochReports held = new EpochReports();
+    List<Meter> meters = new ArrayList<>();
+    for (int id = 0; id < traffic.size(); id++) {
+      int device = id;
+      FrameBuilder.Output twice =
+          (epoch, frame, last) -> {
+            held.add(Frame.fromSwitch(frame, device, 1), true);
+            held.add(Frame.fromSwitch(frame, device, 1), true);
+          };
+      meters.add(new Meter(twice, random.split(), false));
+      meters.get(id).open(EPOCH, plan, program);
+    }
+    Tuner tuner = new Tuner();
+    tuner.tuning(Epochs.startMs(EPOCH));
+    for (int step = 1; step <= STEPS; step++) {
+      int elapsedMs = step * (Epochs.LENGTH_MS - 500) / STEPS;
+      for (int id = 0; id < meters.size(); id++) {
+        List<Row> rows = traffic.get(id);
+        meters.get(id).observe(elapsedMs, 0);
+        measure(meters.get(id), rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS));
+        Optional.ofNullable(meters.get(id).progress(elapsedMs - 300)).ifPresent(tuner::hearSwitch);
+      }
+      Tuning tuning = tuner.tuning(Epochs.startMs(EPOCH) + elapsedMs);
+      meters.forEach(meter -> meter.tune(tuning));
+    }
+    meters.forEach(meter -> meter.seal(Fidelity.EXACT));
+    return new Result(
+        answers(plan, held, random),
+        meters.stream().mapToInt(meter -> meter.census().getCountersPeak()).max().orElseThrow(),
+        meters.stream().mapToInt(meter -> meter.census().getReportBytes()).max().orElseThrow());
+  }
+
+  private static Plan planOf(List<Query> queries, int switches, long secret) {
+    List<PlannedQuery> planned = new ArrayList<>();
+    for (Query query : queries) {
+      long number = planned.size() + 1;
+      Measurement measurement = Planner.measurementFor(query, number, new Plan(1, 1, 0, secret, switches, planned));
+      planned.add(new PlannedQuery(number, query, measurement, new Envelope(1, 1), 0, PlannedQuery.STANDING, 1, 1));
+    }
+    return new Plan(1, 1, 0, secret, switches, planned);
+  }
+
+  private static void measure(Meter meter, List<Row> rows) {
+    RecordBatch batch = new RecordBatch();
+    for (Row row : rows) {
+      batch.add(0, row.srcHigh(), row.srcLow(), row.dstHigh(), row.dstLow(), row.header(), row.packets(), row.bytes());
+      if (batch.isFull()) {
+        meter.measure(batch, 0, batch.size);
+        batch.size = 0;
+      }
+    }
+    meter.measure(batch, 0, batch.size);
+  }
+
+  private static List<Answer> answers(Plan plan, EpochReports held, SplittableRandom random) {
+    DeviceSet all = DeviceSet.parse("0-" + (plan.switches() - 1));
+    Answers maker = new Answers(EPOCH, new Catalog(plan, all, List.of(), Set.of()), () -> 0);
+    List<Answer> answers = new ArrayList<>();
+    for (PlannedQuery query : plan.queries()) {
+      Measurement measurement = query.measurement();
+      int shard = measurement.shard();
+      ShardMerge merge = new ShardMerge(shard, Map.of(measurement.id(), measurement), Map.of(), 1 + random.nextInt(2), random.nextLong());
+      merge.advance(held.pieces().subList(0, held.pieces().size() / 2));
+      answers.addAll(
+          maker.make(List.of(new Answers.Wanted(query, 0, null)), merge, held.pieces(), held.contributions(shard, all)));
+    }
+    return answers;
+  }
+}
