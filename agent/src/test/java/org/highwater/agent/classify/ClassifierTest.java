@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,7 +15,6 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Range;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ClassifierTest {
   private final SplittableRandom random = new SplittableRandom(1);
@@ -21,7 +22,8 @@ class ClassifierTest {
   /** Few values, among them both ends, so that prefixes nest, touch and wrap. */
   private long word() {
     long[] words = {0, -1, 1, Long.MIN_VALUE, Long.MAX_VALUE, 0x0a00_0000_0a01_0200L, 0x0a01_02ffL};
-    return words[random.nextInt(words.length)] ^ (random.nextInt(3) == 0 ? 1L << random.nextInt(64) : 0);
+    return words[random.nextInt(words.length)]
+        ^ (random.nextInt(3) == 0 ? 1L << random.nextInt(64) : 0);
   }
 
   private int small(int limit) {
@@ -80,12 +82,16 @@ class ClassifierTest {
         boolean v6 = random.nextBoolean();
         long high = v6 ? -1 : 0;
         long low = v6 ? -1 : 0xffff_ffffL;
-        long header = Header.of(v6, small(65_535), small(65_535), small(255), random.nextInt(4_096));
+        long header =
+            Header.of(v6, small(65_535), small(65_535), small(255), random.nextInt(4_096));
         RecordBatch batch = new RecordBatch();
         batch.add(0, word() & high, word() & low, word() & high, word() & low, header, 1, 1);
 
-        int[] actual = Arrays.stream(found, 0, classifier.match(batch, 0, found)).sorted().toArray();
-        assertThat(actual).isEqualTo(IntStream.range(0, count).filter(i -> matches(filters.get(i), batch)).toArray());
+        int[] actual =
+            Arrays.stream(found, 0, classifier.match(batch, 0, found)).sorted().toArray();
+        assertThat(actual)
+            .isEqualTo(
+                IntStream.range(0, count).filter(i -> matches(filters.get(i), batch)).toArray());
       }
     }
   }

@@ -1,9 +1,10 @@
 package org.highwater.agent.count;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.SplittableRandom;
 import org.highwater.core.bound.PairSampling;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class BloomPairFilterTest {
   @Test

@@ -1,9 +1,10 @@
 package org.highwater.agent.report;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.SplittableRandom;
 import org.highwater.core.plan.Budgets;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PacerTest {
   @Test
@@ -17,7 +18,8 @@ class PacerTest {
         sentByMs[ms] += bytes;
       }
       sentByMs[ms] += ms % 400 == 0 && pacer.takeForControl(150, ms - 30_000) ? 150 : 0;
-      assertThat(sentByMs[ms] - sentByMs[Math.max(0, ms - 1_040)]).isLessThan(Budgets.UPLINK_BYTES_PER_SECOND);
+      assertThat(sentByMs[ms] - sentByMs[Math.max(0, ms - 1_040)])
+          .isLessThan(Budgets.UPLINK_BYTES_PER_SECOND);
     }
     assertThat(sentByMs[60_000] / 12).isGreaterThan(Budgets.REPORT_BYTES_PER_EPOCH);
   }

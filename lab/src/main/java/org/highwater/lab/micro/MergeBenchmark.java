@@ -12,12 +12,13 @@ import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.plan.Program;
 import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ShardMerge;
+import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
-
+import org.highwater.wire.frame.Frame;
 import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Fork;
@@ -26,15 +27,15 @@ import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
-import org.highwater.wire.frame.Frame;
-import org.highwater.core.plan.Measurement;
 
 /**
  * Reports a second through one merge core, from the bytes of frames to tables by key. One operation
  * is every shard of one epoch of {@code wide}, with the standard mix and all 4,000 switches.
  */
 @State(Scope.Thread)
-@Fork(value = 1, jvmArgsAppend = {"-XX:+UseParallelGC", "-Xms4g", "-Xmx4g"})
+@Fork(
+    value = 1,
+    jvmArgsAppend = {"-XX:+UseParallelGC", "-Xms4g", "-Xmx4g"})
 @Warmup(iterations = 2, time = 2)
 @org.openjdk.jmh.annotations.Measurement(iterations = 5, time = 2)
 public class MergeBenchmark {
@@ -67,11 +68,18 @@ public class MergeBenchmark {
         .parallel()
         .forEach(
             id ->
-                new Rehearsal(plan, program, (epoch, frame, last) -> sent.add(new Sent(id, frame)), id)
-                    .run(workload.source(id, EPOCH, EPOCH), EPOCH, workload.nominalBytes(), workload.nominalRecords()));
+                new Rehearsal(
+                        plan, program, (epoch, frame, last) -> sent.add(new Sent(id, frame)), id)
+                    .run(
+                        workload.source(id, EPOCH, EPOCH),
+                        EPOCH,
+                        workload.nominalBytes(),
+                        workload.nominalRecords()));
     for (PlannedQuery query : plan.queries()) {
       Measurement measurement = query.measurement();
-      shards.computeIfAbsent(measurement.shard(), shard -> new HashMap<>()).put(measurement.id(), measurement);
+      shards
+          .computeIfAbsent(measurement.shard(), shard -> new HashMap<>())
+          .put(measurement.id(), measurement);
     }
   }
 
@@ -82,7 +90,8 @@ public class MergeBenchmark {
     shards.forEach(
         (shard, measurements) -> {
           Map<Long, ShardMerge.Size> expected = sizes.getOrDefault(shard, Map.of());
-          ShardMerge merge = new ShardMerge(shard, measurements, expected, 1, 0x1234_5678_9abc_def1L);
+          ShardMerge merge =
+              new ShardMerge(shard, measurements, expected, 1, 0x1234_5678_9abc_def1L);
           merge.advance(held.pieces());
           sizes.put(shard, merge.sizes());
           work.reports += merge.reports();

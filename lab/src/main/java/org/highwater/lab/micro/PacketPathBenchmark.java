@@ -16,7 +16,6 @@ import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;
 import org.highwater.traffic.Traces;
 import org.highwater.traffic.ipfix.IpfixWriter;
-
 import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Fork;
@@ -35,7 +34,9 @@ import org.openjdk.jmh.annotations.Warmup;
  * epoch of a {@code kestrel} switch; it goes round several different ones.
  */
 @State(Scope.Thread)
-@Fork(value = 1, jvmArgsAppend = {"-XX:+UseSerialGC", "-Xmx256m"})
+@Fork(
+    value = 1,
+    jvmArgsAppend = {"-XX:+UseSerialGC", "-Xmx256m"})
 @Warmup(iterations = 3, time = 1)
 @Measurement(iterations = 5, time = 1)
 public class PacketPathBenchmark {
@@ -70,7 +71,9 @@ public class PacketPathBenchmark {
     int typical =
         IntStream.range(0, workload.switches())
             .boxed()
-            .min(Comparator.comparingDouble(id -> Math.abs(workload.records(id, FIRST_EPOCH) - mean)))
+            .min(
+                Comparator.comparingDouble(
+                    id -> Math.abs(workload.records(id, FIRST_EPOCH) - mean)))
             .orElseThrow();
     RecordBatch batch = new RecordBatch();
     for (long epoch = FIRST_EPOCH; epoch < FIRST_EPOCH + EPOCHS; epoch++) {
@@ -90,7 +93,8 @@ public class PacketPathBenchmark {
       }
     }
     Plan plan = Rehearsal.planOf(workload, queries);
-    rehearsal = new Rehearsal(plan, new PlanCompiler().compile(plan, 0), (epoch, frame, last) -> {}, 1);
+    rehearsal =
+        new Rehearsal(plan, new PlanCompiler().compile(plan, 0), (epoch, frame, last) -> {}, 1);
   }
 
   @Benchmark

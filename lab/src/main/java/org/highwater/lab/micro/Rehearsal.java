@@ -48,7 +48,8 @@ final class Rehearsal {
       long number = planned.size() + 1;
       Measurement measurement = Planner.measurementFor(query, number, plan);
       Envelope envelope = new Envelope(200 * query.threshold().value(), 0);
-      planned.add(new PlannedQuery(number, query, measurement, envelope, 0, PlannedQuery.STANDING, 1, 1));
+      planned.add(
+          new PlannedQuery(number, query, measurement, envelope, 0, PlannedQuery.STANDING, 1, 1));
       plan = new Plan(1, 1, 0, plan.secret(), plan.switches(), planned);
     }
     return plan;

@@ -1,5 +1,7 @@
 package org.highwater.lab.accuracy;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,10 +21,8 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.highwater.lab.accuracy.Pipeline.Row;
+import org.junit.jupiter.api.Test;
 
 /**
  * Holds the estimators, as they are really coded, to their stated bounds. Delta is large, so that
@@ -32,7 +32,8 @@ class ObservedErrorTest {
   private static final double DELTA = 0.3;
   private static final int TRIALS = 300;
   private static final List<KeyPart> SOURCE = List.of(KeyPart.whole(Field.SRC_IP));
-  private static final Measure DESTINATIONS = Measure.distinct(List.of(KeyPart.whole(Field.DST_IP)));
+  private static final Measure DESTINATIONS =
+      Measure.distinct(List.of(KeyPart.whole(Field.DST_IP)));
 
   /** Traffic whose true values are known by construction. */
   private static final class Scene {
@@ -73,12 +74,15 @@ class ObservedErrorTest {
       for (Answer.ListedKey key : answer.keys()) {
         long value = truth.get((String) key.key().get(0));
         listed.add((String) key.key().get(0));
-        if (value < key.lower() || value > key.upper() || value < (1 - answer.epsilon()) * answer.threshold()) {
+        if (value < key.lower()
+            || value > key.upper()
+            || value < (1 - answer.epsilon()) * answer.threshold()) {
           return true;
         }
       }
       double mustList = (1 + answer.epsilon()) * answer.threshold();
-      return truth.entrySet().stream().anyMatch(key -> key.getValue() > mustList && !listed.contains(key.getKey()));
+      return truth.entrySet().stream()
+          .anyMatch(key -> key.getValue() > mustList && !listed.contains(key.getKey()));
     }
 
     /** The largest part of the way from an estimate to its interval's end that the truth went. */
@@ -155,8 +159,12 @@ class ObservedErrorTest {
     }
     Answer answer = trials(query(DESTINATIONS, Threshold.absolute(2), 0.1, 1e-6), scene, 1).get(0);
     assertThat(answer.epsilon()).isZero();
-    assertThat(answer.keys()).extracting(Answer.ListedKey::upper).containsExactly(5.0, 4.0, 3.0, 2.0);
-    assertThat(answer.keys()).extracting(Answer.ListedKey::lower).containsExactly(5.0, 4.0, 3.0, 2.0);
+    assertThat(answer.keys())
+        .extracting(Answer.ListedKey::upper)
+        .containsExactly(5.0, 4.0, 3.0, 2.0);
+    assertThat(answer.keys())
+        .extracting(Answer.ListedKey::lower)
+        .containsExactly(5.0, 4.0, 3.0, 2.0);
   }
 
   @Test
@@ -176,7 +184,8 @@ class ObservedErrorTest {
             Threshold.absolute(3),
             0.01,
             1e-6);
-    Pipeline.Result result = Pipeline.run(List.of(modest, greedyPairs, greedySums), scene.shuffled().switches, 1);
+    Pipeline.Result result =
+        Pipeline.run(List.of(modest, greedyPairs, greedySums), scene.shuffled().switches, 1);
 
     assertThat(result.countersPeak()).isBetween(60_000, Budgets.COUNTERS);
     assertThat(result.reportBytes()).isLessThan(Budgets.SEND_BUFFER_BYTES * 3 / 4);

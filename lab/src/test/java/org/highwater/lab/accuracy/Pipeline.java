@@ -10,6 +10,7 @@ import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.plan.Program;
 import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.merge.Answers;
 import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ShardMerge;
 import org.highwater.coordinator.tune.Tuner;
@@ -25,11 +26,9 @@ import org.highwater.core.plan.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.Fidelity;
+import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.message.Tuning;
-
-import org.highwater.wire.frame.Frame;
-import org.highwater.coordinator.merge.Answers;
 
 /** The real meters, tuner and merger for one epoch, with nothing in between. */
 final class Pipeline {
@@ -43,7 +42,8 @@ final class Pipeline {
   private Pipeline() {}
 
   /** One record. Addresses are IPv4 unless the header says otherwise. */
-  record Row(long srcHigh, long srcLow, long dstHigh, long dstLow, long header, long packets, long bytes) {
+  record Row(
+      long srcHigh, long srcLow, long dstHigh, long dstLow, long header, long packets, long bytes) {
     static Row v4(long src, long dst, long bytes) {
       return new Row(0, src, 0, dst, Header.of(false, 1, 2, 17, 0), 1, bytes);
     }
@@ -72,7 +72,9 @@ final class Pipeline {
       for (int id = 0; id < meters.size(); id++) {
         List<Row> rows = traffic.get(id);
         meters.get(id).observe(elapsedMs, 0);
-        measure(meters.get(id), rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS));
+        measure(
+            meters.get(id),
+            rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS));
         Optional.ofNullable(meters.get(id).progress(elapsedMs - 300)).ifPresent(tuner::hearSwitch);
       }
       Tuning tuning = tuner.tuning(Epochs.startMs(EPOCH) + elapsedMs);
@@ -89,8 +91,11 @@ final class Pipeline {
     List<PlannedQuery> planned = new ArrayList<>();
     for (Query query : queries) {
       long number = planned.size() + 1;
-      Measurement measurement = Planner.measurementFor(query, number, new Plan(1, 1, 0, secret, switches, planned));
-      planned.add(new PlannedQuery(number, query, measurement, new Envelope(1, 1), 0, PlannedQuery.STANDING, 1, 1));
+      Measurement measurement =
+          Planner.measurementFor(query, number, new Plan(1, 1, 0, secret, switches, planned));
+      planned.add(
+          new PlannedQuery(
+              number, query, measurement, new Envelope(1, 1), 0, PlannedQuery.STANDING, 1, 1));
     }
     return new Plan(1, 1, 0, secret, switches, planned);
   }
@@ -98,7 +103,15 @@ final class Pipeline {
   private static void measure(Meter meter, List<Row> rows) {
     RecordBatch batch = new RecordBatch();
     for (Row row : rows) {
-      batch.add(0, row.srcHigh(), row.srcLow(), row.dstHigh(), row.dstLow(), row.header(), row.packets(), row.bytes());
+      batch.add(
+          0,
+          row.srcHigh(),
+          row.srcLow(),
+          row.dstHigh(),
+          row.dstLow(),
+          row.header(),
+          row.packets(),
+          row.bytes());
       if (batch.isFull()) {
         meter.measure(batch, 0, batch.size);
         batch.size = 0;
@@ -114,10 +127,20 @@ final class Pipeline {
     for (PlannedQuery query : plan.queries()) {
       Measurement measurement = query.measurement();
       int shard = measurement.shard();
-      ShardMerge merge = new ShardMerge(shard, Map.of(measurement.id(), measurement), Map.of(), 1 + random.nextInt(2), random.nextLong());
+      ShardMerge merge =
+          new ShardMerge(
+              shard,
+              Map.of(measurement.id(), measurement),
+              Map.of(),
+              1 + random.nextInt(2),
+              random.nextLong());
       merge.advance(held.pieces().subList(0, held.pieces().size() / 2));
       answers.addAll(
-          maker.make(List.of(new Answers.Wanted(query, 0, null)), merge, held.pieces(), held.contributions(shard, all)));
+          maker.make(
+              List.of(new Answers.Wanted(query, 0, null)),
+              merge,
+              held.pieces(),
+              held.contributions(shard, all)));
     }
     return answers;
   }
