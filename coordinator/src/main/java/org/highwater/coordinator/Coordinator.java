@@ -1,0 +1,152 @@
+package org.highwater.coordinator;
+
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.highwater.coordinator.admit.Admission;
+import org.highwater.coordinator.api.ApiServer;
+import org.highwater.coordinator.api.Backend;
+import org.highwater.coordinator.catalog.Fleet;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.ledger.Clerk;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.Proposals;
+import org.highwater.coordinator.ledger.Upkeep;
+import org.highwater.coordinator.log.LogSettings;
+import org.highwater.coordinator.log.RatisLog;
+import org.highwater.coordinator.report.ReportPath;
+import org.highwater.coordinator.store.Store;
+import org.highwater.core.time.Clock;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator, put together. Reports come in through the report path, whose answers go through
+ * the log into the ledger and out through the API. Queries go the other way.
+ */
+public final class Coordinator implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
+  private static final long UPKEEP_MS = 100;
+
+  private final CoordinatorConfig config;
+  private final Clock clock;
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  /** Closed in the reverse of the order in which they started. */
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private volatile Fleet fleet;
+  private List<Member> membersGivenToLog = List.of();
+
+  private Coordinator(CoordinatorConfig config, Clock clock) {
+    this.config = config;
+    this.clock = clock;
+  }
+
+  /** Returns once every port is open. {@code /readyz} tells when it has caught up. */
+  public static Coordinator start(CoordinatorConfig config) throws IOException {
+    return start(config, Clock.SYSTEM);
+  }
+
+  public static Coordinator start(CoordinatorConfig config, Clock clock) throws IOException {
+    Coordinator coordinator = new Coordinator(config, clock);
+    try {
+      coordinator.assemble();
+      return coordinator;
+    } catch (IOException | RuntimeException e) {
+      coordinator.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("A part of the coordinator did not close cleanly", e);
+      }
+    }
+  }
+
+  private synchronized void assemble() throws IOException {
+    parts.push(metrics::close);
+    new JvmMemoryMetrics().bindTo(metrics);
+    owned(new JvmGcMetrics()).bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    ScheduledExecutorService timer =
+        Executors.newScheduledThreadPool(2, new DefaultThreadFactory("ledger", true));
+    parts.push(timer::shutdownNow);
+
+    Store store = owned(new Store(config.dataDir().resolve("store"), metrics));
+    Ledger ledger = new Ledger(store, metrics);
+    RatisLog log = owned(RatisLog.start(logSettings(ledger), ledger, metrics));
+    Proposals proposals = new Proposals(ledger, log, this::clusterTimeMs, timer, metrics);
+    fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
+    Admission admission = owned(Admission.start(config.admission(), fleet, ledger::catalog));
+    Clerk clerk = new Clerk(log, this::clusterTimeMs, timer, metrics);
+    owned(ApiServer.start(new Backend(config, ledger, log, clerk, fleet, admission, metrics)));
+
+    Upkeep upkeep = new Upkeep(config, ledger, log, this::clusterTimeMs);
+    var repeating =
+        timer.scheduleWithFixedDelay(
+            () -> keepUp(upkeep, ledger, log), 0, UPKEEP_MS, TimeUnit.MILLISECONDS);
+    parts.push(() -> repeating.cancel(false));
+  }
+
+  private void keepUp(Upkeep upkeep, Ledger ledger, RatisLog log) {
+    try {
+      upkeep.run();
+      List<Member> members = ledger.catalog().members();
+      // While the log is being replayed, these are the members of long ago.
+      if (log.recovered() && !members.isEmpty() && !members.equals(membersGivenToLog)) {
+        log.reconcile(members);
+        membersGivenToLog = members;
+      }
+    } catch (RuntimeException e) {
+      LOG.error("Upkeep failed, and will be tried again", e);
+    }
+  }
+
+  /** The report path may propose before it has returned its fleet. */
+  private long clusterTimeMs() {
+    return fleet == null ? clock.unixMs() : fleet.clusterTimeMs();
+  }
+
+  private LogSettings logSettings(Ledger ledger) {
+    return new LogSettings(
+        config.name(),
+        config.dataDir(),
+        Optional.ofNullable(config.listen()),
+        config.coordinators(),
+        config.tls(),
+        serial -> ledger.catalog().revokedSerials().contains(serial));
+  }
+
+  private ReportPath.Settings reportSettings() {
+    return new ReportPath.Settings(
+        config.name(),
+        config.bindAddress(config.self().peerAddress()),
+        config.bindAddress(config.self().switchAddress()),
+        config.tls());
+  }
+
+  private <T extends AutoCloseable> T owned(T part) {
+    parts.push(part);
+    return part;
+  }
+}
