@@ -24,7 +24,8 @@ public record Demand(long total, long busiestSwitch) {
         .toList();
   }
 
-  private static long[] at(Replay traffic, int device, long epoch, List<Query> queries) {
+  /** Each query's traffic at one switch. */
+  public static long[] at(Replay traffic, int device, long epoch, List<Query> queries) {
     List<Meter> meters = queries.stream().map(Meter::new).toList();
     Flow flow = new Flow();
     traffic.play(
