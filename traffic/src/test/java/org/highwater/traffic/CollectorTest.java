@@ -159,7 +159,7 @@ class CollectorTest {
   @Test
   void silenceIsNotTakenForIdlenessUnlessAsked() {
     startWithExporter();
-    runUntil(13_000);
+    runUntil(15_000);
     assertThat(collector.completeUntilMs()).isEqualTo(10_000);
     assertThat(collector.isComplete(1)).isFalse();
 
@@ -174,7 +174,7 @@ class CollectorTest {
     startWithExporter();
     send(200, message(2, 0, PLAIN, set(256, plain(100, 0))));
     flow(12_000, 1, 11_000);
-    runUntil(13_000);
+    runUntil(15_000);
     assertThat(collector.isComplete(1)).isFalse();
   }
 

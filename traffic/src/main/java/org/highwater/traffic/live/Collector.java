@@ -26,8 +26,10 @@ public final class Collector {
   /** How far an exporter's clock may be ahead. */
   static final int MAX_SKEW_MS = 1_000;
 
-  /** How long after the export delay a silent exporter is waited for. */
-  static final int PATIENCE_MS = 1_000;
+  /**
+   * How long after the export delay a silent exporter is waited for; softflowd speaks every 2 s.
+   */
+  static final int PATIENCE_MS = 3_000;
 
   /** A datagram that may have lain in the socket for longer has no usable time of arrival. */
   static final int MAX_UNREAD_MS = 250;
