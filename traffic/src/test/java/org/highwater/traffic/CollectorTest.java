@@ -192,7 +192,7 @@ class CollectorTest {
 
   private void assertSpoils(String counter, byte[] datagram) {
     startWithExporter();
-    send(8_000, datagram);
+    send(10_000, datagram);
     flow(12_000, 2, 11_000);
     assertThat(counters.snapshot()).containsEntry(counter, 1L);
     assertThat(collector.isComplete(1)).as(counter).isFalse();
