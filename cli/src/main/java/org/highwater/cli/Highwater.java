@@ -11,6 +11,7 @@ import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;
 import org.highwater.cli.fleet.StatusCommand;
 import org.highwater.cli.lab.LabCommand;
+import org.highwater.cli.node.CoordinatorCommand;
 import org.highwater.cli.node.SwitchCommand;
 import org.highwater.cli.query.QueryCommand;
 import picocli.CommandLine;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
       MembersCommand.class,
       BackupCommand.class,
       DemoCommand.class,
+      CoordinatorCommand.class,
       SwitchCommand.class,
       CertCommand.class,
       LabCommand.class,
