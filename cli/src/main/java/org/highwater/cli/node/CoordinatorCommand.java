@@ -36,7 +36,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     }
     CoordinatorConfig config = CoordinatorConfig.load(file);
     if (check) {
-      System.out.printf("%s is valid: %s, one of %d%n", file, config.name(), config.coordinators().size());
+      System.out.printf(
+          "%s is valid: %s, one of %d%n", file, config.name(), config.coordinators().size());
       return 0;
     }
     Coordinator coordinator = Coordinator.start(config);
@@ -59,7 +60,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
     public Integer call() throws IOException {
       CoordinatorConfig config = CoordinatorConfig.load(file);
       if (config.adminTokenSha256() == null) {
-        throw new CommandException(ExitCode.USAGE, file + ": a new cluster needs admin_token_sha256");
+        throw new CommandException(
+            ExitCode.USAGE, file + ": a new cluster needs admin_token_sha256");
       }
       new StartOrders(config.dataDir()).formCluster();
       System.out.println(config.name() + " will form a new cluster in " + config.dataDir() + ".");
