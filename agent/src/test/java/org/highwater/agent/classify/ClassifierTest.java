@@ -46,7 +46,7 @@ class ClassifierTest {
   }
 
   private Filter filter() {
-    int mask = random.nextInt(3) == 0 ? random.nextInt(512) & random.nextInt(512) : 0;
+    int mask = random.nextInt(3) == 0 ? random.nextInt(512) & random.nextInt() : 0;
     return new Filter(
         some(this::prefix),
         some(this::prefix),
