@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.highwater.coordinator.admit.Admission;
+import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.Backend;
 import org.highwater.coordinator.catalog.Fleet;
@@ -100,6 +101,7 @@ public final class Coordinator implements AutoCloseable {
     Admission admission = owned(Admission.start(config.admission(), fleet, ledger::catalog));
     Clerk clerk = new Clerk(log, this::clusterTimeMs, timer, metrics);
     owned(ApiServer.start(new Backend(config, ledger, log, clerk, fleet, admission, metrics)));
+    owned(Alerter.start(config.name(), ledger, log, this::clusterTimeMs, metrics));
 
     Upkeep upkeep = new Upkeep(config, ledger, log, this::clusterTimeMs);
     var repeating =

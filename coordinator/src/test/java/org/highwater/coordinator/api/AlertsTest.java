@@ -1,0 +1,150 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.highwater.coordinator.alert.Alerter;
+import org.highwater.coordinator.api.Node.Response;
+import org.highwater.coordinator.ledger.Samples;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AlertsTest extends TwoNodes {
+  private static final String RULES = "/v1/alerts/rules";
+  private static final String NOC = "/v1/alerts/destinations/noc";
+  private static final String RULE =
+      "{\"query\": \"q-1\", \"destination\": \"noc\", \"hold_down_epochs\": 1}";
+
+  private final BlockingQueue<JsonNode> accepted = new LinkedBlockingQueue<>();
+  private volatile int webhookStatus = 200;
+  private HttpServer webhook;
+  private long firstEpoch;
+
+  @BeforeEach
+  void setUpAQueryAndADestination() throws IOException {
+    webhook = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    webhook.createContext(
+        "/secret",
+        exchange -> {
+          boolean known =
+              "Bearer s3".equals(exchange.getRequestHeaders().getFirst("Authorization"));
+          int status = known ? webhookStatus : 401;
+          if (status == 200) {
+            Node.JSON.readTree(exchange.getRequestBody()).path("alerts").forEach(accepted::add);
+          }
+          exchange.sendResponseHeaders(status, -1);
+          exchange.close();
+        });
+    webhook.start();
+    firstEpoch = a.submit().number("first_epoch");
+    put("http://127.0.0.1:" + webhook.getAddress().getPort() + "/secret");
+  }
+
+  @AfterEach
+  void stopWebhook() {
+    webhook.stop(0);
+  }
+
+  private Response put(String url) {
+    return a.send(
+        Node.ADMIN,
+        "PUT",
+        NOC,
+        "{\"kind\": \"webhook\", \"bearer_token\": \"s3\", \"url\": \"" + url + "\"}");
+  }
+
+  /** Its clock always reads the part of an epoch in which progress is saved, or never does. */
+  private Alerter lead(Node node, boolean saves) {
+    node.backend.catchUp();
+    long nowMs = Epochs.startMs(Epochs.at(fleet.nowMs)) + (saves ? Epochs.DEADLINE_MS : 0);
+    AtomicLong clock = new AtomicLong(nowMs);
+    return Alerter.start(
+        "a",
+        node.backend.ledger(),
+        node.backend.log(),
+        () -> clock.addAndGet(Epochs.LENGTH_MS),
+        new SimpleMeterRegistry());
+  }
+
+  private void publish(int epoch, int keys) {
+    a.publish(List.of(Samples.answer(1, firstEpoch + epoch, 0, "0-15", keys)));
+  }
+
+  private void awaitRules(Predicate<JsonNode> condition) throws InterruptedException {
+    while (!condition.test(a.get(RULES).json().path("rules"))) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
+  void operatorsOwnTheirRulesAndSeeNoSecrets() {
+    String ana = a.issue("\"owner\": \"ana\", \"role\": \"operator\"").text("token");
+    String bo = a.issue("\"owner\": \"bo\", \"role\": \"operator\"").text("token");
+    assertThat(a.send(ana, "GET", "/v1/alerts/destinations", null).raw().body())
+        .doesNotContain("secret");
+    assertThat(a.get("/v1/alerts/destinations").raw().body())
+        .contains("secret")
+        .doesNotContain("s3");
+    assertThat(put("file:///etc/passwd").text("field")).isEqualTo("url");
+    assertThat(a.send(ana, "POST", RULES, RULE.replace("noc", "mine")).status()).isEqualTo(404);
+
+    assertThat(a.send(ana, "POST", RULES, RULE).text("id")).isEqualTo("a-1");
+    assertThat(b.send(ana, "POST", RULES, RULE).text("id")).isEqualTo("a-1");
+    assertThat(a.send(bo, "DELETE", RULES + "/a-1", null).status()).isEqualTo(403);
+    assertThat(a.send(Node.ADMIN, "DELETE", NOC, null).status()).isEqualTo(409);
+    assertThat(a.send(ana, "DELETE", RULES + "/a-1", null).status()).isEqualTo(200);
+    assertThat(a.send(Node.ADMIN, "DELETE", NOC, null).status()).isEqualTo(200);
+    assertThat(b.get(RULES).json().path("rules")).isEmpty();
+  }
+
+  @Test
+  void aNewLeaderRepeatsWhatWasNotSavedUnderTheSameIdAndNothingElse() throws InterruptedException {
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 1);
+    JsonNode fired;
+    try (Alerter first = lead(a, false)) {
+      fired = accepted.take();
+    }
+    try (Alerter second = lead(b, true)) {
+      assertThat(accepted.take()).isEqualTo(fired);
+      awaitRules(rules -> rules.at("/0/firing").asInt() == 1);
+    }
+    publish(1, 0);
+    try (Alerter third = lead(a, true)) {
+      JsonNode resolved = accepted.take();
+      assertThat(resolved.path("state").asText()).isEqualTo("resolved");
+      assertThat(resolved.path("incident")).isEqualTo(fired.path("incident"));
+    }
+  }
+
+  @Test
+  void aDestinationThatWasDownGetsEverythingInOrderEvenOfARemovedRule()
+      throws InterruptedException {
+    webhookStatus = 503;
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    try (Alerter leader = lead(a, true)) {
+      publish(0, 1);
+      awaitRules(rules -> rules.at("/0/trouble").asText().equals("it replied 503"));
+      publish(1, 0);
+      publish(2, 1);
+      a.send(Node.ADMIN, "DELETE", RULES + "/a-1", null);
+      webhookStatus = 200;
+      awaitRules(JsonNode::isEmpty);
+    }
+    assertThat(accepted)
+        .extracting(
+            alert -> alert.path("epoch").asLong() - firstEpoch + " " + alert.path("state").asText())
+        .containsExactly("0 firing", "1 resolved", "2 firing", "2 resolved");
+  }
+}
