@@ -95,6 +95,16 @@ class AccessTest extends TwoNodes {
   }
 
   @Test
+  void aQueryCountsAgainstItsOwnersShareOfTheFleet() {
+    String ana = a.issue(ANA).text("token");
+    a.send(ana, "POST", "/v1/queries", QUERY);
+    double share = a.send(ana, "GET", "/v1/me", null).json().at("/usage/share").asDouble();
+    String bo = a.issue(BO + ", \"max_share\": " + share / 2).text("token");
+    String other = QUERY.replace("dst_ip", "src_ip");
+    assertThat(a.send(bo, "POST", "/v1/queries", other).text("code")).isEqualTo("over_quota");
+  }
+
+  @Test
   void ratesAndStreamsAreLimitedExceptForTheFirstToken() throws IOException {
     String ana = a.issue(ANA).text("token");
     try (Follower one = new Follower(a, ana, "", null);

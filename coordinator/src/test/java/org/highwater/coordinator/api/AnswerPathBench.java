@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.highwater.coordinator.admit.AdmissionSettings;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.coordinator.ledger.Samples;
 import org.highwater.coordinator.log.LogSettings;
@@ -162,7 +163,8 @@ class AnswerPathBench {
               member.name(),
               (ledger, metrics) -> RatisLog.start(settings, ledger, metrics),
               fleet,
-              TwoNodes.PLAIN);
+              TwoNodes.PLAIN,
+              AdmissionSettings.withHeadroom(2));
       nodes.add(node);
       opened.push(node);
       opened.push((RatisLog) node.backend.log());

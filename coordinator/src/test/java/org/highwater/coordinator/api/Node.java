@@ -40,6 +40,8 @@ final class Node implements AutoCloseable {
       """
       {"name": "big", "key": ["dst_ip/24"], "measure": "bytes",
        "threshold": {"share": 0.05}, "epsilon": 0.2}""";
+  private static final AdmissionSettings BUSY_LINKS =
+      new AdmissionSettings(2, new AdmissionSettings.ExpectedLoad(1e11, 1e10), 40_000_000);
   static final JsonMapper JSON = new JsonMapper();
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
@@ -74,10 +76,22 @@ final class Node implements AutoCloseable {
 
   Node(Path directory, String name, List<byte[]> committed, StillFleet fleet, ApiConfig api)
       throws IOException {
-    this(directory, name, (ledger, metrics) -> new MemoryLog(committed, ledger), fleet, api);
+    this(
+        directory,
+        name,
+        (ledger, metrics) -> new MemoryLog(committed, ledger),
+        fleet,
+        api,
+        BUSY_LINKS);
   }
 
-  Node(Path directory, String name, LogStarter starter, StillFleet fleet, ApiConfig api)
+  Node(
+      Path directory,
+      String name,
+      LogStarter starter,
+      StillFleet fleet,
+      ApiConfig api,
+      AdmissionSettings admissionSettings)
       throws IOException {
     CoordinatorConfig config =
         new CoordinatorConfig(
@@ -90,7 +104,7 @@ final class Node implements AutoCloseable {
             Secrets.sha256(ADMIN),
             api,
             60,
-            AdmissionSettings.withHeadroom(2));
+            admissionSettings);
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
     Ledger ledger = new Ledger(store, metrics);

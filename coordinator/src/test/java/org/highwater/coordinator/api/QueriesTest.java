@@ -111,6 +111,20 @@ class QueriesTest extends TwoNodes {
   }
 
   @Test
+  void aRefusalNamesItsBudgetAndItsOffersAreThenAdmitted() {
+    String greedy = QUERY.replace("0.05", "1e-7").replace("0.2", "0.01");
+    Response refused = a.send(ADMIN, "POST", "/v1/queries", greedy);
+    assertThat(refused.status()).isEqualTo(422);
+    assertThat(refused.text("budget")).isNotEmpty();
+    assertThat(b.send(ADMIN, "POST", "/v1/queries/explain", greedy).text("verdict"))
+        .isEqualTo("does_not_fit");
+    assertThat(b.get("/v1/queries").json().get("queries")).isEmpty();
+
+    String offered = refused.json().at("/offer/with_threshold/query").toString();
+    assertThat(b.send(ADMIN, "POST", "/v1/queries", offered).status()).isEqualTo(201);
+  }
+
+  @Test
   void badRequestsGetProblemDocuments() {
     assertThat(a.send(ADMIN, "POST", "/v1/queries", QUERY.replace("0.2", "1")).text("field"))
         .isEqualTo("epsilon");

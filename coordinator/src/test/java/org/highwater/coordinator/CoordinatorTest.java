@@ -1,0 +1,163 @@
+package org.highwater.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.log.StartOrders;
+import org.highwater.identity.Authority;
+import org.highwater.wire.tls.Credentials;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three whole coordinators in one process, over HTTPS, with no switch. */
+@Timeout(180)
+class CoordinatorTest {
+  private static final String TOKEN = "first";
+  private static final String QUERY = "SELECT dst_ip/24 HAVING SUM(bytes) > 5% WITHIN 20%";
+
+  @TempDir Path directory;
+  private final List<CoordinatorConfig> configs = new ArrayList<>();
+  private final List<Coordinator> running = new ArrayList<>();
+  private HttpClient http;
+
+  @AfterEach
+  void stopAll() {
+    running.parallelStream().forEach(Coordinator::close);
+    running.clear();
+  }
+
+  @Test
+  void queriesAndAnswersAreTheSameEverywhereAndSurviveARestartOfAll() throws Exception {
+    configure();
+    startAll();
+    HttpResponse<String> created = until(201, 0, "POST", "/v1/queries", QUERY);
+    JsonNode query = new JsonMapper().readTree(created.body());
+    String path = "/v1/queries/q-1/answers/" + query.get("first_epoch");
+    String answer = until(200, 1, "GET", path, "").body();
+    assertThat(answer).contains("\"status\":\"no_data\"", "\"missing\":\"0-3\"");
+
+    stopAll();
+    startAll();
+    for (int node = 0; node < 3; node++) {
+      assertThat(until(200, node, "GET", path, "").body()).isEqualTo(answer);
+      assertThat(until(201, node, "POST", "/v1/queries", QUERY).body()).isEqualTo(created.body());
+    }
+  }
+
+  private void startAll() throws IOException {
+    for (CoordinatorConfig config : configs) {
+      running.add(Coordinator.start(config));
+    }
+  }
+
+  /** A 404 or a 503 is worth waiting out; nothing else is. */
+  private HttpResponse<String> until(int status, int node, String method, String path, String body)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(configs.get(node).self().api() + path))
+            .headers("Authorization", "Bearer " + TOKEN, "Idempotency-Key", "only")
+            .header("Content-Type", "text/plain")
+            .method(method, BodyPublishers.ofString(body))
+            .build();
+    while (true) {
+      HttpResponse<String> response = http.send(request, BodyHandlers.ofString());
+      if (response.statusCode() == status) {
+        return response;
+      }
+      assertThat(response.statusCode()).as(response.body()).isIn(404, 503);
+      Thread.sleep(100);
+    }
+  }
+
+  private void configure() throws Exception {
+    List<ServerSocket> free = new ArrayList<>();
+    StringBuilder members = new StringBuilder();
+    for (int node = 0; node < 3; node++) {
+      members.append("  - name: c").append(node).append('\n');
+      for (String key : List.of("log", "peer", "switches", "api")) {
+        free.add(freePort());
+        members.append(
+            "    %s: %s127.0.0.1:%d\n"
+                .formatted(
+                    key,
+                    key.equals("api") ? "https://" : "",
+                    free.get(free.size() - 1).getLocalPort()));
+      }
+    }
+    Authority authority = Authority.create(directory);
+    for (int node = 0; node < 3; node++) {
+      Credentials tls = authority.issueCoordinator("c" + node, List.of("127.0.0.1"), directory);
+      String yaml =
+          """
+          name: c%1$d
+          data_dir: data-%1$d
+          tls: {authority: ca.pem, certificate: %2$s, key: %3$s}
+          api: {listen: "127.0.0.1:%4$d", certificate: %2$s, key: %3$s}
+          switches: 0-3
+          admin_token_sha256: "%5$s"
+          coordinators:
+          %6$s"""
+              .formatted(
+                  node,
+                  tls.certificate(),
+                  tls.key(),
+                  free.get(4 * node + 3).getLocalPort(),
+                  Secrets.sha256(TOKEN),
+                  members);
+      configs.add(
+          CoordinatorConfig.load(Files.writeString(directory.resolve(node + ".yaml"), yaml)));
+      new StartOrders(configs.get(node).dataDir()).formCluster();
+    }
+    http = HttpClient.newBuilder().sslContext(trusting(directory.resolve("ca.pem"))).build();
+    for (ServerSocket socket : free) {
+      socket.close();
+    }
+  }
+
+  /** Below the range for outgoing connections, which could take it while its owner is down. */
+  private static ServerSocket freePort() {
+    while (true) {
+      try {
+        return new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 20_000));
+      } catch (IOException taken) { // Try another.
+      }
+    }
+  }
+
+  private static SSLContext trusting(Path authority) throws Exception {
+    KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+    store.load(null, null);
+    try (InputStream pem = Files.newInputStream(authority)) {
+      store.setCertificateEntry(
+          "authority", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(null, trust.getTrustManagers(), null);
+    return tls;
+  }
+}
