@@ -1,0 +1,82 @@
+package org.highwater.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.log.Cluster.awaitInTouch;
+import static org.highwater.coordinator.log.Cluster.awaitWaitingFor;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+class MembershipIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void replacesTheLeaderAndChangesRoles() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node replaced = cluster.leader();
+      List<Node> members = new ArrayList<>(cluster.others(replaced));
+      Node steady = members.get(0);
+      cluster.write(steady, 10, 1_000);
+
+      Node voter = cluster.newNode(true);
+      Node listener = cluster.newNode(false);
+      voter.start();
+      listener.start();
+      awaitWaitingFor(voter, "to add n3");
+      members.addAll(List.of(voter, listener));
+      change(cluster, members, steady);
+      awaitWaitingFor(replaced, "to add " + replaced.name);
+      replaced.stop();
+      cluster.assertNothingLost();
+
+      listener.voter = true;
+      voter.voter = false;
+      change(cluster, members, steady);
+      cluster.assertNothingLost();
+
+      // The promoted one must now be able to make up a majority.
+      steady.kill();
+      cluster.write(voter, 10, 1_000);
+      cluster.assertNothingLost();
+    }
+  }
+
+  @Test
+  void restartsOneAtATimeHandingOverTheLead() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      for (int i = 0; i < 3; i++) {
+        Node leader = cluster.leader();
+        var meanwhile = cluster.append(cluster.others(leader).get(0), 1_000, Cluster.PATIENCE_MS);
+        leader.stop();
+        meanwhile.join();
+        leader.start();
+        awaitInTouch(cluster.nodes);
+        assertThat(leader.output()).contains("receive transferLeadership");
+      }
+      cluster.assertNothingLost();
+    }
+  }
+
+  private static void change(Cluster cluster, List<Node> members, Node writer) throws Exception {
+    cluster.want(members);
+    String voters =
+        members.stream()
+            .filter(node -> node.voter)
+            .map(node -> node.name)
+            .sorted()
+            .collect(Collectors.joining(","));
+    Cluster.await(
+        "voters " + voters,
+        () -> {
+          cluster.write(writer, 1, 1_000);
+          return members.stream().allMatch(node -> node.ask("voters").join().equals(voters));
+        });
+    awaitInTouch(members);
+  }
+}

@@ -1,0 +1,152 @@
+package org.highwater.coordinator.log.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.log.recovery.Standing.Stage.RECOVERED;
+import static org.highwater.coordinator.log.recovery.Standing.Stage.WAITING;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** The node that asks is always "a", of the voters a, b and c. */
+class JudgeTest {
+  private static final long ERA = 7;
+  private static final Roster THREE =
+      new Roster(Map.of("a", "a:1", "b", "b:1", "c", "c:1"), Map.of(), Map.of());
+
+  @Test
+  void aWorkingMajorityAdmitsAnyDisk() {
+    Verdict verdict = decide(Set.of(), empty("a", false), working("b", 9), working("c", 8));
+    assertThat(verdict).isEqualTo(new Verdict.Admit(ERA, 3, at(9), THREE, List.of()));
+  }
+
+  @Test
+  void withAVoterUnaccountedForItFollowsButDoesNotVote() {
+    Roster five =
+        new Roster(Map.of("a", "", "b", "", "c", "", "d", "", "e", ""), Map.of(), Map.of());
+    Standing[] present =
+        Arrays.stream(new String[] {"a", "b", "c", "d"})
+            .map(n -> standing(n, n.equals("a") ? WAITING : RECOVERED, ERA, at(5), five))
+            .toArray(Standing[]::new);
+    assertThat(decide(Set.of(), present))
+        .isEqualTo(new Verdict.Admit(ERA, 3, Position.BEYOND, five, List.of()));
+  }
+
+  @Test
+  void twoStartingNodesWaitForTheThird() {
+    assertWaits(decide(Set.of("c"), starting("a", 5), starting("b", 5)), "c, which may hold");
+  }
+
+  @Test
+  void oneWorkingNodeIsNotEnough() {
+    assertWaits(decide(Set.of("c"), starting("a", 5), working("b", 5)), "c, which may hold");
+  }
+
+  @Test
+  void aWholeClusterElectsOnlyItsNewestLog() {
+    Verdict verdict = decide(Set.of(), starting("a", 2), empty("b", false), starting("c", 6));
+    assertThat(verdict).isEqualTo(new Verdict.Admit(ERA, 3, at(6), THREE, List.of()));
+  }
+
+  @Test
+  void aMajorityOfLostDisksIsForTheOperator() {
+    assertWaits(
+        decide(Set.of(), empty("a", false), empty("b", false), starting("c", 6)), "of a and b");
+  }
+
+  @Test
+  void aWitnessedDeathStandsInForTheDead() {
+    Testimony death = death("c", 6, false);
+    assertThat(decide(Set.of("c"), starting("a", 6), working("b", 5, death)))
+        .isEqualTo(new Verdict.Admit(ERA, 4, at(6), THREE, List.of(death)));
+  }
+
+  @Test
+  void butNotIfTheDeadHeldMore() {
+    Standing witness = working("b", 5, death("c", 6, false));
+    assertWaits(decide(Set.of("c"), starting("a", 4), witness), "entry 6 of term 3");
+  }
+
+  @Test
+  void norIfItWasHeardFromSince() {
+    Standing witness = working("b", 6, death("c", 6, true));
+    assertWaits(decide(Set.of("c"), starting("a", 6), witness), "c, which may hold");
+  }
+
+  @Test
+  void norIfItsHostIsSilent() {
+    Standing witness = working("b", 6, death("c", 6, false));
+    assertWaits(decide(Set.of(), starting("a", 6), witness), "c, which may hold");
+  }
+
+  @Test
+  void aDiskFromWhenItWasTheOnlyVoterProvesNothing() {
+    Roster alone = new Roster(Map.of("a", "a:1"), Map.of(), Map.of());
+    assertWaits(decide(Set.of(), standing("a", WAITING, ERA, at(5), alone)), "b and c");
+  }
+
+  @Test
+  void aDiskFromAnotherClusterDoesNotTakeOver() {
+    Standing foreign = standing("a", WAITING, ERA + 1, at(99), THREE);
+    assertThat(decide(Set.of(), foreign, working("b", 5), working("c", 5)))
+        .isEqualTo(new Verdict.Admit(ERA, 3, at(5), THREE, List.of()));
+    assertWaits(decide(Set.of(), foreign, starting("b", 5), starting("c", 5)), "of b and c");
+  }
+
+  @Test
+  void emptyDisksFormAClusterOnlyByOrderAndAllTogether() {
+    Standing b = empty("b", false);
+    Standing c = empty("c", false);
+    assertWaits(decide(Set.of(), empty("a", false), b, c), "coordinator init");
+    assertWaits(decide(Set.of("c"), empty("a", true), b), "c: forming");
+    assertThat(decide(Set.of(), empty("a", true), b, c)).isEqualTo(new Verdict.Found());
+    assertThat(decide(Set.of(), empty("a", true), b, starting("c", 5)))
+        .isInstanceOf(Verdict.Wait.class);
+  }
+
+  private static void assertWaits(Verdict verdict, String words) {
+    assertThat(verdict)
+        .isInstanceOfSatisfying(
+            Verdict.Wait.class, wait -> assertThat(wait.reason()).contains(words));
+  }
+
+  private static Verdict decide(Set<String> refusing, Standing... present) {
+    Map<String, Standing> byName =
+        Arrays.stream(present).collect(Collectors.toMap(Standing::name, standing -> standing));
+    return Judge.decide("a", THREE.voters().keySet(), new Poll(byName, refusing));
+  }
+
+  private static Position at(long index) {
+    return new Position(3, index);
+  }
+
+  private static Testimony death(String name, long index, boolean returned) {
+    return new Testimony(name, new Promise(ERA, 4, at(index)), returned);
+  }
+
+  private static Standing empty(String name, boolean founding) {
+    return new Standing(
+        name, WAITING, false, 0, 0, Position.NONE, Roster.NONE, true, founding, List.of());
+  }
+
+  private static Standing starting(String name, long index) {
+    return standing(name, WAITING, ERA, at(index), THREE);
+  }
+
+  private static Standing working(String name, long index, Testimony... seen) {
+    return standing(name, RECOVERED, ERA, at(index), THREE, seen);
+  }
+
+  private static Standing standing(
+      String name,
+      Standing.Stage stage,
+      long era,
+      Position last,
+      Roster roster,
+      Testimony... seen) {
+    return new Standing(name, stage, false, era, 3, last, roster, false, false, List.of(seen));
+  }
+}
