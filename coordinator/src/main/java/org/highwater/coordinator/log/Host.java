@@ -9,6 +9,7 @@ import org.highwater.coordinator.log.recovery.Witness;
 record Host(
     LogSettings settings,
     LogDisk disk,
+    StartOrders orders,
     Replica replica,
     Links links,
     Promises promises,

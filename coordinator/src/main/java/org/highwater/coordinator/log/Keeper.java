@@ -10,14 +10,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.log.disk.Contents;
 import org.highwater.coordinator.log.link.Kind;
 import org.highwater.coordinator.log.recovery.Judge;
 import org.highwater.coordinator.log.recovery.Poll;
 import org.highwater.coordinator.log.recovery.Position;
-import org.highwater.coordinator.log.recovery.Promise;
 import org.highwater.coordinator.log.recovery.Roster;
 import org.highwater.coordinator.log.recovery.Standing;
 import org.highwater.coordinator.log.recovery.Standing.Stage;
@@ -34,34 +32,27 @@ final class Keeper {
   private static final long STOP_BELOW_BYTES = 2 << 20;
   private static final long START_ABOVE_BYTES = 8 << 20;
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_GAP = Duration.ofMillis(100);
 
   private final Host host;
   private final String name;
   private final Roster configured;
-  private final StartOrders orders;
+  private final Recovery recovery;
   private final Requests requests;
-
   private volatile RaftNode node;
-  private volatile Stage stage = Stage.WAITING;
   private volatile Roster wanted = Roster.NONE;
   private volatile String obstacle = "this disk to be checked";
-  private volatile boolean diskLost;
-  private volatile boolean founding;
-
-  /** What the disk held when last seen. Null until it has been checked once. */
-  private volatile Contents contents;
-
   private boolean inspected;
   private Roster polled = Roster.NONE;
+  private long nextPollNanos = System.nanoTime();
   private Chores chores;
   private CompletableFuture<?> barrier;
-  private long nextPollNanos = System.nanoTime() + Transport.VOTING_WINDOW.toNanos();
 
   Keeper(Host host) {
     this.host = host;
     this.name = host.settings().name();
     this.configured = Membership.rosterOf(host.settings().members());
-    this.orders = new StartOrders(host.settings().dataDir());
+    this.recovery = new Recovery(host);
     this.requests = new Requests(this::node, host.meters());
   }
 
@@ -72,22 +63,23 @@ final class Keeper {
       throw new IOException(node.failure().get());
     }
     if (node == null && !inspected) {
-      inspect();
+      recovery.inspect();
+      inspected = true;
     }
-    long free = host.disk().freeBytes();
-    if (free < (node == null ? START_ABOVE_BYTES : STOP_BELOW_BYTES)) {
-      stop();
+    if (host.disk().freeBytes() < (node == null ? START_ABOVE_BYTES : STOP_BELOW_BYTES)) {
       obstacle =
           "room on the disk: %s is full, and the log needs %d MiB free"
               .formatted(host.settings().dataDir(), START_ABOVE_BYTES >> 20);
+      stop();
       return;
     }
-    if (!inTouch() && System.nanoTime() - nextPollNanos > 0) {
+    if (inTouch() && !host.orders().overriding()) {
+      obstacle = "word from a majority of the voters";
+    } else if (recovery.mayPoll() && System.nanoTime() - nextPollNanos > 0) {
       consider(poll());
-      nextPollNanos =
-          System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(stage == Stage.WAITING ? 0 : 200);
+      nextPollNanos = System.nanoTime() + POLL_GAP.toNanos();
     }
-    if (node == null && stage == Stage.RECOVERED) {
+    if (node == null && inspected && recovery.stage() == Stage.RECOVERED) {
       start(Position.NONE, Roster.NONE);
     }
     if (node != null) {
@@ -95,43 +87,20 @@ final class Keeper {
     }
   }
 
-  private void inspect() {
-    Contents found = host.disk().inspect();
-    Promise promised = host.promises().latest();
-    // A process that has run all along knows what its disk should hold.
-    if (stage != Stage.RECOVERED
-        || found.era() != promised.era()
-        || found.term() < promised.term()
-        || !found.last().reaches(promised.entry())) {
-      distrustDisk();
-    }
-    diskLost |= found.era() == 0;
-    founding = orders.forming();
-    contents = found;
-    inspected = true;
-  }
-
-  private void distrustDisk() {
-    stage = Stage.WAITING;
-    nextPollNanos = System.nanoTime() + Transport.VOTING_WINDOW.toNanos();
-  }
-
   private Poll poll() throws IOException {
-    founding = stage != Stage.RECOVERED && orders.forming();
     Poll poll = Poll.take(host.links(), standing());
     polled = poll.newest().roster();
     return poll;
   }
 
   private void consider(Poll poll) throws IOException {
-    if ((orders.forcing() || orders.restoring()) && obey(poll)) {
-      return;
-    }
-    if (stage != Stage.WAITING && poll.era() != contents.era()) {
+    if (host.orders().overriding()) {
+      override(poll);
+    } else if (recovery.stage() != Stage.WAITING && poll.era() != recovery.contents().era()) {
       LOG.warn("The cluster was restored or forced to start without this node, which now rejoins");
       stop();
-      distrustDisk();
-    } else if (stage == Stage.RECOVERED) {
+      recovery.startOver();
+    } else if (recovery.stage() == Stage.RECOVERED) {
       obstacle = lackOfTouch(poll);
     } else {
       Verdict verdict = Judge.decide(name, configured.voters().keySet(), poll);
@@ -140,68 +109,35 @@ final class Keeper {
         obstacle = lackOfTouch(poll);
       } else if (verdict instanceof Verdict.Wait wait) {
         obstacle = wait.reason();
-      } else if (!host.replica().used()) {
-        LOG.info("Forming a new cluster of {}", configured.everyone().keySet());
-        new Founder(host, 0).form();
-        contents = host.disk().inspect();
-        diskLost = false;
+      } else {
+        new Founder(host, poll).form();
+        startFounded();
       }
     }
   }
 
-  /** Carries out an order to force or restore, unless it would plainly throw data away. */
-  private boolean obey(Poll poll) throws IOException {
-    Standing newest = poll.newest();
-    Standing self = poll.present().get(name);
-    if (poll.present().values().stream().anyMatch(Standing::inTouch)) {
-      LOG.warn("Ignoring the order to force or restore: a majority is at work");
-      orders.clear();
-      return false;
+  private void override(Poll poll) throws IOException {
+    Founder founder = new Founder(host, poll);
+    Optional<String> objection = founder.objection();
+    if (objection.isPresent()) {
+      LOG.error("Ignoring the order to force or restore: {}", objection.get());
+      host.orders().clear();
+    } else if (host.links().settled()) {
+      stop();
+      founder.override();
+      startFounded();
     }
-    if (orders.forcing()
-        && (self.era() == 0 || self.era() != newest.era() || !self.last().reaches(newest.last()))) {
-      LOG.error("Ignoring the order to force a start: the newest log is on {}", newest.name());
-      orders.clear();
-      return false;
-    }
-    if (System.nanoTime() - host.links().settledNanos() < 0) {
-      obstacle = "the other coordinators to answer, before it starts without them";
-      return true;
-    }
-    stop();
-    Founder founder = new Founder(host, poll.era());
-    if (orders.forcing()) {
-      LOG.warn("Forcing a start as the only voter, from {}", self.last());
-      founder.force(contents);
-    } else {
-      LOG.warn("Forming a new cluster from the backup, as its only voter");
-      founder.restore(orders.backup());
-    }
-    orders.clear();
-    contents = host.disk().inspect();
-    inspected = true;
-    diskLost = false;
-    stage = Stage.ADMITTED;
-    start(contents.last(), Roster.NONE);
-    return true;
   }
 
+  private void startFounded() throws IOException {
+    recovery.founded();
+    start(recovery.contents().last(), Roster.NONE);
+  }
+
+  /** Called again with each poll until caught up, since later evidence may free its vote. */
   private void admit(Verdict.Admit verdict) throws IOException {
     if (node == null) {
-      // Ratis elects a sole voter without asking, so an outgrown roster of one must not be loaded.
-      boolean outgrown = contents.roster().ruledBy(name) && !verdict.roster().ruledBy(name);
-      if (contents.era() != verdict.era() || outgrown) {
-        if (host.promises().latest().era() != verdict.era()) {
-          host.replica().disown();
-        }
-        host.disk().reset(verdict.era());
-        diskLost = true;
-        contents = new Contents(verdict.era(), 0, Position.NONE, Roster.NONE);
-      }
-      host.disk().enterTerm(verdict.term());
-      LOG.info("Joining in term {}; this disk reaches {}", verdict.term(), contents.last());
-      stage = Stage.ADMITTED;
-      start(verdict.floor(), firstRoster(verdict.roster()));
+      start(verdict.floor(), recovery.admit(verdict));
     }
     if (!verdict.floor().equals(Position.BEYOND)) {
       host.promises().inherit(verdict.era(), verdict.term(), verdict.floor());
@@ -210,36 +146,23 @@ final class Keeper {
     }
   }
 
-  /** With no members at all, Ratis waits to be added as a voter. */
-  private Roster firstRoster(Roster known) {
-    if (known.voters().containsKey(name) || known.listeners().containsKey(name)) {
-      return known;
-    }
-    return host.settings().self().voter()
-        ? Roster.NONE
-        : new Roster(Map.of(), Map.of(), Map.of(name, host.settings().self().logAddress()));
-  }
-
   private void start(Position floor, Roster members) throws IOException {
     inspected = false;
+    obstacle = "a leader";
     host.disk().dropUnfinishedTransfers();
-    node = new RaftNode(host, contents.era(), floor, members);
+    node = new RaftNode(host, recovery.contents().era(), floor, members);
     chores = new Chores(node);
     barrier = null;
-    obstacle = "a leader";
   }
 
   private void tend() throws Exception {
     node.quorum().review();
-    if (stage == Stage.ADMITTED) {
+    if (recovery.stage() == Stage.ADMITTED) {
       passBarrier();
     } else if (node.roster().listeners().containsKey(name) && !node.info().isListener()) {
       // Ratis takes up the role of a listener only as it starts.
       stop();
     } else {
-      if (inTouch() && orders.forcing()) {
-        obey(poll());
-      }
       chores.run(wanted, this::poll);
     }
   }
@@ -247,14 +170,9 @@ final class Keeper {
   /** An entry appended after this start comes after all that earlier incarnations acknowledged. */
   private void passBarrier() throws IOException {
     if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
-      Contents now = node.contents();
-      host.promises().inherit(now.era(), now.term(), Position.NONE);
+      host.orders().clear();
       node.lowerFloor(Position.NONE);
-      orders.clear();
-      diskLost = false;
-      founding = false;
-      stage = Stage.RECOVERED;
-      LOG.info("Caught up, at {}", now.last());
+      recovery.caughtUp(node.contents());
     } else if ((barrier == null || barrier.isDone())
         && node.roster().everyone().containsKey(name)) {
       barrier =
@@ -272,17 +190,17 @@ final class Keeper {
     if (node != null && node.touch().inContact()) {
       return "this node to catch up with the log";
     }
-    List<String> absent = poll.absentAmong(roster.voters().keySet());
     return "a majority of the voters to elect a leader"
-        + absent.stream()
+        + poll.absentAmong(roster.voters().keySet()).stream()
             .map(voter -> "; " + voter + " is out of reach (" + host.links().trouble(voter) + ")")
             .collect(Collectors.joining());
   }
 
   private void connect() {
     Map<String, Set<String>> addresses = new HashMap<>();
-    Roster own = node != null ? node.roster() : contents != null ? contents.roster() : Roster.NONE;
-    for (Roster roster : List.of(configured, wanted, own, polled)) {
+    Contents own = node == null ? recovery.contents() : null;
+    Roster members = node != null ? node.roster() : own != null ? own.roster() : Roster.NONE;
+    for (Roster roster : List.of(configured, wanted, members, polled)) {
       roster
           .everyone()
           .forEach((n, at) -> addresses.computeIfAbsent(n, k -> new LinkedHashSet<>()).add(at));
@@ -291,7 +209,8 @@ final class Keeper {
     host.links().connectTo(addresses);
   }
 
-  void giveUp(Throwable cause) throws IOException {
+  void giveUp(Throwable failure) throws IOException {
+    Throwable cause = failure;
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
@@ -304,7 +223,7 @@ final class Keeper {
   void stop() throws IOException {
     RaftNode stopping = node;
     if (stopping != null) {
-      contents = held();
+      recovery.stopped(held());
       node = null;
       stopping.close();
     }
@@ -313,36 +232,20 @@ final class Keeper {
   private Contents held() {
     RaftNode running = node;
     try {
-      return running == null ? contents : running.contents();
+      return running == null ? recovery.contents() : running.contents();
     } catch (IllegalStateException closed) {
-      return contents;
+      return recovery.contents();
     }
   }
 
   /** Null until the disk has been checked. */
   Standing standing() {
-    Stage reached = stage;
     Contents held = held();
-    if (held == null) {
-      return null;
-    }
-    Promise promised = host.promises().latest();
-    boolean vouched = reached == Stage.RECOVERED && promised.era() == held.era();
-    return new Standing(
-        name,
-        reached,
-        inTouch(),
-        held.era(),
-        vouched ? Math.max(held.term(), promised.term()) : held.term(),
-        vouched ? held.last().max(promised.entry()) : held.last(),
-        held.roster(),
-        diskLost,
-        founding,
-        host.witness().testimonies());
+    return held == null ? null : recovery.standing(held, inTouch());
   }
 
   boolean recovered() {
-    return stage == Stage.RECOVERED && host.replica().whole();
+    return recovery.stage() == Stage.RECOVERED && host.replica().whole();
   }
 
   boolean inTouch() {

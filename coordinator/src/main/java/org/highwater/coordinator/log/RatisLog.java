@@ -85,6 +85,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         new Host(
             settings,
             new LogDisk(settings.dataDir()),
+            new StartOrders(settings.dataDir()),
             new Replica(state),
             links,
             new Promises(links),

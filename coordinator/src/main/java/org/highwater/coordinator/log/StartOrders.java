@@ -62,8 +62,9 @@ public final class StartOrders {
     return Files.exists(force);
   }
 
-  boolean restoring() {
-    return Files.exists(backup);
+  /** Whether it is to force a start or to restore. */
+  boolean overriding() {
+    return forcing() || Files.exists(backup);
   }
 
   Path backup() {

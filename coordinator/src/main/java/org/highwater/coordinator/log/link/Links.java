@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -38,13 +39,16 @@ public final class Links implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-lookup", true));
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
+  private final Future<?> tending;
+
   /** The latest promise, which every new connection hears first. Owned by the control loop. */
   private byte[] promise;
 
   public Links(Trust trust) {
     this.trust = trust;
-    controlLoop.scheduleWithFixedDelay(
-        () -> peers.values().forEach(Peer::tend), 0, TEND_MS, TimeUnit.MILLISECONDS);
+    this.tending =
+        controlLoop.scheduleWithFixedDelay(
+            () -> peers.values().forEach(Peer::tend), 0, TEND_MS, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -95,9 +99,9 @@ public final class Links implements AutoCloseable {
     return peer == null ? "unknown" : peer.trouble;
   }
 
-  /** The moment by which every coordinator that can be reached should have been. */
-  public long settledNanos() {
-    return settledNanos;
+  /** Whether there has been time to connect to every coordinator that can be reached. */
+  public boolean settled() {
+    return System.nanoTime() - settledNanos > 0;
   }
 
   /** For short tasks that must be on time, such as heartbeats. */
@@ -108,8 +112,14 @@ public final class Links implements AutoCloseable {
   /** Ends the promise lanes in order, as death does: make no promise after this. */
   @Override
   public void close() {
+    tending.cancel(false);
+    controlLoop.submit(lookups::shutdown).awaitUninterruptibly();
+    try {
+      lookups.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
-    lookups.shutdownNow();
   }
 
   /** The lanes to one coordinator. Changed on the control loop only. */
@@ -137,10 +147,8 @@ public final class Links implements AutoCloseable {
         refusing = false;
         trouble = "no answer";
         reopenIfEnded(Lane.BULK);
-        if (promise != null) {
-          reopenIfEnded(Lane.PROMISES);
-          repeatPromise();
-        }
+        reopenIfEnded(Lane.PROMISES);
+        repeatPromise();
       } else if (!known.isEmpty() && (control == null || control.fault() != null)) {
         if (control != null) {
           Throwable fault = control.fault();
@@ -157,7 +165,8 @@ public final class Links implements AutoCloseable {
 
     void repeatPromise() {
       Connection connection = lanes.get(Lane.PROMISES);
-      if (connection != null
+      if (promise != null
+          && connection != null
           && connection.ready()
           && (connection != promisedOn || promise != promised)) {
         promisedOn = connection;

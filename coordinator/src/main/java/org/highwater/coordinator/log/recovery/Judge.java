@@ -109,7 +109,7 @@ public final class Judge {
     for (Testimony death : testimonies) {
       if (voters.contains(death.name()) && !newest.last().reaches(death.promise().entry())) {
         return new Verdict.Wait(
-            "a disk with %s, which %s held when it stopped (the newest log here is on %s, up to %s). %s"
+            "a disk with %s, which %s answered for when it stopped (the newest log here is on %s, up to %s). %s"
                 .formatted(
                     death.promise().entry(), death.name(), newest.name(), newest.last(), OVERRIDE));
       }

@@ -1,0 +1,126 @@
+package org.highwater.coordinator.log;
+
+import java.io.IOException;
+import java.util.Map;
+import org.highwater.coordinator.log.disk.Contents;
+import org.highwater.coordinator.log.recovery.Position;
+import org.highwater.coordinator.log.recovery.Promise;
+import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.Standing;
+import org.highwater.coordinator.log.recovery.Standing.Stage;
+import org.highwater.coordinator.log.recovery.Verdict;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How far this node may trust its disk, and what it tells those who ask. One thread changes it. */
+final class Recovery {
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  private final Host host;
+  private final String name;
+  private volatile Stage stage = Stage.WAITING;
+  private volatile boolean diskLost;
+
+  /** What the disk held when last seen. Null until it has been checked once. */
+  private volatile Contents contents;
+
+  private long mayPollNanos = System.nanoTime() + Transport.VOTING_WINDOW.toNanos();
+
+  Recovery(Host host) {
+    this.host = host;
+    this.name = host.settings().name();
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  Contents contents() {
+    return contents;
+  }
+
+  boolean mayPoll() {
+    return System.nanoTime() - mayPollNanos > 0;
+  }
+
+  /** Before each start of Raft. A process that has run all along knows what it should find. */
+  void inspect() {
+    Contents found = host.disk().inspect();
+    Promise promised = host.promises().latest();
+    if (stage == Stage.ADMITTED
+        || (stage == Stage.RECOVERED
+            && (found.era() != promised.era()
+                || found.term() < promised.term()
+                || !found.last().reaches(promised.entry())))) {
+      startOver();
+    }
+    diskLost |= found.era() == 0;
+    contents = found;
+  }
+
+  void startOver() {
+    stage = Stage.WAITING;
+    mayPollNanos = System.nanoTime() + Transport.VOTING_WINDOW.toNanos();
+  }
+
+  void stopped(Contents last) {
+    contents = last;
+  }
+
+  /** This disk begins a history, so there is nothing that it could have forgotten. */
+  void founded() {
+    contents = host.disk().inspect();
+    diskLost = false;
+    stage = Stage.ADMITTED;
+  }
+
+  /** Prepares the disk, and gives the members that Ratis is to know if the disk names none. */
+  Roster admit(Verdict.Admit verdict) throws IOException {
+    Roster known = verdict.roster();
+    // Ratis elects a sole voter without asking, so an outgrown roster of one must not be loaded.
+    boolean outgrown = contents.roster().ruledBy(name) && !known.ruledBy(name);
+    if (contents.era() != verdict.era() || outgrown) {
+      if (host.promises().latest().era() != verdict.era()) {
+        host.replica().disown();
+      }
+      diskLost = true;
+      contents = new Contents(verdict.era(), 0, Position.NONE, Roster.NONE);
+      host.disk().reset(verdict.era());
+    }
+    host.disk().enterTerm(verdict.term());
+    LOG.info("Joining in term {}; this disk reaches {}", verdict.term(), contents.last());
+    stage = Stage.ADMITTED;
+    if (known.voters().containsKey(name) || known.listeners().containsKey(name)) {
+      return known;
+    }
+    // With no members at all, Ratis waits to be added as a voter.
+    return host.settings().self().voter()
+        ? Roster.NONE
+        : new Roster(Map.of(), Map.of(), Map.of(name, host.settings().self().logAddress()));
+  }
+
+  void caughtUp(Contents now) {
+    host.promises().inherit(now.era(), now.term(), Position.NONE);
+    diskLost = false;
+    stage = Stage.RECOVERED;
+    LOG.info("Caught up, at {}", now.last());
+  }
+
+  /** A recovered node answers for its promises even while its Raft server is closing. */
+  Standing standing(Contents held, boolean inTouch) {
+    Stage reached = stage;
+    Promise promised = host.promises().latest();
+    boolean vouched = reached == Stage.RECOVERED && promised.era() == held.era();
+    return new Standing(
+        name,
+        reached,
+        inTouch,
+        held.era(),
+        vouched ? Math.max(held.term(), promised.term()) : held.term(),
+        vouched ? held.last().max(promised.entry()) : held.last(),
+        held.roster(),
+        diskLost,
+        reached != Stage.RECOVERED && host.orders().forming(),
+        host.witness().testimonies());
+  }
+}
