@@ -19,7 +19,11 @@ import picocli.CommandLine.Option;
       "Run one coordinator: ingest, merge, keep the log and serve the API.",
       "The same command starts it, restarts it, and brings it back with an empty disk."
     },
-    subcommands = {CoordinatorCommand.Init.class, CoordinatorCommand.Recover.class})
+    subcommands = {
+      CoordinatorCommand.Init.class,
+      CoordinatorCommand.Recover.class,
+      CoordinatorCommand.Restore.class
+    })
 public final class CoordinatorCommand implements Callable<Integer> {
   private static final String CONFIG = "Its configuration, in YAML.";
 
@@ -72,7 +76,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
   @Command(
       name = "recover",
       description = {
-        "Have this stopped coordinator go on from its own disk, as the only voter, at its next start.",
+        "Have this coordinator go on from its own disk, as the only voter until others rejoin.",
         "Whatever only other disks hold is lost. Use it only when they are gone for good."
       })
   static final class Recover implements Callable<Integer> {
@@ -86,7 +90,36 @@ public final class CoordinatorCommand implements Callable<Integer> {
     public Integer call() throws IOException {
       CoordinatorConfig config = CoordinatorConfig.load(file);
       new StartOrders(config.dataDir()).forceStart();
-      System.out.println(config.name() + " will go on from its own disk at its next start.");
+      System.out.println(
+          config.name()
+              + " will go on from its own disk, now or when it starts, unless it finds a majority at"
+              + " work or a newer log. Its output will say which.");
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = {
+        "Have this coordinator, whose disk is empty, form a new cluster from a copy of a snapshot.",
+        "The others give up their own logs when they meet it."
+      })
+  static final class Restore implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG)
+    Path file;
+
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "DIR",
+        description = "A copy of a data directory's log/*/sm/TERM_INDEX.")
+    Path snapshot;
+
+    @Override
+    public Integer call() throws IOException {
+      CoordinatorConfig config = CoordinatorConfig.load(file);
+      new StartOrders(config.dataDir()).restoreFrom(snapshot);
+      System.out.println(config.name() + " will form a new cluster from " + snapshot + ".");
       return 0;
     }
   }

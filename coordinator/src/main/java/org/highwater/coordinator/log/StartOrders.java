@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.highwater.coordinator.log.disk.Durable;
 import org.highwater.coordinator.log.disk.LogDisk;
+import org.highwater.coordinator.log.disk.Snapshots;
 
 /**
  * An operator's orders to begin a history, left as files in the data directory. Each is removed
@@ -37,7 +38,10 @@ public final class StartOrders {
     Durable.write(force, new byte[0]);
   }
 
-  /** Form a new cluster from what {@link ReplicatedState#saveTo} wrote. */
+  /**
+   * Form a new cluster from a copy of a snapshot, or from what {@link ReplicatedState#saveTo}
+   * wrote.
+   */
   public void restoreFrom(Path saved) throws IOException {
     requireNoLog();
     if (!Files.isDirectory(saved) || Durable.tree(saved).size() == 1) {
@@ -45,7 +49,7 @@ public final class StartOrders {
     }
     Path draft = dataDir.resolve("restore-from.draft");
     Durable.delete(draft);
-    Path source = saved.toRealPath();
+    Path source = Snapshots.stateIn(saved.toRealPath());
     for (Path path : Durable.tree(source)) {
       Files.copy(path, draft.resolve(source.relativize(path).toString()));
     }

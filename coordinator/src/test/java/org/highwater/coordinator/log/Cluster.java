@@ -23,6 +23,9 @@ final class Cluster implements AutoCloseable {
   /** Only a hang should exceed this, on any machine. */
   static final long PATIENCE_MS = 60_000;
 
+  private static final AtomicInteger LAST_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 16_000));
+
   final List<Node> nodes = new ArrayList<>();
   private final Path directory;
   private final Authority authority;
@@ -64,8 +67,7 @@ final class Cluster implements AutoCloseable {
   /** Below the range for outgoing connections, which could take the port while its node is down. */
   static int freePort() {
     while (true) {
-      try (ServerSocket socket =
-          new ServerSocket(ThreadLocalRandom.current().nextInt(2_000, 8_000))) {
+      try (ServerSocket socket = new ServerSocket(LAST_PORT.incrementAndGet())) {
         return socket.getLocalPort();
       } catch (IOException taken) {
         // Try another.

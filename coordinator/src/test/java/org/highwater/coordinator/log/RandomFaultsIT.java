@@ -17,6 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
  * Seeded faults while every node writes and reads. Each round strikes any number of nodes at once,
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
  *
  * <p>For a long run: {@code -Dlog.rounds=100 -Dlog.voters=5 -Dlog.seed=2}.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class RandomFaultsIT {
   private enum Fault {
     KILL,

@@ -15,8 +15,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Real processes lose their lives and their disks, and the cluster loses nothing. */
+@Execution(ExecutionMode.CONCURRENT)
 class RecoveryIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -52,6 +52,16 @@ public final class Snapshots {
     this.root = root;
   }
 
+  /** The state in a copy of a snapshot, once checked. Any other directory is taken as a state. */
+  public static Path stateIn(Path copy) throws IOException {
+    if (!Files.exists(copy.resolve(CHECKSUMS))) {
+      return copy;
+    }
+    Snapshot snapshot = new Snapshot(Position.NONE, copy);
+    new Snapshots(copy).verify(snapshot);
+    return snapshot.state();
+  }
+
   public synchronized Snapshot take(Position position, Saver saver) throws IOException {
     Snapshot draft = new Snapshot(position, root.resolve("draft"));
     Path directory = root.resolve(position.term() + "_" + position.index());
