@@ -177,13 +177,7 @@ final class BenchCommand implements Callable<Integer> {
             .switchJvmOptions(switchJvm)
             .progress(System.err::println);
     System.err.println("starting " + workload + " in " + directory);
-    Thread onInterrupt = new Thread(this::stopCluster);
-    Runtime.getRuntime().addShutdownHook(onInterrupt);
-    try (Cluster cluster = Cluster.up(spec)) {
-      bench.drive(cluster);
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(onInterrupt);
-    }
+    BorrowedCluster.use(spec, directory, bench::drive);
     return bench;
   }
 
@@ -214,14 +208,6 @@ final class BenchCommand implements Callable<Integer> {
         .limit(Math.round(deadShare * workload.switches()))
         .forEach(ids::set);
     return DeviceSet.copyOf(ids);
-  }
-
-  private void stopCluster() {
-    try {
-      Cluster.down(directory);
-    } catch (IOException e) {
-      System.err.println("highwater: " + e.getMessage());
-    }
   }
 
   private static <T> T or(T given, T otherwise) {

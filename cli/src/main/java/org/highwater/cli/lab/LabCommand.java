@@ -14,5 +14,6 @@ import picocli.CommandLine.Command;
       FleetCommand.class,
       GenerateCommand.class,
       BenchCommand.class,
+      CompareCommand.class,
     })
 public final class LabCommand {}

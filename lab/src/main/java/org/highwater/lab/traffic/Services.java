@@ -142,6 +142,12 @@ public final class Services {
     return packetsPerRecord(profile, service) * (service.packetBytes() - 7.5);
   }
 
+  static double packetsPerRecord(Profile profile) {
+    return ALL.stream()
+        .mapToDouble(one -> shareOfFlows(one) * packetsPerRecord(profile, one))
+        .sum();
+  }
+
   static double bytesPerRecord(Profile profile) {
     double bytes = 0;
     for (Service service : ALL) {

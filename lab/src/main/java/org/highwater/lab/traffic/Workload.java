@@ -96,6 +96,11 @@ public record Workload(
     return epoch < startEpoch ? 0 : Era.at(this, epoch).records(id, epoch);
   }
 
+  /** The packets that a switch's {@link #records} hold on average. */
+  public double expectedPackets(int id, long epoch) {
+    return records(id, epoch) * Services.packetsPerRecord(profile);
+  }
+
   /** The whole network's records in an average epoch without events. */
   public double nominalRecords() {
     int busy = Era.busySwitches(this);

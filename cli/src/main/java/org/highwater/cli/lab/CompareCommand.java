@@ -1,0 +1,80 @@
+package org.highwater.cli.lab;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.highwater.lab.compare.BytesComparison;
+import org.highwater.lab.compare.Rivals;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.traffic.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+    name = "compare",
+    sortOptions = false,
+    description = "Measure Highwater against packet sampling on the same traffic.")
+final class CompareCommand implements Callable<Integer> {
+  /** What is compared. */
+  enum Subject {
+    PMACCT,
+    BYTES
+  }
+
+  @Spec CommandSpec spec;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "WHAT",
+      description =
+          "pmacct: keys, bytes, CPU and wait against nfacctd, which must be installed, and lossless"
+              + " samplers. bytes: upstream bytes against sampling tuned to the same accuracy.")
+  Subject subject = Subject.PMACCT;
+
+  @Mixin GeneratedTrafficOptions generated;
+
+  @Option(names = "--epochs", paramLabel = "N", description = "How many are measured.")
+  int epochs = 12;
+
+  @Option(
+      names = "--samples-per-second",
+      paramLabel = "N",
+      description = "The most that pmacct is sent, so that it keeps up.")
+  int samplesPerSecond = 150_000;
+
+  @Option(names = "--dir", paramLabel = "DIR", description = "Default: a new temporary one.")
+  Path directory;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (generated.profile == null) {
+      generated.profile = "wide,switches=200,spread-proportional,spread-scan";
+    }
+    if (directory == null) {
+      directory = Files.createTempDirectory("highwater-compare-");
+    }
+    Workload workload = generated.workload();
+    LabSpec lab =
+        new LabSpec(directory, new SwitchTraffic.Generated(workload))
+            .switchesPerProcess(workload.profile().switchesPerProcess())
+            .progress(System.err::println);
+    PrintWriter out = spec.commandLine().getOut();
+    System.err.println("starting " + workload + " in " + directory);
+    if (subject == Subject.BYTES) {
+      BytesComparison comparison = new BytesComparison(workload);
+      BorrowedCluster.use(lab, directory, cluster -> comparison.run(cluster, epochs, out));
+    } else {
+      Rivals rivals = new Rivals(workload, epochs, samplesPerSecond);
+      BorrowedCluster.use(lab, directory, cluster -> rivals.run(cluster, directory));
+      rivals.print(out);
+    }
+    return 0;
+  }
+}
