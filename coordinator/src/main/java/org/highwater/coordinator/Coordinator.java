@@ -3,6 +3,7 @@ package org.highwater.coordinator;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -27,6 +28,7 @@ import org.highwater.coordinator.ledger.Proposals;
 import org.highwater.coordinator.ledger.Upkeep;
 import org.highwater.coordinator.log.LogSettings;
 import org.highwater.coordinator.log.RatisLog;
+import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.report.ReportPath;
 import org.highwater.coordinator.store.Store;
 import org.highwater.core.time.Clock;
@@ -86,6 +88,11 @@ public final class Coordinator implements AutoCloseable {
 
   private synchronized void assemble() throws IOException {
     parts.push(metrics::close);
+    // These two break Prometheus's rules for names.
+    metrics
+        .config()
+        .meterFilter(
+            MeterFilter.deny(id -> id.getName().matches("process.cpu.time|system.cpu.count")));
     new JvmMemoryMetrics().bindTo(metrics);
     owned(new JvmGcMetrics()).bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
@@ -102,6 +109,7 @@ public final class Coordinator implements AutoCloseable {
     Clerk clerk = new Clerk(log, this::clusterTimeMs, timer, metrics);
     owned(ApiServer.start(new Backend(config, ledger, log, clerk, fleet, admission, metrics)));
     owned(Alerter.start(config.name(), ledger, log, this::clusterTimeMs, metrics));
+    owned(Monitor.start(ledger, log::recovered, fleet, admission, metrics));
 
     Upkeep upkeep = new Upkeep(config, ledger, log, this::clusterTimeMs);
     var repeating =

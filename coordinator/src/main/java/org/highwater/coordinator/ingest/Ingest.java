@@ -83,7 +83,10 @@ public final class Ingest implements Connection.Listener {
     this.censuses = censuses;
     this.clock = clock;
     this.metrics = metrics;
-    receivedBytes = metrics.counter("highwater.ingest.received.bytes");
+    receivedBytes =
+        Counter.builder("highwater.ingest.received.bytes")
+            .description("Received from switches")
+            .register(metrics);
   }
 
   public void setCatalog(Catalog next) {
@@ -206,7 +209,7 @@ public final class Ingest implements Connection.Listener {
       reason = "not_enrolled";
     }
     if (reason != null) {
-      metrics.counter("highwater.switches.refused", "reason", reason).increment();
+      refusals(metrics, reason).increment();
       connection.close();
     }
     return reason != null;
@@ -226,7 +229,7 @@ public final class Ingest implements Connection.Listener {
         takeControl(session, Messages.parseControl(message, Upstream.parser()));
       }
     } catch (BadFrameException e) {
-      metrics.counter("highwater.switches.refused", "reason", "bad_frame").increment();
+      refusals(metrics, "bad_frame").increment();
       throw e;
     }
   }
@@ -289,5 +292,12 @@ public final class Ingest implements Connection.Listener {
     if (session != null) {
       byDevice.remove(session.device, session);
     }
+  }
+
+  private static Counter refusals(MeterRegistry metrics, String reason) {
+    return Counter.builder("highwater.switches.refused")
+        .description("Connections of switches that were closed, by reason")
+        .tag("reason", reason)
+        .register(metrics);
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.merge;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -21,11 +22,17 @@ public final class ReportStore {
 
   public ReportStore(long byteLimit, MeterRegistry metrics) {
     this.byteLimit = byteLimit;
-    kept = metrics.counter("highwater.frames", "outcome", "kept");
-    repeated = metrics.counter("highwater.frames", "outcome", "repeated");
-    outOfWindow = metrics.counter("highwater.frames", "outcome", "out_of_window");
-    evicted = metrics.counter("highwater.epochs.evicted");
-    metrics.gauge("highwater.held.report.bytes", this, store -> store.bytes);
+    kept = frames(metrics, "kept");
+    repeated = frames(metrics, "repeated");
+    outOfWindow = frames(metrics, "out_of_window");
+    evicted =
+        Counter.builder("highwater.epochs.evicted")
+            .description(
+                "Epochs whose reports were dropped for lack of memory, ending their revisions")
+            .register(metrics);
+    Gauge.builder("highwater.held.report.bytes", this, store -> store.bytes)
+        .description("Reports held for merging and revising")
+        .register(metrics);
   }
 
   /** Forgets epochs before the first, and from now on takes only those in this range. */
@@ -67,5 +74,12 @@ public final class ReportStore {
   /** A view, by rising epoch. */
   public NavigableMap<Long, EpochReports> epochs() {
     return Collections.unmodifiableNavigableMap(epochs);
+  }
+
+  private static Counter frames(MeterRegistry metrics, String outcome) {
+    return Counter.builder("highwater.frames")
+        .description("Frames of reports, by what became of them")
+        .tag("outcome", outcome)
+        .register(metrics);
   }
 }

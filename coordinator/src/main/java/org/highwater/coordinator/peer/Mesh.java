@@ -85,10 +85,16 @@ public final class Mesh implements Connection.Listener {
     this.clock = clock;
     this.store = store;
     this.gossip = gossip;
-    forwardedBytes = metrics.counter("highwater.peer.sent.bytes", "kind", "forwarded");
-    repeatedBytes = metrics.counter("highwater.peer.sent.bytes", "kind", "repeated");
-    peersLost = metrics.counter("highwater.peers.lost");
-    stalls = metrics.counter("highwater.coordinator.stalls");
+    forwardedBytes = sentBytes(metrics, "forwarded");
+    repeatedBytes = sentBytes(metrics, "repeated");
+    peersLost =
+        Counter.builder("highwater.peers.lost")
+            .description("Times that another coordinator became unreachable")
+            .register(metrics);
+    stalls =
+        Counter.builder("highwater.coordinator.stalls")
+            .description("Times that this process was held up, as by a pause or a busy machine")
+            .register(metrics);
     tickedMs = clock.monotonicMs();
   }
 
@@ -332,5 +338,12 @@ public final class Mesh implements Connection.Listener {
     Identity identity = inbound.get(connection);
     Peer peer = identity == null ? null : peers.get(identity.name());
     return peer != null && peer.inbound == connection ? peer : null;
+  }
+
+  private static Counter sentBytes(MeterRegistry metrics, String kind) {
+    return Counter.builder("highwater.peer.sent.bytes")
+        .description("Reports sent to other coordinators, the first time or again")
+        .tag("kind", kind)
+        .register(metrics);
   }
 }

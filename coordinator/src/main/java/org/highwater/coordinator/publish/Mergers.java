@@ -71,10 +71,22 @@ public final class Mergers {
     this.clock = clock;
     this.clusterTimeMs = clusterTimeMs;
     this.random = random;
-    reports = metrics.counter("highwater.reports.merged");
-    damaged = metrics.counter("highwater.contributions.damaged");
-    failedProposals = metrics.counter("highwater.merge.proposals.failed");
-    mergeTime = metrics.timer("highwater.merge");
+    reports =
+        Counter.builder("highwater.reports.merged")
+            .description("Reports merged here")
+            .register(metrics);
+    damaged =
+        Counter.builder("highwater.contributions.damaged")
+            .description("Switches left out of a merge because their reports could not be read")
+            .register(metrics);
+    failedProposals =
+        Counter.builder("highwater.merge.proposals.failed")
+            .description("Merges that failed, or that the log did not decide")
+            .register(metrics);
+    mergeTime =
+        Timer.builder("highwater.merge")
+            .description("From starting a merge until its answers are proposed")
+            .register(metrics);
   }
 
   void noteBytes(int shard, long bytes) {

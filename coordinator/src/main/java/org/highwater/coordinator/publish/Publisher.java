@@ -1,5 +1,6 @@
 package org.highwater.coordinator.publish;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -155,7 +156,7 @@ public final class Publisher {
       String occasion =
           work.busy || now < work.restUntilMs ? null : occasion(work, held, awaited, now);
       if (occasion != null) {
-        metrics.counter("highwater.merges", "occasion", occasion).increment();
+        merges(metrics, occasion).increment();
         mergers.propose(work, wanted, held, catalog);
       }
     }
@@ -209,7 +210,7 @@ public final class Publisher {
       if (!wanted.isEmpty()
           && now - work.revisableSinceMs >= Cutoffs.whenRevisingMs(mesh.rank(work.shard))
           && mergers.hasIdleThreads()) {
-        metrics.counter("highwater.merges", "occasion", "revision").increment();
+        merges(metrics, "revision").increment();
         mergers.propose(work, wanted, held, catalog);
       }
     }
@@ -224,5 +225,12 @@ public final class Publisher {
       }
     }
     return wanted;
+  }
+
+  private static Counter merges(MeterRegistry metrics, String occasion) {
+    return Counter.builder("highwater.merges")
+        .description("Merges that were proposed, by what set them off")
+        .tag("occasion", occasion)
+        .register(metrics);
   }
 }

@@ -1,10 +1,12 @@
 package org.highwater.core.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -110,6 +112,22 @@ public final class AnswerJson {
     } catch (IOException e) {
       throw new IllegalArgumentException("an answer is not valid JSON", e);
     }
+  }
+
+  /** An answer that {@link #write} wrote, without its keys, which come last and are not read. */
+  public static Answer parseHead(byte[] json) {
+    ObjectNode head = JSON.createObjectNode();
+    try (JsonParser parser = JSON.createParser(json)) {
+      parser.nextToken();
+      for (String field; (field = parser.nextFieldName()) != null && !field.equals("keys"); ) {
+        parser.nextToken();
+        head.set(field, JSON.readTree(parser));
+      }
+    } catch (IOException e) {
+      throw new IllegalArgumentException("an answer is not valid JSON", e);
+    }
+    head.putArray("keys");
+    return parse(head);
   }
 
   public static Answer parse(JsonNode json) {

@@ -44,6 +44,11 @@ class AnswerJsonTest {
   void readsWhatItWrites() {
     for (Answer answer : List.of(answer(null, Long.MAX_VALUE, 0), answer("a\nb", null, 1.5))) {
       assertThat(AnswerJson.parse(AnswerJson.write(answer))).isEqualTo(answer);
+      assertThat(AnswerJson.parseHead(AnswerJson.write(answer)))
+          .usingRecursiveComparison()
+          .withEqualsForType(DeviceSet::equals, DeviceSet.class)
+          .ignoringFields("keys")
+          .isEqualTo(answer);
     }
   }
 

@@ -1,0 +1,70 @@
+package org.highwater.coordinator.monitor;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.highwater.coordinator.admit.Admission;
+import org.highwater.coordinator.catalog.Fleet;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.core.time.Epochs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the metrics about the service as a whole: its answers, its fleet and its budgets. They are
+ * worked out once an epoch, after the answers' deadline, so neither this nor a scrape delays those.
+ */
+public final class Monitor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+  private static final long POLL_MS = 250;
+
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "monitor"));
+  private long sampledEpoch;
+
+  private Monitor() {}
+
+  /**
+   * @param recovered false while the log is replayed, whose old answers are no news
+   */
+  public static Monitor start(
+      Ledger ledger,
+      BooleanSupplier recovered,
+      Fleet fleet,
+      Admission admission,
+      MeterRegistry metrics) {
+    AnswerMeters answers = new AnswerMeters(ledger, metrics);
+    ledger.onPublished(() -> answers.published(fleet.clusterTimeMs(), recovered.getAsBoolean()));
+    FleetMeters devices = new FleetMeters(metrics);
+    BudgetMeters budgets = new BudgetMeters(metrics);
+    Runnable sample =
+        () -> {
+          answers.sample();
+          devices.sample(fleet.devices(), fleet.peers());
+          budgets.sample(admission.capacity(ledger.catalog()));
+        };
+    Monitor monitor = new Monitor();
+    monitor.thread.scheduleWithFixedDelay(
+        () -> monitor.poll(fleet.clusterTimeMs(), sample), 0, POLL_MS, TimeUnit.MILLISECONDS);
+    return monitor;
+  }
+
+  private void poll(long nowMs, Runnable sample) {
+    long epoch = Epochs.at(nowMs - Epochs.DEADLINE_MS);
+    if (epoch != sampledEpoch) {
+      sampledEpoch = epoch;
+      try {
+        sample.run();
+      } catch (RuntimeException e) {
+        LOG.error("Could not work out this epoch's metrics", e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}
