@@ -19,6 +19,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.CensusCodec;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.frame.Frame;
@@ -264,6 +265,7 @@ public final class Ingest implements Connection.Listener {
       tuner.hearSwitch(message.getProgress());
     }
     if (message.hasCensus()) {
+      CensusCodec.check(message.getCensus());
       session.busy = message.getCensus().getRecords() >= BUSY_RECORDS;
       censuses.accept(
           message.getCensus().toBuilder()
@@ -281,8 +283,12 @@ public final class Ingest implements Connection.Listener {
       session.planVersion = Math.max(news ? 0 : session.planVersion, status.getPlanVersion());
       session.planBaseVersion = status.getPlanBaseVersion();
     }
-    if (news) {
+    // An answer may carry the whole plan, so a switch cannot have one for every status it sends.
+    if (news && session.heardMs - session.answeredMs >= HOME_INTERVAL_MS / 2) {
+      session.answeredMs = session.heardMs;
       speak(session, mesh.acknowledged(), session.heardMs);
+    } else if (news) {
+      session.dueMs = Math.min(session.dueMs, session.answeredMs + HOME_INTERVAL_MS / 2);
     }
   }
 

@@ -23,6 +23,7 @@ final class Session {
   long planBaseVersion;
   List<String> toldCoordinators = List.of();
   long tunedMs = Long.MIN_VALUE / 2;
+  long answeredMs = Long.MIN_VALUE / 2;
   boolean busy;
 
   /** The mesh's numbers for its frames that are not acknowledged yet. */

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.merge;
 
 import java.util.Arrays;
-import org.highwater.core.plan.Budgets;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.Seal;
 
@@ -32,7 +31,7 @@ public final class Contribution {
   long add(Frame frame) {
     int sequence = frame.sequence();
     boolean afterSeal = lastSequence >= 0 && sequence > lastSequence;
-    if (afterSeal || bytes > 2 * Budgets.SEND_BUFFER_BYTES) {
+    if (afterSeal) {
       return 0;
     }
     if (sequence >= covered.length) {
@@ -61,6 +60,11 @@ public final class Contribution {
 
   public int device() {
     return device;
+  }
+
+  /** What is held of this run and of the switch's later ones. */
+  long bytesOfRuns() {
+    return bytes + (other == null ? 0 : other.bytesOfRuns());
   }
 
   long incarnation() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.frame.Frame;
 
@@ -17,6 +18,8 @@ import org.highwater.wire.frame.Frame;
 public final class EpochReports {
   /** No switch restarts this often within an epoch. */
   private static final int MAX_RUNS = 4;
+
+  private static final int MAX_SWITCH_BYTES = 2 * Budgets.SEND_BUFFER_BYTES;
 
   /**
    * A frame, and the shards for which this copy of it counts.
@@ -41,7 +44,7 @@ public final class EpochReports {
   /** False if the frame brought nothing new. */
   public boolean add(Frame frame, boolean own) {
     Contribution from = contributionOf(frame.origin());
-    if (from == null) {
+    if (from == null || byDevice.get(from.device()).bytesOfRuns() > MAX_SWITCH_BYTES) {
       return false;
     }
     long completeBefore = from.completeShards();

@@ -14,6 +14,10 @@ import org.highwater.wire.frame.KeyLayout;
  */
 final class KeyTable {
   private static final int SHORT_KEY_BYTES = 7;
+
+  /** Sums stop here, and amounts are below it, so that none wraps around. */
+  private static final long MOST = 1L << 62;
+
   private static final long V4 = 1L << 56;
   private static final long V6 = 1L << 57;
   private static final long ODD = 0x9e3779b97f4a7c15L;
@@ -70,7 +74,7 @@ final class KeyTable {
     int cell = home(code);
     for (long found; (found = table[2 * cell]) != 0; cell = cell + 1 & mask) {
       if (found == code && (code > 0 || sameBytes(cell, bytes, at, length))) {
-        table[2 * cell + 1] += amount;
+        table[2 * cell + 1] = Math.min(table[2 * cell + 1] + amount, MOST);
         return;
       }
     }

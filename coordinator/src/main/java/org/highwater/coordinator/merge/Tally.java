@@ -94,7 +94,7 @@ final class Tally {
       long code = keys.code(bytes, at, length, v6);
       chunk.codes[kept] = code;
       chunk.positions[kept] = at;
-      chunk.numbers[kept] = source.varint() * quantum;
+      chunk.numbers[kept] = amount(source.varint(), quantum);
       touched += keys.touch(code);
       kept += parts == 1 || isOwn(Hashing.mix(code ^ seed, ~seed)) ? 1 : 0;
     }
@@ -103,6 +103,15 @@ final class Tally {
       keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
     }
     return read;
+  }
+
+  /** One that wrapped around would take from what other switches reported for the key. */
+  private static long amount(long count, long quantum) {
+    long amount = count * quantum;
+    if ((Math.multiplyHigh(count, quantum) | amount >>> 62) != 0) {
+      throw new BadFrameException("a report of 2^62 or more");
+    }
+    return amount;
   }
 
   private int mergePairs(ByteSource source, int most, boolean v6, int level, Chunk chunk) {

@@ -1,8 +1,6 @@
 package org.highwater.coordinator.report;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import org.highwater.coordinator.catalog.AnswerLog;
@@ -18,7 +16,6 @@ import org.highwater.coordinator.tune.Tuner;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.link.Connection;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PeerHeartbeat;
 
 /**
@@ -58,7 +55,7 @@ public final class ReportNode {
   private final AnswerLog log;
   private final Clock clock;
   private final Tuner tuner = new Tuner();
-  private final List<Census> newCensuses = new ArrayList<>();
+  private final CensusBacklog newCensuses = new CensusBacklog();
   private final ReportStore store;
   private final Mesh mesh;
   private final Roster roster;
@@ -137,6 +134,7 @@ public final class ReportNode {
       catalog = latest;
       mesh.setCatalog(catalog);
       ingest.setCatalog(catalog);
+      tuner.setPlan(catalog.plan());
       if (first) {
         settle();
       }
@@ -149,8 +147,8 @@ public final class ReportNode {
       long now = mesh.clusterTimeMs();
       ingest.setTuning(tuner.tuning(now));
       ingest.describe(heartbeat);
-      heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllCensus(newCensuses);
-      newCensuses.clear();
+      heartbeat.setProgress(tuner.ownSums(Epochs.at(now)));
+      newCensuses.moveTo(heartbeat);
       roster.hear(name, heartbeat.build());
     }
     mesh.sendHeartbeats(heartbeat);

@@ -1,10 +1,13 @@
 package org.highwater.coordinator.tune;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
@@ -20,7 +23,6 @@ import org.highwater.wire.message.Tuning;
  */
 public final class Tuner {
   private static final int EPOCHS_KEPT = 3;
-  private static final int MAX_MEASUREMENTS = 20_000;
 
   /** Early in an epoch, traffic is scaled up to a guess as if this much of it had passed. */
   private static final int LEAST_ELAPSED_MS = 250;
@@ -41,7 +43,7 @@ public final class Tuner {
     }
   }
 
-  private static final class Volumes {
+  private final class Volumes {
     final Volume bytes = new Volume();
     final Volume packets = new Volume();
     final Long2ObjectAVLTreeMap<Volume> measurements = new Long2ObjectAVLTreeMap<>();
@@ -53,7 +55,7 @@ public final class Tuner {
           progress.getMeasurements(),
           (id, more, oneSwitch) -> {
             Volume volume = measurements.get(id);
-            if (volume == null && measurements.size() < MAX_MEASUREMENTS) {
+            if (volume == null && planned.contains(id)) {
               volume = new Volume();
               measurements.put(id, volume);
             }
@@ -66,9 +68,16 @@ public final class Tuner {
 
   private final NavigableMap<Long, Volumes> own = new TreeMap<>();
   private final Map<String, Progress> peers = new HashMap<>();
+  private final LongSet planned = new LongOpenHashSet();
   private Volumes network = new Volumes();
   private Volumes lastEpoch = new Volumes();
   private long epoch;
+
+  /** Other measurements are ignored, or one switch could swell what every switch is sent. */
+  public void setPlan(Plan plan) {
+    planned.clear();
+    plan.queries().forEach(query -> planned.add(query.measurement().id()));
+  }
 
   public void hearSwitch(Progress progress) {
     if (Math.abs(progress.getEpoch() - epoch) < EPOCHS_KEPT) {

@@ -15,6 +15,20 @@ public final class CensusCodec {
 
   private CensusCodec() {}
 
+  /** Refuses negative figures, which admission would set against other switches' traffic. */
+  public static void check(Census census) {
+    long signs = census.getRecords() | census.getPackets() | census.getBytes();
+    signs |= census.getFlows() | census.getAddressPairs() | census.getSamplingRate();
+    signs |= census.getCountersPeak() | census.getCountersNeeded() | census.getThrottled();
+    signs |= census.getReportBytes() | census.getSampledPairs();
+    for (int at = 0; at + RECORD_WORDS <= census.getSampleCount(); at += RECORD_WORDS) {
+      signs |= census.getSample(at + 5) | census.getSample(at + 6);
+    }
+    if (signs < 0) {
+      throw new BadFrameException("a census with a negative figure");
+    }
+  }
+
   public static SwitchCensus decode(Census census) {
     List<SampledRecord> sample = new ArrayList<>();
     for (int at = 0; at + RECORD_WORDS <= census.getSampleCount(); at += RECORD_WORDS) {

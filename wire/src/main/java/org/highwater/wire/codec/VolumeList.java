@@ -25,6 +25,9 @@ public final class VolumeList {
     ByteSource source = new ByteSource(list.toByteArray());
     for (long measurement = 0; source.remaining() > 0; ) {
       measurement += source.varint();
+      if (measurement < 0) {
+        throw new BadFrameException("a measurement's id is too large");
+      }
       visitor.entry(measurement, source.oneByte(), source.oneByte());
     }
   }

@@ -2,6 +2,7 @@ package org.highwater.wire.frame;
 
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
 
@@ -46,7 +47,11 @@ public final class Block {
     if (section.remaining() == 0) {
       return false;
     }
-    measurement = section.varint() * Measurement.SHARDS + shard;
+    long index = section.varint();
+    if (index >= Long.MAX_VALUE / Measurement.SHARDS) {
+      throw new BadFrameException("a measurement's id is too large");
+    }
+    measurement = index * Measurement.SHARDS + shard;
     int length = section.varintUpTo(Messages.MAX_UPSTREAM_BYTES);
     int start = section.skip(length);
     body.reset(section.array(), start, start + length);

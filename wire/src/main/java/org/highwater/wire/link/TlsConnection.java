@@ -127,6 +127,13 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
               .writeBytes(message));
     }
     channel.flush();
+    // A server cannot keep everything for a client that talks but never reads.
+    if (channel.parent() != null
+        && channel.isOpen()
+        && channel.bytesBeforeWritable() > Messages.MAX_BYTES) {
+      LOG.warn("Closing the connection with {}: it does not read", channel.remoteAddress());
+      close();
+    }
   }
 
   @Override

@@ -1,0 +1,31 @@
+package org.highwater.coordinator.report;
+
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.PeerHeartbeat;
+
+/**
+ * Censuses that wait for a heartbeat: the latest of each switch. However many switches send, a
+ * heartbeat stays far below the size at which a peer would hang up.
+ */
+final class CensusBacklog {
+  private static final int BYTES_PER_HEARTBEAT = 1 << 20;
+
+  private final Map<Integer, Census> waiting = new LinkedHashMap<>();
+
+  void add(Census census) {
+    waiting.put(census.getDevice(), census);
+  }
+
+  void moveTo(PeerHeartbeat.Builder heartbeat) {
+    Iterator<Census> oldestFirst = waiting.values().iterator();
+    for (int bytes = 0; bytes < BYTES_PER_HEARTBEAT && oldestFirst.hasNext(); ) {
+      Census census = oldestFirst.next();
+      oldestFirst.remove();
+      heartbeat.addCensus(census);
+      bytes += census.getSerializedSize();
+    }
+  }
+}
