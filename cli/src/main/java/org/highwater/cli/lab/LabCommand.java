@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
       HealCommand.class,
       FleetCommand.class,
       GenerateCommand.class,
+      ChaosCommand.class,
+      CheckCommand.class,
       BenchCommand.class,
       CompareCommand.class,
     })

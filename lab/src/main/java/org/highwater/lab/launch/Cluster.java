@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.lab.traffic.Workload;
 
 /**
@@ -19,6 +21,7 @@ import org.highwater.lab.traffic.Workload;
 public final class Cluster implements AutoCloseable {
   private final LabDirectory directory;
   private final ProcessTable table;
+  private final Set<Integer> throttled = ConcurrentHashMap.newKeySet();
   private volatile ClusterFile file;
 
   private Cluster(LabDirectory directory, ClusterFile file) {
@@ -184,9 +187,21 @@ public final class Cluster implements AutoCloseable {
   /** Cuts two groups off from each other only. */
   public void cut(Collection<String> side, Collection<String> otherSide, boolean oneWay)
       throws IOException {
-    network()
-        .orElseThrow(() -> new IOException(directory() + ": a cut needs 'lab up --isolate'"))
-        .cut(addresses(side), addresses(otherSide), oneWay);
+    isolatedNetwork().cut(addresses(side), addresses(otherSide), oneWay);
+  }
+
+  /** Drops this share of the packets between these processes and the rest, until a heal. */
+  public void losePackets(Collection<String> side, int percent) throws IOException {
+    List<String> rest =
+        processes().stream().map(LabProcess::name).filter(name -> !side.contains(name)).toList();
+    isolatedNetwork().lose(addresses(side), addresses(rest), percent);
+  }
+
+  /** Slows the link to a process, for its clients too, until this object heals it. */
+  public void throttle(String name, int kilobitsPerSecond) throws IOException {
+    int index = processes().indexOf(process(name));
+    isolatedNetwork().throttle(index, kilobitsPerSecond);
+    throttled.add(index);
   }
 
   /** Ends every cut. */
@@ -194,6 +209,10 @@ public final class Cluster implements AutoCloseable {
     Optional<IsolatedNetwork> network = network();
     if (network.isPresent()) {
       network.get().heal();
+      for (int index : throttled) {
+        network.get().unthrottle(index);
+      }
+      throttled.clear();
     }
   }
 
@@ -211,6 +230,11 @@ public final class Cluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     down(directory());
+  }
+
+  private IsolatedNetwork isolatedNetwork() throws IOException {
+    return network()
+        .orElseThrow(() -> new IOException(directory() + ": a cut needs 'lab up --isolate'"));
   }
 
   private Optional<IsolatedNetwork> network() {

@@ -96,6 +96,24 @@ final class IsolatedNetwork {
     rules(drop(side, rest) + (oneWay ? "" : drop(rest, side)));
   }
 
+  /** Drops this share of the packets between two groups, at random, until {@link #heal}. */
+  void lose(Collection<String> side, Collection<String> rest, int percent) throws IOException {
+    String some = " numgen random mod 100 < " + percent + " drop\n";
+    rules((drop(side, rest) + drop(rest, side)).replace(" drop\n", some));
+  }
+
+  /** Queues what is sent to the process at this position, for up to a second. */
+  void throttle(int index, int kilobitsPerSecond) throws IOException {
+    inside(
+        router,
+        "%s qdisc replace dev p%d root tbf rate %dkbit burst 32k latency 1s\n"
+            .formatted(tc(), index, kilobitsPerSecond));
+  }
+
+  void unthrottle(int index) throws IOException {
+    inside(router, "%s qdisc del dev p%d root\n".formatted(tc(), index));
+  }
+
   void heal() throws IOException {
     rules(
         """
@@ -163,6 +181,10 @@ final class IsolatedNetwork {
 
   private static String ip() throws IOException {
     return Programs.locate("ip").orElseThrow(() -> new IOException("isolation needs iproute2"));
+  }
+
+  private static String tc() throws IOException {
+    return Programs.locate("tc").orElseThrow(() -> new IOException("a slow link needs tc"));
   }
 
   private static String nft() throws IOException {

@@ -13,10 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Runs the system's programs to their end. */
-final class Programs {
+public final class Programs {
   private Programs() {}
 
-  static boolean isInstalled(String name) {
+  public static boolean isInstalled(String name) {
     return locate(name).isPresent();
   }
 
@@ -33,7 +33,7 @@ final class Programs {
   /**
    * @throws IOException with the program's first line of complaint, if it fails
    */
-  static void run(String input, String... command) throws IOException {
+  public static void run(String input, String... command) throws IOException {
     Path inputFile = Files.createTempFile("highwater", ".in");
     try {
       Files.writeString(inputFile, input);

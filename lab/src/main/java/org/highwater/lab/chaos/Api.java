@@ -1,0 +1,150 @@
+package org.highwater.lab.chaos;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.highwater.lab.history.AnswerName;
+import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.RecordFiles;
+import org.highwater.lab.history.Recording;
+
+/** Plain HTTP to one named coordinator, with no retries of its own and every call recorded. */
+final class Api {
+  private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  private final Target target;
+  private final Recording recording;
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE).build();
+
+  Api(Target target, Recording recording) {
+    this.target = target;
+    this.recording = recording;
+  }
+
+  /** The query's name is its idempotency key. */
+  Call submit(String coordinator, JsonNode query) throws InterruptedException {
+    String name = query.path("name").asText();
+    HttpRequest.Builder request =
+        post(coordinator, query.toString()).header("Idempotency-Key", name);
+    return call(Ask.SUBMIT, coordinator, name, query, request, Api::parse);
+  }
+
+  Call cancel(String coordinator, String id) throws InterruptedException {
+    HttpRequest.Builder request = request(coordinator, "/v1/queries/" + id).DELETE();
+    return call(Ask.CANCEL, coordinator, id, null, request, Api::parse);
+  }
+
+  void list(String coordinator) throws InterruptedException {
+    call(Ask.LIST, coordinator, "", null, request(coordinator, "/v1/queries"), Api::trimList);
+  }
+
+  void read(String coordinator, AnswerName name) throws InterruptedException {
+    call(
+        Ask.READ,
+        coordinator,
+        name.toString(),
+        null,
+        request(coordinator, "/v1/queries/" + name),
+        text -> RecordFiles.JSON.getNodeFactory().numberNode(recording.keep(text.strip())));
+  }
+
+  void devices(String coordinator) throws InterruptedException {
+    call(Ask.DEVICES, coordinator, "", null, request(coordinator, "/v1/devices"), Api::peaks);
+  }
+
+  boolean isReady(String coordinator) throws InterruptedException {
+    return call(Ask.READY, coordinator, "", null, anonymous(coordinator, "/readyz"), Api::parse)
+            .status()
+        == 200;
+  }
+
+  void misbehave(String coordinator) throws InterruptedException {
+    call(Ask.NO_TOKEN, coordinator, "", null, anonymous(coordinator, "/v1/queries"), Api::parse);
+    call(Ask.MALFORMED, coordinator, "", null, post(coordinator, "{\"epsilon\": 2}"), Api::parse);
+  }
+
+  /** Only aims a fault, and so is not recorded. */
+  Optional<String> leader(String coordinator) throws InterruptedException {
+    try {
+      HttpRequest request = request(coordinator, "/v1/status").build();
+      String status = http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+      return Optional.ofNullable(parse(status).path("leader").textValue());
+    } catch (IOException unreachable) {
+      return Optional.empty();
+    }
+  }
+
+  /** Text that is not JSON is kept as a string, for the checker to object to. */
+  static JsonNode parse(String text) {
+    try {
+      return RecordFiles.JSON.readValue(text, JsonNode.class);
+    } catch (IOException notJson) {
+      return RecordFiles.JSON.getNodeFactory().textNode(text);
+    }
+  }
+
+  private Call call(
+      Ask ask,
+      String coordinator,
+      String subject,
+      JsonNode sent,
+      HttpRequest.Builder request,
+      Function<String, JsonNode> success)
+      throws InterruptedException {
+    long sentMs = System.currentTimeMillis();
+    Call call;
+    try {
+      HttpResponse<String> response =
+          http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      long receivedMs = System.currentTimeMillis();
+      int status = response.statusCode();
+      JsonNode reply = status < 300 ? success.apply(response.body()) : parse(response.body());
+      call = new Call(ask, coordinator, subject, sent, sentMs, receivedMs, status, reply);
+    } catch (IOException noReply) {
+      call = new Call(ask, coordinator, subject, sent, sentMs, System.currentTimeMillis(), 0, null);
+    }
+    recording.add(call);
+    return call;
+  }
+
+  private HttpRequest.Builder post(String coordinator, String body) {
+    return request(coordinator, "/v1/queries")
+        .header("Content-Type", "application/json")
+        .POST(HttpRequest.BodyPublishers.ofString(body));
+  }
+
+  private HttpRequest.Builder request(String coordinator, String path) {
+    return anonymous(coordinator, path).header("Authorization", "Bearer " + target.token());
+  }
+
+  private HttpRequest.Builder anonymous(String coordinator, String path) {
+    return HttpRequest.newBuilder(target.apis().get(coordinator).resolve(path)).timeout(PATIENCE);
+  }
+
+  private static JsonNode trimList(String text) {
+    JsonNode list = parse(text);
+    for (JsonNode query : list.path("queries")) {
+      ((ObjectNode) query).retain("id", "name", "first_epoch", "last_epoch");
+    }
+    return list;
+  }
+
+  private static JsonNode peaks(String text) {
+    JsonNode devices = parse(text).path("devices");
+    ObjectNode peaks = RecordFiles.JSON.createObjectNode();
+    for (String field : List.of("counters_peak", "upstream_bits_per_second_peak")) {
+      peaks.put(
+          field, devices.findValues(field).stream().mapToLong(JsonNode::asLong).max().orElse(0));
+    }
+    return peaks;
+  }
+}

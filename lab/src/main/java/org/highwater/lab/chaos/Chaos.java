@@ -1,0 +1,127 @@
+package org.highwater.lab.chaos;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.RecordFiles;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.traffic.Event;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * Starts a cluster, breaks it again and again under the standard mix, and records what its clients
+ * see. The seed fixes the traffic, the order of the faults, their moments in the epoch and their
+ * lengths; who leads at the time is up to the cluster.
+ *
+ * @param kinds dealt like a deck of cards, so that each comes once before any comes twice
+ */
+public record Chaos(
+    Path directory,
+    long seed,
+    int coordinators,
+    Workload traffic,
+    int switchesPerProcess,
+    int queries,
+    List<FaultKind> kinds,
+    int faults,
+    boolean isolate) {
+
+  private static final int STORM_EVERY_EPOCHS = 12;
+  private static final int STORM_EPOCHS = 4;
+  private static final int EPOCHS_PER_FAULT = 6;
+
+  public Chaos {
+    if (coordinators < 3) {
+      throw new IllegalArgumentException("faults need at least 3 coordinators");
+    }
+    for (FaultKind kind : kinds) {
+      if (!kind.isPossible(isolate)) {
+        throw new IllegalArgumentException(kind + " needs --isolate, as root");
+      }
+    }
+  }
+
+  /** Leaves nothing running. The logs stay in the directory, beside the record. */
+  public RecordFiles run(Consumer<String> progress) throws IOException, InterruptedException {
+    Workload workload = withStorms();
+    RecordFiles files = new RecordFiles(directory.resolve("record"));
+    LabSpec spec =
+        new LabSpec(directory, new SwitchTraffic.Generated(workload))
+            .coordinators(coordinators)
+            .switchesPerProcess(switchesPerProcess)
+            .isolate(isolate)
+            .progress(progress);
+    try (Cluster cluster = Cluster.up(spec);
+        Disks disks = new Disks(cluster);
+        Clients clients =
+            new Clients(Target.read(directory.resolve("cluster.json")), workload, queries, files)) {
+      Thread cleaner = new Thread(() -> abandon(cluster, disks));
+      Runtime.getRuntime().addShutdownHook(cleaner);
+      // Admission sizes its envelopes by recent traffic, so it is shown a whole epoch first.
+      sleepUntilClose(2);
+      clients.start();
+      sleepUntilClose(3);
+      inject(cluster, disks, clients, files, progress);
+      sleepUntilClose(2);
+      clients.finish(seed);
+      Runtime.getRuntime().removeShutdownHook(cleaner);
+    }
+    return files;
+  }
+
+  private void inject(
+      Cluster cluster, Disks disks, Clients clients, RecordFiles files, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Random random = new Random(seed);
+    List<FaultKind> deck = new ArrayList<>();
+    for (int number = 1; number <= faults; number++) {
+      if (deck.isEmpty()) {
+        deck.addAll(kinds);
+        Collections.shuffle(deck, random);
+      }
+      FaultKind kind = deck.remove(0);
+      progress.accept("%s fault %d of %d: %s".formatted(Instant.now(), number, faults, kind));
+      Stage stage = new Stage(cluster, disks, clients, files, number, kind, random.nextLong());
+      kind.inject(stage);
+      if (!stage.awaitRecovery()) {
+        progress.accept("the cluster did not recover; no more faults");
+        return;
+      }
+      // Two faults in one epoch would excuse more than either does.
+      sleepUntilClose(1);
+      Thread.sleep(500);
+    }
+  }
+
+  /** A third of the epochs, and so of the faults, fall in a storm. */
+  private Workload withStorms() {
+    Workload workload = traffic;
+    long first = Epochs.at(System.currentTimeMillis()) + STORM_EVERY_EPOCHS;
+    for (int after = 0; after < faults * EPOCHS_PER_FAULT; after += STORM_EVERY_EPOCHS) {
+      workload = workload.with(new Event(Event.Kind.STORM_UP, first + after, STORM_EPOCHS));
+    }
+    return workload;
+  }
+
+  private static void sleepUntilClose(int closes) throws InterruptedException {
+    long nowMs = System.currentTimeMillis();
+    Thread.sleep(Epochs.startMs(Epochs.at(nowMs) + closes) - nowMs);
+  }
+
+  private static void abandon(Cluster cluster, Disks disks) {
+    try (cluster) {
+      disks.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package org.highwater.lab.chaos;
+
+import static org.highwater.lab.chaos.ProcessFaults.killAnd;
+import static org.highwater.lab.chaos.ProcessFaults.names;
+
+import java.io.IOException;
+import java.util.List;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.Fault.Forgetful;
+
+/** Coordinators that return with less than they had, or cannot write. */
+final class DiskFaults {
+  private DiskFaults() {}
+
+  static void empty(Stage stage) throws IOException, InterruptedException {
+    List<String> victim = stage.anyCoordinator();
+    killAnd(stage, victim, () -> stage.disks.empty(victim.get(0)));
+  }
+
+  static void torn(Stage stage) throws IOException, InterruptedException {
+    List<String> victim = stage.anyCoordinator();
+    killAnd(stage, victim, () -> stage.disks.tear(victim.get(0), stage.random));
+  }
+
+  static void corrupt(Stage stage) throws IOException, InterruptedException {
+    List<String> victim = stage.anyCoordinator();
+    killAnd(stage, victim, () -> stage.disks.corrupt(victim.get(0), stage.random));
+  }
+
+  static void old(Stage stage) throws IOException, InterruptedException {
+    List<String> victim = stage.anyCoordinator();
+    copy(stage, victim.get(0));
+    Thread.sleep(Epochs.LENGTH_MS);
+    killAnd(stage, victim, () -> stage.disks.restoreCopy(victim.get(0)));
+  }
+
+  /**
+   * The trap for a replicated log. A bare majority acknowledges some queries. One of it forgets
+   * them and the rest of it goes away, so that those who remain are a majority that knows nothing.
+   */
+  static void forgetWhileAway(Stage stage, boolean empty) throws IOException, InterruptedException {
+    List<String> order = stage.leaderFirst();
+    int spare = (order.size() - 1) / 2;
+    List<String> current = order.subList(0, spare);
+    String forgetful = order.get(spare);
+    List<String> behind = order.subList(spare + 1, order.size());
+    if (!empty) {
+      copy(stage, forgetful);
+    }
+    stage.impair(
+        behind,
+        Forgetful.NO,
+        () -> {
+          stage.cluster.kill(names(behind));
+          Thread.sleep(Epochs.LENGTH_MS);
+          killAnd(
+              stage,
+              current,
+              () ->
+                  stage.impair(
+                      List.of(forgetful),
+                      Forgetful.NO,
+                      () -> {
+                        stage.cluster.kill(forgetful);
+                        if (empty) {
+                          stage.disks.empty(forgetful);
+                        } else {
+                          stage.disks.restoreCopy(forgetful);
+                        }
+                        stage.cluster.restart(names(stage.others(order, current)));
+                        Thread.sleep(15_000);
+                      }));
+        });
+  }
+
+  static void full(Stage stage) throws IOException, InterruptedException {
+    String victim = onOwnVolume(stage);
+    stage.impair(
+        List.of(victim),
+        Forgetful.NO,
+        () -> {
+          stage.disks.fill(victim);
+          Thread.sleep(15_000);
+          stage.disks.makeRoom(victim);
+        });
+  }
+
+  static void stalled(Stage stage) throws IOException, InterruptedException {
+    String victim = onOwnVolume(stage);
+    stage.impair(
+        List.of(victim),
+        Forgetful.NO,
+        () -> {
+          stage.disks.freeze(victim);
+          Thread.sleep(stage.between(4_000, 8_000));
+          stage.disks.thaw(victim);
+        });
+  }
+
+  /** The leader if it has a volume already, since the restart that gives it one deposes it. */
+  private static String onOwnVolume(Stage stage) throws IOException, InterruptedException {
+    String victim = stage.leader().get(0);
+    if (!stage.disks.hasOwnVolume(victim)) {
+      killAnd(stage, List.of(victim), () -> stage.disks.giveOwnVolume(victim));
+      stage.awaitRecovery();
+    }
+    stage.aim();
+    return victim;
+  }
+
+  private static void copy(Stage stage, String victim) throws IOException, InterruptedException {
+    stage.impair(
+        List.of(victim),
+        Forgetful.NO,
+        () -> {
+          stage.cluster.pause(victim);
+          stage.disks.copy(victim);
+          stage.cluster.resume(victim);
+        });
+    stage.awaitRecovery();
+  }
+}

@@ -1,0 +1,149 @@
+package org.highwater.lab.chaos;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.highwater.core.json.QueryJson;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.mix.StandardMix;
+
+/**
+ * Submits the standard mix and churns it. Each request is retried at the next coordinator until its
+ * outcome is known, and then repeated once more, as by a client whose reply was lost.
+ */
+final class Operators {
+  private static final int CLIENTS = 8;
+  private static final int GREEDY_EVERY = 20;
+
+  /** Exact counts of every flow: no budget has room for it. */
+  private static final String GREEDY =
+      """
+      {"key": ["src_ip", "src_port"], "measure": {"distinct": ["dst_ip", "dst_port"]},
+       "threshold": {"absolute": 20}, "epsilon": 0.001}""";
+
+  private final Api api;
+  private final List<String> coordinators;
+  private final StandardMix mix;
+  private final String prefix = Long.toString(System.currentTimeMillis(), 36);
+  private final AtomicLong serial = new AtomicLong();
+  private final Map<Integer, String> seats = new ConcurrentHashMap<>();
+  private final Set<String> standing = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastEpoch = new AtomicLong();
+  private final ExecutorService clients = Executors.newFixedThreadPool(CLIENTS);
+  private final Semaphore free = new Semaphore(CLIENTS);
+  private long step;
+
+  private interface Request {
+    Call send(String coordinator) throws InterruptedException;
+  }
+
+  private interface Errand {
+    void run() throws InterruptedException;
+  }
+
+  Operators(Api api, List<String> coordinators, StandardMix mix) {
+    this.api = api;
+    this.coordinators = coordinators;
+    this.mix = mix;
+  }
+
+  void submitAll(Duration limit) throws InterruptedException {
+    runAll(mix.initial().stream().<Errand>map(entry -> () -> seat(entry)).toList(), limit);
+  }
+
+  /** One arrival and one cancel, unless every client is still waiting for an earlier one. */
+  void churn() {
+    if (mix.canChurn() && free.tryAcquire()) {
+      StandardMix.Entry arrival = mix.arrival(step++);
+      boolean greedy = step % GREEDY_EVERY == 1;
+      clients.submit(
+          () -> {
+            seat(arrival);
+            if (greedy) {
+              submit((ObjectNode) Api.parse(GREEDY));
+            }
+            free.release();
+            return null;
+          });
+    }
+  }
+
+  /** Returns the last epoch that any query has. */
+  long cancelAll(Duration limit) throws InterruptedException {
+    if (free.tryAcquire(CLIENTS, limit.toMillis(), TimeUnit.MILLISECONDS)) {
+      runAll(standing.stream().<Errand>map(id -> () -> cancel(id)).toList(), limit);
+    }
+    return lastEpoch.get();
+  }
+
+  void stop() throws InterruptedException {
+    clients.shutdownNow();
+    clients.awaitTermination(10, TimeUnit.SECONDS);
+  }
+
+  private void seat(StandardMix.Entry entry) throws InterruptedException {
+    String leaving = seats.remove(entry.seat());
+    if (leaving != null) {
+      cancel(leaving);
+    }
+    submit(QueryJson.write(entry.query())).ifPresent(id -> seats.put(entry.seat(), id));
+  }
+
+  private Optional<String> submit(ObjectNode query) throws InterruptedException {
+    query.put(
+        "name",
+        query.path("name").asText("greedy") + "." + prefix + "." + serial.incrementAndGet());
+    Call call = settle(coordinator -> api.submit(coordinator, query));
+    if (call.status() != 201) {
+      return Optional.empty();
+    }
+    String id = call.reply().path("id").asText();
+    standing.add(id);
+    return Optional.of(id);
+  }
+
+  private void cancel(String id) throws InterruptedException {
+    Call call = settle(coordinator -> api.cancel(coordinator, id));
+    standing.remove(id);
+    lastEpoch.accumulateAndGet(call.reply().path("last_epoch").asLong(), Math::max);
+  }
+
+  private Call settle(Request request) throws InterruptedException {
+    int next = ThreadLocalRandom.current().nextInt(coordinators.size());
+    while (true) {
+      Call call = request.send(coordinators.get(next++ % coordinators.size()));
+      if (call.status() != 0 && call.status() < 500) {
+        // A refusal is not repeated: it may rightly be admitted a moment later.
+        if (call.status() < 300) {
+          request.send(coordinators.get(next % coordinators.size()));
+        }
+        return call;
+      }
+      Thread.sleep(100);
+    }
+  }
+
+  private void runAll(List<Errand> errands, Duration limit) throws InterruptedException {
+    List<Callable<Void>> tasks = new ArrayList<>();
+    for (Errand errand : errands) {
+      tasks.add(
+          () -> {
+            errand.run();
+            return null;
+          });
+    }
+    clients.invokeAll(tasks, limit.toMillis(), TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,82 @@
+package org.highwater.lab.history;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+
+/** One thing that a client did or saw. All times are Unix milliseconds on the client's clock. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
+@JsonSubTypes({
+  @JsonSubTypes.Type(Entry.Call.class),
+  @JsonSubTypes.Type(Entry.Sighting.class),
+  @JsonSubTypes.Type(Entry.Heartbeat.class),
+  @JsonSubTypes.Type(Entry.Body.class),
+  @JsonSubTypes.Type(Entry.Crash.class),
+  @JsonSubTypes.Type(Entry.Load.class)
+})
+public sealed interface Entry {
+  /** What a request was for, and the statuses that the contract allows it besides 503. */
+  enum Ask {
+    SUBMIT(201, 422),
+    CANCEL(200, 404),
+    LIST(200),
+    READ(200, 404, 410),
+    FOLLOW(200),
+    DEVICES(200),
+    READY(200),
+    MALFORMED(400),
+    NO_TOKEN(401);
+
+    private final List<Integer> allowed;
+
+    Ask(Integer... allowed) {
+      this.allowed = List.of(allowed);
+    }
+
+    boolean allows(int status) {
+      return status == 503 || allowed.contains(status);
+    }
+  }
+
+  /**
+   * A request and its reply.
+   *
+   * @param subject a submission's name, which is its idempotency key too; a cancelled query's id;
+   *     the {@link AnswerName} that was read; or the reader that follows a stream
+   * @param request a submission's query
+   * @param status 0 if no reply came
+   * @param reply for an answer, its digest; for a list, only the fields that are checked
+   */
+  record Call(
+      Ask ask,
+      String coordinator,
+      String subject,
+      JsonNode request,
+      long sentMs,
+      long receivedMs,
+      int status,
+      JsonNode reply)
+      implements Entry {}
+
+  /**
+   * An event of a stream.
+   *
+   * @param reader one client, through all its connections. The one that stays with a coordinator,
+   *     and whose waits are measured, has that coordinator's name
+   */
+  record Sighting(String reader, String coordinator, long atMs, String eventId, long digest)
+      implements Entry {}
+
+  /** A comment line, as the reader that stays with this coordinator saw it. */
+  record Heartbeat(String coordinator, long atMs) implements Entry {}
+
+  /** An answer's text, kept once however often it is read. */
+  record Body(long digest, String text) implements Entry {}
+
+  /** A process had ended, though no fault ended it. */
+  record Crash(String process, long atMs) implements Entry {}
+
+  /** The load average of the clients' machine. It excuses nothing, but helps to explain. */
+  record Load(long atMs, double average) implements Entry {}
+}

@@ -1,0 +1,178 @@
+package org.highwater.lab.history;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Body;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.Entry.Crash;
+import org.highwater.lab.history.Entry.Heartbeat;
+import org.highwater.lab.history.Entry.Load;
+import org.highwater.lab.history.Entry.Sighting;
+
+/** A record, sorted for the checks. It passes no judgement itself. */
+final class History {
+  /** Answers and revisions that would be due later than this before the end are not demanded. */
+  private static final long LAST_WAIT_MS = Epochs.DEADLINE_MS;
+
+  final Run run;
+  final List<Fault> faults;
+  final Map<String, Saved> queries = new LinkedHashMap<>();
+  final Map<String, List<Sighting>> streams = new TreeMap<>();
+  final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
+  final List<Crash> crashes = new ArrayList<>();
+  final List<Load> loads = new ArrayList<>();
+  final List<String> unreadable = new ArrayList<>();
+
+  /** Every text that was read under each name. There should be one. */
+  final Map<AnswerName, List<Published>> texts = new LinkedHashMap<>();
+
+  private final Map<Long, Published> byDigest = new HashMap<>();
+  private final Map<Ask, List<Call>> calls = new EnumMap<>(Ask.class);
+
+  History(RecordFiles files) throws IOException {
+    run = files.readRun();
+    faults = files.readFaults();
+    files.readEntries(this::take);
+    calls.values().forEach(list -> list.sort(Comparator.comparingLong(Call::sentMs)));
+    timeAnswers();
+    findQueries();
+  }
+
+  /** In the order in which they were sent. */
+  List<Call> calls(Ask ask) {
+    return calls.getOrDefault(ask, List.of());
+  }
+
+  Map<String, List<Call>> attempts(Ask ask) {
+    return calls(ask).stream()
+        .collect(Collectors.groupingBy(Call::subject, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /** Null if it was never read. */
+  Published answer(AnswerName name) {
+    List<Published> read = texts.get(name);
+    return read == null ? null : read.get(0);
+  }
+
+  /** Null if the text was no answer. */
+  Published answer(long digest) {
+    return byDigest.get(digest);
+  }
+
+  /** Every text of every revision of the acknowledged queries. */
+  Stream<Published> answers() {
+    return texts.values().stream()
+        .flatMap(List::stream)
+        .filter(answer -> queries.containsKey(answer.name.query()));
+  }
+
+  /** The revisions 0 that are owed, by epoch. */
+  NavigableMap<Long, List<AnswerName>> due() {
+    NavigableMap<Long, List<AnswerName>> due = new TreeMap<>();
+    for (Saved query : queries.values()) {
+      for (long e = query.firstEpoch(); e <= Math.min(query.lastEpoch(), lastEpoch()); e++) {
+        due.computeIfAbsent(e, none -> new ArrayList<>()).add(new AnswerName(query.id(), e, 0));
+      }
+    }
+    return due;
+  }
+
+  long lastEpoch() {
+    return Epochs.at(run.endMs() - LAST_WAIT_MS) - 1;
+  }
+
+  static Optional<Call> firstReply(List<Call> attempts, int status) {
+    return attempts.stream()
+        .filter(call -> call.status() == status)
+        .min(Comparator.comparingLong(Call::receivedMs));
+  }
+
+  private void take(Entry entry) {
+    if (entry instanceof Call call) {
+      calls.computeIfAbsent(call.ask(), none -> new ArrayList<>()).add(call);
+    } else if (entry instanceof Sighting seen) {
+      streams
+          .computeIfAbsent(seen.reader(), none -> new ArrayList<>())
+          .add(
+              new Sighting(
+                  seen.reader().intern(),
+                  seen.coordinator().intern(),
+                  seen.atMs(),
+                  seen.eventId().intern(),
+                  seen.digest()));
+    } else if (entry instanceof Heartbeat beat) {
+      heartbeats.computeIfAbsent(beat.coordinator(), none -> new TreeSet<>()).add(beat.atMs());
+    } else if (entry instanceof Body body) {
+      take(body);
+    } else if (entry instanceof Crash crash) {
+      crashes.add(crash);
+    } else if (entry instanceof Load load) {
+      loads.add(load);
+    }
+  }
+
+  private void take(Body body) {
+    try {
+      Published answer = new Published(body);
+      byDigest.put(body.digest(), answer);
+      texts.computeIfAbsent(answer.name, none -> new ArrayList<>(1)).add(answer);
+    } catch (IOException | IllegalArgumentException malformed) {
+      unreadable.add(body.text());
+    }
+  }
+
+  private void timeAnswers() {
+    for (List<Sighting> stream : streams.values()) {
+      for (Sighting seen : stream) {
+        Published answer = answer(seen.digest());
+        if (answer != null) {
+          answer.firstReadMs = Math.min(answer.firstReadMs, seen.atMs());
+          if (seen.reader().equals(seen.coordinator())) {
+            answer.readAtMs.putIfAbsent(seen.coordinator(), seen.atMs());
+          }
+        }
+      }
+    }
+  }
+
+  private void findQueries() {
+    Map<String, List<Call>> cancels = attempts(Ask.CANCEL);
+    for (List<Call> attempts : attempts(Ask.SUBMIT).values()) {
+      Call first = attempts.get(0);
+      Call saved = firstReply(attempts, 201).orElse(null);
+      if (saved == null) {
+        continue;
+      }
+      String id = saved.reply().path("id").asText();
+      Optional<Call> cancel = firstReply(cancels.getOrDefault(id, List.of()), 200);
+      // If two submissions got one id, the second shows as lost in the lists.
+      queries.putIfAbsent(
+          id,
+          new Saved(
+              id,
+              first.subject(),
+              QueryJson.parse(first.request()),
+              saved.reply().path("first_epoch").asLong(),
+              cancel.map(call -> call.reply().path("last_epoch").asLong()).orElse(lastEpoch()),
+              first.sentMs(),
+              saved.receivedMs(),
+              cancel.map(Call::receivedMs).orElse(Long.MAX_VALUE)));
+    }
+  }
+}

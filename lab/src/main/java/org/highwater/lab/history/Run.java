@@ -1,0 +1,18 @@
+package org.highwater.lab.history;
+
+import java.util.List;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * What a record is of.
+ *
+ * @param workload the traffic, in a workload's text form
+ * @param coordinators the voters' names
+ * @param endMs when the clients stopped waiting for answers and revisions
+ */
+public record Run(String workload, long seed, List<String> coordinators, long startMs, long endMs) {
+  DeviceSet enrolled() {
+    return DeviceSet.parse("0-" + (Workload.parse(workload).switches() - 1));
+  }
+}
