@@ -1,0 +1,38 @@
+# For "promtool test rules": which alerts fire when one of two coordinators goes wrong.
+rule_files: [../../../../deploy/prometheus/highwater.rules.yml]
+tests:
+  - name: one coordinator is cut off, and its view of the fleet counts for nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="highwater", instance="a"}', values: 1x10}
+      - {series: 'up{job="highwater", instance="b"}', values: 1x10}
+      - {series: 'highwater_ready{job="highwater", instance="a"}', values: 1x10}
+      - {series: 'highwater_ready{job="highwater", instance="b"}', values: 0x10}
+      - {series: 'highwater_unpublished_epochs{job="highwater", instance="a"}', values: 0x10}
+      - {series: 'highwater_unpublished_epochs{job="highwater", instance="b"}', values: 0+12x10}
+      - {series: 'highwater_switches_enrolled{job="highwater", instance="b"}', values: 16x10}
+      - {series: 'highwater_switches_connected{job="highwater", instance="b"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="HighwaterCoordinatorNotReady"}', value: 1}]
+  - name: every coordinator is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="highwater", instance="a"}', values: 0x10}
+      - {series: 'up{job="highwater", instance="b"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{severity="critical", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="HighwaterNoMajority"}', value: 1}]
+  - name: one answer among thousands is late
+    interval: 1m
+    input_series:
+      - {series: 'highwater_answers_wait_seconds_count{job="highwater", instance="a"}', values: 0+6000x10}
+      - series: 'highwater_answers_wait_seconds_bucket{job="highwater", instance="a", le="3.0"}'
+        values: 0+6000x7 47999+6000x2
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 7m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="HighwaterAnswersLate"}', value: 1}]
