@@ -110,6 +110,7 @@ public final class ApiServer implements AutoCloseable {
     return vertx
         .createHttpServer(options())
         .exceptionHandler(failure -> failedConnections.increment())
+        .invalidRequestHandler(Dispatcher::unreadable)
         .requestHandler(dispatcher.router(vertx, Endpoints.of(backend, streams)))
         .listen(asked, config.listen().getAddress().getHostAddress())
         .onSuccess(server -> port = server.actualPort());

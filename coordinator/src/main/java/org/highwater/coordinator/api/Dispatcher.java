@@ -49,7 +49,7 @@ final class Dispatcher {
     ConsoleFiles console = new ConsoleFiles();
     router.route().handler(routing -> receive(routing, fallback(routing, endpoints, console)));
     for (int status : new int[] {400, 404, 500}) {
-      router.errorHandler(status, Dispatcher::unroutable);
+      router.errorHandler(status, routing -> unroutable(routing, status));
     }
     return router;
   }
@@ -153,11 +153,18 @@ final class Dispatcher {
     }
   }
 
-  private static void unroutable(RoutingContext routing) {
+  static void unreadable(HttpServerRequest request) {
+    Problem.malformed("request", "is not HTTP, or its URL or headers are too long")
+        .withHeader("Connection", "close")
+        .sendTo(request.response());
+    request.connection().close();
+  }
+
+  private static void unroutable(RoutingContext routing, int status) {
     if (routing.response().headWritten()) {
       return;
     }
-    if (routing.statusCode() == 400 || routing.statusCode() == 404) {
+    if (status != 500) {
       Problem.malformed("url", "cannot be decoded").sendTo(routing.response());
     } else {
       LOG.error("Routing a request failed", routing.failure());

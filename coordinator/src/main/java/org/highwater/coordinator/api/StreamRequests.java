@@ -18,12 +18,7 @@ final class StreamRequests {
   }
 
   Reply open(Call call) {
-    LongSet queries = new LongOpenHashSet();
-    for (String ids : call.parameters().getAll("query")) {
-      for (String id : ids.split(",", -1)) {
-        queries.add(Queries.find(backend, id).number());
-      }
-    }
+    LongSet queries = queries(call);
     String lastEventId = call.headers().get(LAST_EVENT_ID);
     OptionalLong requested = call.number("from_epoch");
     long position;
@@ -43,6 +38,28 @@ final class StreamRequests {
         (query, epoch) -> epoch >= fromEpoch && (queries.isEmpty() || queries.contains(query));
     Reply stream = response -> streams.open(response, call.token(), position, selection);
     return stream.withHeader("Highwater-Oldest-Epoch", Long.toString(answers().oldestEpoch()));
+  }
+
+  /** Empty for all. A query past retention must not keep a client from resuming the others. */
+  private LongSet queries(Call call) {
+    LongSet queries = new LongOpenHashSet();
+    Problem gone = null;
+    for (String ids : call.parameters().getAll("query")) {
+      for (String id : ids.split(",", -1)) {
+        try {
+          queries.add(Queries.find(backend, id).number());
+        } catch (Problem problem) {
+          if (problem.kind != Problem.Kind.GONE) {
+            throw problem;
+          }
+          gone = problem;
+        }
+      }
+    }
+    if (gone != null && queries.isEmpty()) {
+      throw gone;
+    }
+    return queries;
   }
 
   private long resumable(long position) {

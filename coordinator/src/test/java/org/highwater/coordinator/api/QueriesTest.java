@@ -5,6 +5,8 @@ import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.coordinator.api.Node.QUERY;
 import static org.highwater.coordinator.ledger.Samples.answer;
 
+import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.highwater.coordinator.api.Node.Response;
@@ -122,6 +124,19 @@ class QueriesTest extends TwoNodes {
 
     String offered = refused.json().at("/offer/with_threshold/query").toString();
     assertThat(b.send(ADMIN, "POST", "/v1/queries", offered).status()).isEqualTo(201);
+  }
+
+  @Test
+  void evenWhatIsNotAValidUrlGetsAProblemDocument() throws IOException {
+    for (String target :
+        List.of("/v1/queries/%zz", "/v1/queries?state=%zz", "/" + "x".repeat(33_000), "*")) {
+      try (Socket socket = new Socket("127.0.0.1", a.port())) {
+        String request = "GET " + target + " HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+            .contains(" 400 ", "application/problem+json");
+      }
+    }
   }
 
   @Test

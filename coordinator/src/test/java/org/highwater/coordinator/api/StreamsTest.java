@@ -102,6 +102,18 @@ class StreamsTest extends TwoNodes {
     assertThat(resumeAfter(last + 1)).isEqualTo(400);
   }
 
+  @Test
+  void aQueryPastRetentionDoesNotEndAStreamOfOthers() throws IOException {
+    a.send(ADMIN, "DELETE", "/v1/queries/q-1", null);
+    publish(first, 1);
+    passEpochs(20);
+    assertThat(a.get("/v1/answers/stream?query=q-1").status()).isEqualTo(410);
+    try (Follower follower = new Follower(a, ADMIN, "query=q-1,q-2", null)) {
+      List<String> published = publish(first + 1, 1);
+      assertThat(follower.take(1).get(0).data()).isEqualTo(published.get(1));
+    }
+  }
+
   private int resumeAfter(long position) throws IOException {
     try (Follower follower = new Follower(a, ADMIN, "", position)) {
       return follower.status;
