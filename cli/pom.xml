@@ -40,6 +40,8 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <!-- These tests mostly wait for epochs to pass. Below 16 cores they run one by one. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <highwater.lib>${project.build.directory}/lib</highwater.lib>
           </systemPropertyVariables>

@@ -2,6 +2,7 @@ package org.highwater.coordinator.api;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import org.highwater.coordinator.catalog.Fleet.Device;
@@ -33,12 +34,17 @@ final class Devices {
   }
 
   private Reply matching(IntPredicate wanted) {
+    List<Device> devices = backend.fleet().devices();
+    // Just after a start, the report path has yet to read who is enrolled.
+    if (devices.isEmpty() && !backend.ledger().catalog().enrolled().isEmpty()) {
+      throw backend.notReady();
+    }
     return Reply.json(
         Json.written(
             json -> {
               json.writeStartObject();
               json.writeArrayFieldStart("devices");
-              for (Device device : backend.fleet().devices()) {
+              for (Device device : devices) {
                 if (wanted.test(device.id())) {
                   write(json, device);
                 }

@@ -1,0 +1,216 @@
+package org.highwater.cli.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.netty.handler.ssl.JdkSslContext;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.core.answer.Answer;
+import org.highwater.identity.Authority;
+import org.highwater.identity.NodeCertificate;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.mix.Examples;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.frame.Frame;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.Seal;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Credentials;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Switch 0 is honest and switch 1 is down, while the holders of others' keys try their worst. */
+class SwitchPortIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  static Path directory;
+
+  private static Cluster cluster;
+  private static HighwaterClient client;
+  private static Reader reader;
+  private static Authority authority;
+  private static InetSocketAddress port;
+
+  @BeforeAll
+  static void start() throws Exception {
+    Path traces = directory.resolve("traces");
+    for (int id = 0; id < 3; id++) {
+      SteadyTrace.write(traces.resolve("switch-" + id + ".ipfix"));
+    }
+    SwitchTraffic traffic = new SwitchTraffic.Replayed(traces, System.currentTimeMillis());
+    cluster = Cluster.up(new LabSpec(directory, traffic).coordinators(1));
+    cluster.kill("switch-1", "switch-2");
+    client = HighwaterClient.connect(cluster.apis(), cluster.token());
+    reader = new Reader(client, client.submit(Examples.HEAVY_PREFIXES));
+    authority = Authority.load(directory.resolve("tls"));
+    CoordinatorConfig config =
+        CoordinatorConfig.load(directory.resolve("coordinators/coordinator-0.yaml"));
+    port = config.bindAddress(config.self().switchAddress());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    Cluster.down(directory);
+    client.close();
+  }
+
+  @Test
+  void aBadFrameClosesOnlyItsOwnConnection() throws Exception {
+    byte[][] nonsense = {
+      {}, {9, 9}, {Messages.FRAME, -1, -1, -1}, {Messages.CONTROL, -1}, new byte[100_000]
+    };
+    for (byte[] message : nonsense) {
+      try (Visitor visitor = new Visitor(switch2())) {
+        assertThat(visitor.isServed()).isTrue();
+        assertThat(visitor.isClosedAfter(message)).isTrue();
+      }
+    }
+    Answer answer = reader.answer(reader.nextEpoch());
+    assertThat(answer.contributors()).hasToString("0");
+    assertThat(answer.total()).isEqualTo(SteadyTrace.BYTES_PER_EPOCH);
+  }
+
+  @Test
+  void aSwitchCannotReportAsAnother() throws Exception {
+    long epoch = reader.presentEpoch();
+    Census forged =
+        Census.newBuilder().setDevice(1).setEpoch(epoch).setCountersPeakEver(54_321).build();
+    try (Visitor visitor = new Visitor(switch2())) {
+      assertThat(visitor.isServed()).isTrue();
+      visitor.send(Messages.control(Upstream.newBuilder().setCensus(forged).build()));
+      visitor.sendFrameAs(1, epoch);
+
+      assertThat(reader.answer(epoch).contributors().contains(1)).isFalse();
+      assertThat(client.devices().get(1).path("counters_peak").asInt()).isNotEqualTo(54_321);
+    }
+  }
+
+  @Test
+  void aRevokedCertificateIsDroppedAndRefused() throws Exception {
+    Credentials stolen = switch2();
+    String serial = NodeCertificate.read(stolen.certificate()).identity().serial().toString(16);
+    try (Visitor before = new Visitor(stolen)) {
+      assertThat(before.isServed()).isTrue();
+      client.call(Request.put("/v1/revocations/" + serial, JsonNodeFactory.instance.objectNode()));
+      assertThat(before.isClosedWhileBehaving()).isTrue();
+    }
+    assertRefused(stolen);
+    try (Visitor replacement = new Visitor(switch2())) {
+      assertThat(replacement.isServed()).isTrue();
+    }
+  }
+
+  @Test
+  void strangersAreRefused() throws Exception {
+    Path elsewhere = directory.resolve("elsewhere");
+    Credentials foreign = Authority.create(elsewhere).issueSwitch(1, elsewhere);
+    assertRefused(new Credentials(switch2().authority(), foreign.certificate(), foreign.key()));
+    assertRefused(authority.issueSwitch(77, elsewhere));
+  }
+
+  private static Credentials switch2() throws IOException {
+    return authority.issueSwitch(2, directory.resolve("visitors"));
+  }
+
+  private static void assertRefused(Credentials credentials) throws IOException {
+    try (Visitor visitor = new Visitor(credentials)) {
+      assertThat(visitor.isServed()).isFalse();
+    }
+  }
+
+  /** Speaks the switches' protocol by hand. */
+  private static final class Visitor implements AutoCloseable {
+    private static final long INCARNATION = 42;
+    private static final int PATIENCE_MS = 30_000;
+    private final Socket socket;
+
+    Visitor(Credentials credentials) throws IOException {
+      socket =
+          ((JdkSslContext) credentials.clientContext()).context().getSocketFactory().createSocket();
+      socket.connect(port);
+      socket.setSoTimeout(PATIENCE_MS);
+    }
+
+    boolean isServed() throws IOException {
+      try {
+        send(status());
+        return socket.getInputStream().read() >= 0;
+      } catch (SocketTimeoutException neitherServedNorRefused) {
+        throw neitherServedNorRefused;
+      } catch (IOException reset) {
+        return false;
+      }
+    }
+
+    boolean isClosedAfter(byte[] message) {
+      try {
+        send(message);
+      } catch (IOException reset) {
+        return true;
+      }
+      return isClosedWhileBehaving();
+    }
+
+    /** Keeps talking, so that it is not closed for silence. */
+    boolean isClosedWhileBehaving() {
+      long deadline = System.nanoTime() + PATIENCE_MS * 1_000_000L;
+      try {
+        while (System.nanoTime() - deadline < 0) {
+          send(status());
+          if (socket.getInputStream().read(new byte[16_384]) < 0) {
+            return true;
+          }
+        }
+        return false;
+      } catch (IOException e) {
+        return !(e instanceof SocketTimeoutException);
+      }
+    }
+
+    /** A switch's own frames name no device, so this is in the form that coordinators forward. */
+    void sendFrameAs(int device, long epoch) throws IOException {
+      byte[][] sealed = new byte[1][];
+      FrameBuilder builder = new FrameBuilder((at, message, isSealed) -> sealed[0] = message);
+      builder.open(epoch);
+      builder.seal(new Seal(1, 0, 1_000, 1, 1));
+      send(
+          Frame.fromSwitch(sealed[0], device, INCARNATION)
+              .forward(Frame.ALL_SHARDS, 1, new ByteSink()));
+    }
+
+    void send(byte[] message) throws IOException {
+      DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+      out.writeInt(message.length);
+      out.write(message);
+    }
+
+    private static byte[] status() {
+      SwitchStatus.Builder status =
+          SwitchStatus.newBuilder()
+              .setIncarnation(INCARNATION)
+              .setHome(true)
+              .setUnixMs(System.currentTimeMillis());
+      return Messages.control(Upstream.newBuilder().setStatus(status).build());
+    }
+
+    @Override
+    public void close() throws IOException {
+      socket.close();
+    }
+  }
+}
