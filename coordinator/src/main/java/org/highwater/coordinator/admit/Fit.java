@@ -7,7 +7,7 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
-import org.highwater.core.plan.Planner;
+import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 
 /** One query tried against the standing ones. */

@@ -62,7 +62,7 @@ public record CoordinatorConfig(
     Setting tls = root.get("tls").allowing("authority", "certificate", "key");
     return new CoordinatorConfig(
         name,
-        root.get("data_dir").location(),
+        dataDir(root.get("data_dir")),
         new Credentials(
             tls.get("authority").readableFile(),
             tls.get("certificate").readableFile(),
@@ -123,6 +123,14 @@ public record CoordinatorConfig(
       throw list.wrong("at least one must be a voter");
     }
     return List.copyOf(members);
+  }
+
+  /** Ratis takes its directory as a list, split at commas. */
+  private static Path dataDir(Setting directory) {
+    if (directory.location().toString().contains(",")) {
+      throw directory.wrong("the log cannot be kept in a path with a comma");
+    }
+    return directory.location();
   }
 
   private static String name(Setting name) {

@@ -17,7 +17,7 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.plan.Planner;
+import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 

@@ -14,7 +14,7 @@ import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.plan.Planner;
+import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 
 /** A plan and its switches' censuses, as a test wants them. Switch n's sources are in n.0.0.0/8. */

@@ -131,7 +131,7 @@ final class Startup {
       fewestAwaited = awaited;
       advancedAt = now;
     } else if (now - advancedAt > STALL.toNanos()) {
-      throw new IOException("gave up waiting for " + what);
+      throw new IOException("gave up waiting for " + what + "; see the processes' logs");
     }
     if (now - reportedAt > PROGRESS_EVERY.toNanos()) {
       reportedAt = now;

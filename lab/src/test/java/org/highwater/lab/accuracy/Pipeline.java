@@ -22,7 +22,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.plan.Planner;
+import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.Fidelity;

@@ -1,6 +1,9 @@
-package org.highwater.core.plan;
+package org.highwater.core.planner;
 
 import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 
 /** Decides which measurement serves a new query. Deterministic, as every replica runs it. */
