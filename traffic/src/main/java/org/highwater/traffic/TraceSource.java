@@ -4,11 +4,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.decode.Window;
+import org.slf4j.LoggerFactory;
 
 /** Replays a finished trace on its caller's thread. An empty batch means that it has ended. */
 final class TraceSource implements RecordSource {
@@ -21,6 +23,7 @@ final class TraceSource implements RecordSource {
   private StreamDecoder decoder;
   private long skipToMs = Long.MIN_VALUE;
   private boolean ended;
+  private boolean warned;
   private TraceException failure;
 
   TraceSource(String name, InputStream input, long length, long shiftMs, EdgeInterfaces edges) {
@@ -43,6 +46,7 @@ final class TraceSource implements RecordSource {
     } catch (IOException e) {
       fail(window.offset(), "cannot be read: " + e.getMessage());
     }
+    warnOfSkippedSets();
     if (batch.size == 0 && failure != null) {
       throw failure;
     }
@@ -88,6 +92,18 @@ final class TraceSource implements RecordSource {
       }
     }
     return true;
+  }
+
+  /** A file whose every template lacks something would otherwise pass for an idle switch. */
+  private void warnOfSkippedSets() {
+    if (!warned
+        && counters.get(Counter.SETS_UNUSABLE) + counters.get(Counter.SETS_WITHOUT_TEMPLATE) > 0) {
+      warned = true;
+      LoggerFactory.getLogger(TraceSource.class)
+          .warn(
+              "{}: skipping records whose template is unknown, or lacks flowEndMilliseconds, addresses, the protocol or delta counts",
+              name);
+    }
   }
 
   private void fail(long offset, String problem) {
