@@ -13,7 +13,7 @@ with an honest switch's; and any run of messages into two real report nodes on a
 last two require that every query is answered, that the honest switch contributes, and that its heavy
 key is listed unless the stated bound excuses that. The code was also read with the same question in
 mind. Each fault below but the last was shown by a failing test before it was fixed
-(`HostileSwitchTest`).
+(`HostileSwitchTest`). The fuzzer's seeds were written after the reading, with figures near the limits.
 
 | fault | effect | found by | now |
 | --- | --- | --- | --- |
@@ -37,4 +37,4 @@ most 1 kB.
 It can claim traffic that it never saw, and so add keys or raise the total that a share is taken of.
 It can declare a huge error, or overstate its progress so that others count coarsely; answers then
 say `degraded`. It can hold answers back until their cutoff by never sealing. An honest switch in a
-storm does all of these, so they cannot be refused. The remedy is to revoke its certificate.
+storm looks the same, so they cannot be refused. The remedy is to revoke its certificate.
