@@ -10,6 +10,7 @@ import java.util.Locale;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Pace;
+import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.score.Due;
 import org.highwater.lab.bench.score.Spread;
 import org.highwater.lab.launch.Cluster;
@@ -106,6 +107,12 @@ public final class Rivals {
     out.printf(
         "%n%d of Highwater's %d answers were ok.%n",
         highwater.dues().stream().filter(Due::isOk).count(), epochs * queries.size());
+    for (Submission one : highwater.submissions()) {
+      if (!one.isAdmitted()) {
+        out.printf(
+            "It refused %s: %s%n", one.query().name(), one.problem().path("detail").asText());
+      }
+    }
     out.flush();
   }
 

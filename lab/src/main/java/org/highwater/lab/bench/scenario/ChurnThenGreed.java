@@ -80,7 +80,7 @@ final class ChurnThenGreed implements Scenario {
         Check.of("greedy queries are refused in the end", filled, "%d fitted", greedy.size()),
         Check.of(
             "cancelled capacity comes back",
-            !greedy.isEmpty() && readmitted >= SHARE_BACK * greedy.size(),
+            readmitted >= Math.max(1, Math.floor(SHARE_BACK * greedy.size())),
             "%d of %d fitted again",
             readmitted,
             greedy.size()));

@@ -1,0 +1,137 @@
+package org.highwater.cli.scenarios;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.Bench;
+import org.highwater.lab.bench.drive.Gauges;
+import org.highwater.lab.bench.scenario.Scenario;
+import org.highwater.lab.bench.score.Check;
+import org.highwater.lab.bench.score.Figures;
+import org.highwater.lab.bench.score.Report;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Small forms of the benchmark's scenarios, on real processes, held to their own criteria. They
+ * mostly wait for the clock, so all run at once, on three small clusters.
+ */
+class ScenariosIT {
+  /** One full link in small: 200,000 address pairs an epoch. */
+  private static final Workload BUSY = Workload.parse("wide,seed=1,switches=1,markers");
+
+  private static final Workload LONE = Workload.parse("demo,seed=1,switches=1,load=10,markers");
+  private static final Workload EVENTFUL = Workload.parse("demo,seed=1,switches=16,markers");
+
+  @TempDir static Path directory;
+
+  private static final Map<String, Report> REPORTS = new HashMap<>();
+  private static UplinkCapture capture;
+
+  @BeforeAll
+  static void runAll() throws Exception {
+    Map<String, Bench> benches = new HashMap<>();
+    List<Future<?>> running = new ArrayList<>();
+    ExecutorService threads = Executors.newCachedThreadPool();
+    long startMs = System.currentTimeMillis();
+    try (Cluster lone = Cluster.up(spec("lone", LONE));
+        Cluster busy = Cluster.up(spec("busy", BUSY).coordinators(1).headroom(1.25))) {
+      // The third cluster is allowed as long to start as these two took.
+      long start = Epochs.at(2 * System.currentTimeMillis() - startMs) + 6;
+      Workload eventful = Scenario.named("before-traffic").plant(EVENTFUL, start);
+      eventful = Scenario.named("spread").plant(eventful, start);
+      eventful = Scenario.named("storm-down").plant(eventful, start + 3);
+      eventful = Scenario.named("storm-up").plant(eventful, start + 4);
+      try (Cluster third = Cluster.up(spec("eventful", eventful).coordinators(1));
+          UplinkCapture started = new UplinkCapture(lone.switchProcesses().get(0), directory)) {
+        capture = started;
+        for (String name :
+            List.of("churn", "dense", "before-traffic", "spread", "storm-down", "storm-up")) {
+          Cluster cluster = name.equals("churn") ? lone : name.equals("dense") ? busy : third;
+          Bench bench = bench(name, cluster.workload().orElseThrow());
+          benches.put(name, bench);
+          running.add(
+              threads.submit(
+                  () -> {
+                    bench.drive(cluster);
+                    return null;
+                  }));
+        }
+        for (Future<?> run : running) {
+          run.get();
+        }
+      }
+    } finally {
+      threads.shutdownNow();
+    }
+    benches.forEach((name, bench) -> REPORTS.put(name, bench.score()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before-traffic", "spread", "storm-down", "storm-up", "churn", "dense"})
+  void passes(String scenario) {
+    Report report = REPORTS.get(scenario);
+    System.out.println(report.table());
+    assertThat(report.promises()).as(report.table()).allMatch(Check::passed);
+    assertThat(report.criteria()).as(report.table()).allMatch(Check::passed);
+    assertThat(report.figures().answers().checkedExactly()).isPositive();
+  }
+
+  /** Greedy queries fill the switch's budgets, and it has a socket to its standby too. */
+  @Test
+  void theUplinkBudgetHoldsAtTheSocket() throws IOException {
+    capture.require();
+    assertThat(capture.peakBytesPerSecond()).isBetween(1L, (long) Budgets.UPLINK_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void aSwitchCountsItsUpstreamBytesTruly() throws IOException {
+    capture.require();
+    Figures figures = REPORTS.get("churn").figures();
+    long fromMs = Epochs.startMs(figures.firstEpoch()) + Gauges.AFTER_CLOSE_MS;
+    long seen = capture.bytesBetween(fromMs, fromMs + (long) figures.epochs() * Epochs.LENGTH_MS);
+    assertThat(figures.usage().upstreamBytesPerEpoch() * figures.epochs())
+        .isCloseTo(seen, withinPercentage(20));
+  }
+
+  private static LabSpec spec(String name, Workload workload) {
+    return new LabSpec(directory.resolve(name), new SwitchTraffic.Generated(workload))
+        .switchesPerProcess(workload.switches());
+  }
+
+  private static Bench bench(String name, Workload workload) {
+    int queries = name.equals("dense") ? 3 : name.equals("before-traffic") ? 50 : 25;
+    return new Bench(
+        new Bench.Settings(
+            name,
+            queries,
+            0,
+            2,
+            name.equals("churn"),
+            DeviceSet.EMPTY,
+            Duration.ofSeconds(2),
+            false,
+            line -> {}),
+        workload);
+  }
+}
