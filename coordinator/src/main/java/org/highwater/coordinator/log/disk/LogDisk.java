@@ -116,10 +116,19 @@ public final class LogDisk {
           }
         });
     return new Contents(
-        Long.parseLong(Files.readString(root.resolve("era")).strip()),
+        readEra(),
         Math.max(Long.parseLong(meta.getProperty("term")), last.get().term()),
         last.get(),
         Roster.of(LogProtoUtils.toRaftConfiguration(members.get())));
+  }
+
+  /** It is written twice, so that a flipped bit cannot pass for a later history. */
+  private long readEra() throws IOException {
+    List<String> copies = Files.readAllLines(root.resolve("era"));
+    if (copies.size() != 2 || !copies.get(0).equals(copies.get(1))) {
+      throw new IOException("its era is unreadable");
+    }
+    return Long.parseLong(copies.get(0));
   }
 
   /** Gives every entry after the latest snapshot, committed or not. */
@@ -132,7 +141,7 @@ public final class LogDisk {
     setAside();
     Files.createDirectories(current);
     Files.createDirectories(group.resolve("sm"));
-    Durable.write(root.resolve("era"), (era + "\n").getBytes(UTF_8));
+    Durable.write(root.resolve("era"), (era + "\n").repeat(2).getBytes(UTF_8));
     Durable.syncTree(root);
     Durable.sync(dataDir);
   }
