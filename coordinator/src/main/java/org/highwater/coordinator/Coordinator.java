@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.highwater.coordinator.admit.Admission;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.ApiServer;
@@ -100,7 +101,7 @@ public final class Coordinator implements AutoCloseable {
         Executors.newScheduledThreadPool(2, new DefaultThreadFactory("ledger", true));
     parts.push(timer::shutdownNow);
 
-    Store store = owned(new Store(config.dataDir().resolve("store"), metrics));
+    Store store = owned(openStore());
     Ledger ledger = new Ledger(store, metrics);
     RatisLog log = owned(RatisLog.start(logSettings(ledger), ledger, metrics));
     Proposals proposals = new Proposals(ledger, log, this::clusterTimeMs, timer, metrics);
@@ -116,6 +117,24 @@ public final class Coordinator implements AutoCloseable {
         timer.scheduleWithFixedDelay(
             () -> keepUp(upkeep, ledger, log), 0, UPKEEP_MS, TimeUnit.MILLISECONDS);
     parts.push(() -> repeating.cancel(false));
+  }
+
+  /** On a full disk it waits for room, as it would had the disk filled a moment later. */
+  private Store openStore() throws IOException {
+    for (boolean said = false; ; said = true) {
+      try {
+        return new Store(config.dataDir().resolve("store"), metrics);
+      } catch (IOException e) {
+        if (!String.valueOf(e.getMessage()).contains("No space left")
+            || Thread.currentThread().isInterrupted()) {
+          throw e;
+        }
+        if (!said) {
+          LOG.error("Waiting for room on the disk: {} is full", config.dataDir());
+        }
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(500));
+      }
+    }
   }
 
   private void keepUp(Upkeep upkeep, Ledger ledger, RatisLog log) {

@@ -17,10 +17,11 @@ final class Chores {
   private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
 
   /** These bound the log's size, and the replay at a restart. */
-  static final long SNAPSHOT_ENTRIES = 4_096;
+  private static final long SNAPSHOT_ENTRIES = 4_096;
 
   private static final long SNAPSHOT_BYTES = 64 << 20;
   private static final long SLOW_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+  private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
   private static final long HAND_OVER_GAP_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long CHANGE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -30,6 +31,8 @@ final class Chores {
   private long snapshotEpoch;
   private long nextChangeNanos = System.nanoTime();
   private long keptUpNanos = System.nanoTime();
+  private long lastApplied;
+  private long appliedNanos = System.nanoTime();
   private long nextHandOverNanos = System.nanoTime();
 
   Chores(RaftNode node) {
@@ -39,10 +42,11 @@ final class Chores {
   void run(Roster wanted, Callable<Poll> polling) throws Exception {
     snapshotIfDue();
     if (node.info().isLeaderReady()) {
-      handOverIfDiskIsSlow();
+      handOverIfSlow();
       changeMembers(wanted, polling);
     } else {
       keptUpNanos = System.nanoTime();
+      appliedNanos = keptUpNanos;
     }
   }
 
@@ -63,14 +67,24 @@ final class Chores {
     }
   }
 
-  /** Ratis commits nothing that the leader has not synced, however many followers have it. */
-  private void handOverIfDiskIsSlow() throws IOException {
+  /**
+   * Ratis commits nothing that the leader has not synced, however many followers have it, and
+   * acknowledges nothing that the leader has not applied.
+   */
+  private void handOverIfSlow() throws IOException {
     long now = System.nanoTime();
     long synced = node.log().getFlushIndex();
     if (node.quorum().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
       keptUpNanos = now;
-    } else if (now - keptUpNanos > SLOW_DISK_NANOS && now - nextHandOverNanos > 0) {
-      LOG.warn("This disk is holding up the log, so another coordinator is asked to lead");
+    }
+    long applied = node.info().getLastAppliedIndex();
+    if (applied != lastApplied || applied >= node.commitIndex()) {
+      lastApplied = applied;
+      appliedNanos = now;
+    }
+    if ((now - appliedNanos > STUCK_NANOS || now - keptUpNanos > SLOW_DISK_NANOS)
+        && now - nextHandOverNanos > 0) {
+      LOG.warn("This node is holding up the log, so another is asked to lead");
       nextHandOverNanos = now + HAND_OVER_GAP_NANOS;
       node.handOver();
     }

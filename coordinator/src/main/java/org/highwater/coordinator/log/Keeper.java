@@ -59,7 +59,9 @@ final class Keeper {
   /** After an exception, call {@link #giveUp} and try again later. */
   void step() throws Exception {
     connect();
-    if (node != null && node.failure().isPresent()) {
+    if (node != null && node.retired()) {
+      stop();
+    } else if (node != null && node.failure().isPresent()) {
       throw new IOException(node.failure().get());
     }
     if (node == null && !inspected) {

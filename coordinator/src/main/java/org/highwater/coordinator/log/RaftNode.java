@@ -8,8 +8,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -28,6 +30,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
 import org.highwater.coordinator.log.disk.Contents;
 import org.highwater.coordinator.log.disk.LogDisk;
 import org.highwater.coordinator.log.link.Addresses;
@@ -39,6 +42,7 @@ import org.highwater.coordinator.log.recovery.Roster;
 final class RaftNode implements AutoCloseable {
   private static final int HAND_OVER_MS = 700;
   private static final int SNAPSHOT_MS = 60_000;
+  private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Host host;
   private final long era;
@@ -174,6 +178,11 @@ final class RaftNode implements AutoCloseable {
     failure.compareAndSet(null, cause);
   }
 
+  /** Ratis closes a follower that times out and finds that it is no longer a voter. */
+  boolean retired() {
+    return failure.get() == null && !info().isAlive() && !roster().voters().containsKey(name());
+  }
+
   Optional<Throwable> failure() {
     if (!info().isAlive() || !log().isOpened()) {
       fail(new IOException("the Raft server closed itself"));
@@ -253,6 +262,11 @@ final class RaftNode implements AutoCloseable {
   public void close() throws IOException {
     inbox.close();
     division.close();
+    // If it was closing itself, that returned at once, with its files still open.
+    long deadline = System.nanoTime() + CLOSE_NANOS;
+    while (info().getLifeCycleState() == LifeCycle.State.CLOSING && System.nanoTime() < deadline) {
+      LockSupport.parkNanos(1_000_000);
+    }
     server.close();
     quorum.review();
   }

@@ -68,6 +68,18 @@ class MembershipIT {
     }
   }
 
+  @Test
+  void aLeaderThatCannotApplyGivesWay() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node jammed = cluster.leader();
+      jammed.ask("jam true").join();
+      cluster.write(cluster.others(jammed).get(0), 5, 0);
+      awaitWaitingFor(jammed, "to catch up");
+      jammed.ask("jam false").join();
+      cluster.assertNothingLost();
+    }
+  }
+
   private static void change(Cluster cluster, List<Node> members, Node writer) throws Exception {
     cluster.want(members);
     String voters =

@@ -60,6 +60,7 @@ final class NodeMain {
   private String answer(String[] words) throws IOException {
     switch (words[1]) {
       case "members" -> log.reconcile(members(words[2]));
+      case "jam" -> notebook.jam(Boolean.parseBoolean(words[2]));
       case "backup" -> notebook.saveTo(Path.of(words[2]));
       case "leader" -> {
         return log.leader().orElse("");

@@ -12,11 +12,19 @@ import java.util.List;
 final class Notebook implements ReplicatedState {
   private final List<String> notes = new ArrayList<>();
   private long lastIndex = -1;
+  private boolean jammed;
 
   @Override
   public synchronized byte[] apply(long index, byte[] command) {
     if (index <= lastIndex) {
       throw new AssertionError("index " + index + " after " + lastIndex);
+    }
+    while (jammed) {
+      try {
+        wait();
+      } catch (InterruptedException e) {
+        throw new IllegalStateException(e);
+      }
     }
     lastIndex = index;
     notes.add(new String(command, 0, Math.min(command.length, 40), UTF_8).split(" ")[0]);
@@ -33,6 +41,12 @@ final class Notebook implements ReplicatedState {
     notes.clear();
     notes.addAll(Files.readAllLines(directory.resolve("notes")));
     lastIndex = -1;
+  }
+
+  /** While jammed it applies nothing, like a store whose disk refuses writes. */
+  synchronized void jam(boolean on) {
+    jammed = on;
+    notifyAll();
   }
 
   synchronized int size() {

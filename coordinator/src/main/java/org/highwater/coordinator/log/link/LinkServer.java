@@ -53,6 +53,7 @@ public final class LinkServer implements AutoCloseable {
   private final Trust trust;
   private final Service service;
   private final Onlooker onlooker;
+  private final Channel listening;
   private volatile boolean closing;
 
   public LinkServer(InetSocketAddress address, Trust trust, Service service, Onlooker onlooker)
@@ -76,6 +77,7 @@ public final class LinkServer implements AutoCloseable {
                 })
             .bind(address)
             .awaitUninterruptibly();
+    this.listening = bound.channel();
     if (!bound.isSuccess()) {
       close();
       throw new IOException("the log cannot listen on " + address, bound.cause());
@@ -85,6 +87,9 @@ public final class LinkServer implements AutoCloseable {
   @Override
   public void close() {
     closing = true;
+    if (listening.isOpen()) {
+      listening.close().awaitUninterruptibly();
+    }
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
