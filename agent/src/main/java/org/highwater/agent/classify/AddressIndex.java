@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.highwater.core.flow.Header;
 import org.highwater.core.query.Prefix;
 
 /** The classifier's row for any address: the filters' prefixes cut each family into intervals. */
@@ -89,13 +90,27 @@ final class AddressIndex {
     return rows;
   }
 
-  int rowOfV4(long address) {
-    int bucket = v4Buckets[(int) (address >>> V4_BUCKET_SHIFT)];
-    if (bucket >= 0) {
-      return bucket;
+  /** One table read settles most records; the others are listed in {@code rest}, and searched. */
+  void lookUp(long[] headers, long[] highs, long[] lows, int from, int to, int[] rows, int[] rest) {
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      int bucket = v4Buckets[(int) lows[row] >>> V4_BUCKET_SHIFT];
+      rows[row] = bucket;
+      rest[count] = row;
+      count += bucket >>> 31 | (int) (headers[row] / Header.V6);
     }
+    for (int i = 0; i < count; i++) {
+      int row = rest[i];
+      rows[row] =
+          Header.isV6(headers[row])
+              ? rowOfV6(highs[row], lows[row])
+              : rowOfV4(lows[row], ~rows[row]);
+    }
+  }
+
+  private int rowOfV4(long address, int firstInterval) {
     // Gallop first: a /16 usually holds only a few intervals.
-    int at = ~bucket;
+    int at = firstInterval;
     int step = 1;
     while (at + step < v4Starts.length && v4Starts[at + step] <= address) {
       at += step;
@@ -107,7 +122,7 @@ final class AddressIndex {
     return v4Rows[at];
   }
 
-  int rowOfV6(long addressHigh, long addressLow) {
+  private int rowOfV6(long addressHigh, long addressLow) {
     long high = addressHigh ^ Long.MIN_VALUE;
     long low = addressLow ^ Long.MIN_VALUE;
     int at = 0;

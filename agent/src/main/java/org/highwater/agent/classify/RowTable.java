@@ -21,7 +21,7 @@ final class RowTable {
 
   /** Where the row for this set of filters begins. The set must not change afterwards. */
   int offsetOf(BitSet filters) {
-    return offsets.computeIfAbsent(filters, unused -> offsets.size() * (words + 1));
+    return offsets.computeIfAbsent(filters, unused -> offsets.size() * words);
   }
 
   /** A row for each of {@code classes} classes, with the filters that leave the field free. */
@@ -40,14 +40,11 @@ final class RowTable {
   }
 
   long[] build() {
-    long[] rows = new long[offsets.size() * (words + 1)];
+    long[] rows = new long[offsets.size() * words];
     offsets.forEach(
         (filters, offset) -> {
           long[] bits = filters.toLongArray();
-          for (int word = 0; word < bits.length; word++) {
-            rows[offset + 1 + word] = bits[word];
-            rows[offset] |= bits[word] == 0 ? 0 : 1L << word;
-          }
+          System.arraycopy(bits, 0, rows, offset, bits.length);
         });
     return rows;
   }

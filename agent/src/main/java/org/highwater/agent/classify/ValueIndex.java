@@ -64,7 +64,11 @@ final class ValueIndex {
     return new ValueIndex(classOfValue, table.offsetsOf(rows.toArray(BitSet[]::new)));
   }
 
-  int rowOf(int value) {
-    return rowOfClass[classOfValue[value & classOfValue.length - 1]];
+  /** The field is at {@code shift} in each header. */
+  void lookUp(long[] headers, int shift, int from, int to, int[] rows) {
+    for (int row = from; row < to; row++) {
+      rows[row] =
+          rowOfClass[classOfValue[(int) (headers[row] >>> shift) & classOfValue.length - 1]];
+    }
   }
 }

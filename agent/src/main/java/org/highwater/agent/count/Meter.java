@@ -34,12 +34,14 @@ public final class Meter {
   private final SumCounter sums;
   private final PairSampler pairs;
   private final RecordSample sample;
+  private final Classifier.Scratch scratch = new Classifier.Scratch();
+  private final Classifier.Sink matches = this::matched;
   private final FlowSample flows;
 
   private Plan plan;
   private Program program;
   private long epoch;
-  private int[] matches;
+  private RecordBatch measuring;
   private long retuneAtRecords;
   private boolean overflowed;
 
@@ -80,7 +82,7 @@ public final class Meter {
     epoch = newEpoch;
     plan = newPlan;
     program = next;
-    matches = new int[next.filters];
+
     retuneAtRecords = 0;
     overflowed = false;
     frames.open(epoch);
@@ -118,25 +120,23 @@ public final class Meter {
     if (overflowed) {
       return;
     }
-    totals.records += to - from;
-    totals.bytes += allBytes;
-    totals.packets += allPackets;
+    totals.addAll(to - from, allBytes, allPackets);
     sample.offer(batch, from, to);
     flows.offer(batch, from, to);
 
-    Classifier classifier = program.classifier;
-    for (int row = from; row < to; row++) {
-      long bytes = batch.bytes[row];
-      long packets = batch.packets[row];
-      double luck = random.nextDouble();
-      for (int i = 0, count = classifier.match(batch, row, matches); i < count; i++) {
-        int filter = matches[i];
-        totals.add(filter, bytes, packets);
-        sums.offer(filter, batch, row, bytes, packets, luck);
-        pairs.offer(filter, batch, row);
-      }
-    }
+    measuring = batch;
+    sums.begin(batch, from, to);
+    pairs.picker.begin(batch, from, to);
+    program.classifier.classify(batch, from, to, scratch, matches);
+    sums.gate.finish();
+    pairs.picker.finish();
     pairs.growFilters(sums);
+  }
+
+  private void matched(int[] hits, int count) {
+    totals.add(measuring, hits, count);
+    sums.gate.offer(hits, count);
+    pairs.picker.offer(hits, count);
   }
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */

@@ -25,6 +25,8 @@ final class PairSampler {
   /** Over budget, some measurement's probability is halved for every so many more bytes. */
   private static final int BYTES_PER_HALVING = 20_000;
 
+  final PairPicker picker = new PairPicker(this::sampled);
+
   private final CounterBudget budget;
   private final Totals totals;
   private final Reporter reporter;
@@ -35,17 +37,11 @@ final class PairSampler {
 
   private Program program;
   private PairSlot[] slots = {};
-  private long seedA;
-  private long seedB;
-  private long seedC;
-  private long seedD;
+  private long slotSalt;
   private long salt;
   private int filterLimit;
   private int reported;
   private int sinceHalving;
-
-  /** For each slot: the masks of an IPv4 pair, and the cut on 62 bits of the hash. */
-  private long[] hot;
 
   private BlockBuilder[] blocks = {};
   private short[] levels = {};
@@ -96,7 +92,7 @@ final class PairSampler {
     slots = next.pairs;
     levels = nextLevels;
     startLevels = levels.clone();
-    hot = new long[3 * slots.length];
+    picker.open(next, epochSecret);
     couponBytes = new byte[slots.length];
     demand = new float[slots.length];
     recentBytes = new int[slots.length];
@@ -104,15 +100,10 @@ final class PairSampler {
     blocks = Arrays.copyOf(blocks, slots.length);
     for (int slot = 0; slot < slots.length; slot++) {
       blocks[slot] = slot < built ? blocks[slot] : new BlockBuilder();
-      hot[3 * slot] = slots[slot].pair().v4Mask;
-      hot[3 * slot + 1] = slots[slot].pair().headerMask;
+
       setLevel(slot, levels[slot]);
     }
-    SplittableRandom seeds = new SplittableRandom(epochSecret);
-    seedA = seeds.nextLong();
-    seedB = seeds.nextLong();
-    seedC = seeds.nextLong();
-    seedD = seeds.nextLong();
+    slotSalt = random.nextLong();
     salt = random.nextLong();
     reported = 0;
     sinceHalving = BYTES_PER_HALVING;
@@ -153,39 +144,12 @@ final class PairSampler {
     PairSampling sampling = slots[slot].sampling();
     levels[slot] = (short) level;
     couponBytes[slot] = (byte) sampling.couponBytes(level);
-    hot[3 * slot + 2] = sampling.cut(level) << 62 - sampling.couponBits();
-  }
-
-  /** Samples a record that matched the filter. */
-  void offer(int filter, RecordBatch batch, int row) {
-    for (int slot : program.pairsOfFilter[filter]) {
-      long header = batch.header[row] & hot[3 * slot + 1];
-      long addresses =
-          Header.isV6(header)
-              ? foldV6(slots[slot].pair(), batch, row)
-              : (batch.srcLow[row] << 32 | batch.dstLow[row]) & hot[3 * slot];
-      long hash = Hashing.mix(addresses ^ seedA, header ^ seedB);
-      if (hash >>> 2 < hot[3 * slot + 2]) {
-        sampled(slot, hash, batch, row);
-      }
-    }
-  }
-
-  private long foldV6(KeyLayout pair, RecordBatch batch, int row) {
-    long src =
-        Hashing.fold(
-            batch.srcHigh[row] & pair.srcHighMask ^ seedA,
-            batch.srcLow[row] & pair.srcLowMask ^ seedC);
-    long dst =
-        Hashing.fold(
-            batch.dstHigh[row] & pair.dstHighMask ^ seedD,
-            batch.dstLow[row] & pair.dstLowMask ^ seedB);
-    return src + dst;
+    picker.setLevel(slot, level);
   }
 
   private void sampled(int slot, long hash, RecordBatch batch, int row) {
     PairSlot pairs = slots[slot];
-    if (!filters[pairs.sampling().ordinal()].add(Hashing.mix(hash ^ salt, seedC + slot))) {
+    if (!filters[pairs.sampling().ordinal()].add(Hashing.mix(hash ^ salt, slotSalt + slot))) {
       return;
     }
     KeyLayout key = pairs.key();

@@ -38,6 +38,8 @@ final class SumCounter {
   private static final int LEAST_CLOSING_BYTES = 120_000;
   private static final long ALL = Long.MAX_VALUE / 2;
 
+  final Gate gate;
+
   private final CounterBudget budget;
   private final Totals totals;
   private final Outlook outlook;
@@ -48,16 +50,12 @@ final class SumCounter {
   private final BlockBuilder block = new BlockBuilder();
   private final Entitlements counters = new Entitlements();
 
-  private Program program;
   private SumSlot[] slots = {};
   private int limit;
   private int needed;
   private int sweeps;
 
-  /** The least gate of each list in {@link Program#sumsOfFilter}. */
-  private double[] leastGates;
-
-  private long[] gates;
+  private RecordBatch batch;
   private long[] slack;
   private double[] variance;
   private int[] held;
@@ -79,22 +77,22 @@ final class SumCounter {
     this.outlook = outlook;
     this.reporter = reporter;
     this.random = random;
+    gate = new Gate(random, this::count);
     v4 = new SumTable(1, random);
     v6 = new SumTable(4, random);
   }
 
   void open(Program next, int[] previousSlot) {
     counters.open(previousSlot, this::isCoarsened, budget.pool() / 2);
-    program = next;
+
     slots = next.sums;
-    gates = new long[slots.length];
+    gate.open(next);
     slack = new long[slots.length];
     variance = new double[slots.length];
     held = new int[slots.length];
     coarsened = new byte[slots.length];
     steps = new long[slots.length];
-    leastGates = new double[next.sumsOfFilter.length];
-    findLeastGates();
+
     v4.clear();
     v6.clear();
     limit = budget.entryLimit();
@@ -104,49 +102,25 @@ final class SumCounter {
 
   /** Raises the gates as far as what is known of this epoch allows. */
   void raiseGates() {
-    for (int slot = 0; slot < slots.length; slot++) {
-      double gate = Math.scalb(outlook.gate(slot), coarsened[slot]);
-      if (gate > 1.19 * gates[slot]) {
-        gates[slot] = LogScale.value(LogScale.floor((long) gate));
-      }
-    }
-    findLeastGates();
+    gate.raise(slot -> Math.scalb(outlook.gate(slot), coarsened[slot]));
   }
 
-  private void findLeastGates() {
-    Arrays.fill(leastGates, Double.POSITIVE_INFINITY);
-    for (int slot = 0; slot < slots.length; slot++) {
-      int list = 2 * slots[slot].filter() + (slots[slot].countsBytes() ? 0 : 1);
-      leastGates[list] = Math.min(leastGates[list], gates[slot]);
-    }
+  void begin(RecordBatch next, int from, int to) {
+    batch = next;
+    gate.begin(next, from, to);
   }
 
-  /**
-   * Counts a record that matched the filter.
-   *
-   * @param luck uniform in [0, 1). One draw serves all measurements, as each has its own bound.
-   */
-  void offer(int filter, RecordBatch batch, int row, long bytes, long packets, double luck) {
-    if (luck * leastGates[2 * filter] < bytes) {
-      count(program.sumsOfFilter[2 * filter], batch, row, bytes, luck);
-    }
-    if (luck * leastGates[2 * filter + 1] < packets) {
-      count(program.sumsOfFilter[2 * filter + 1], batch, row, packets, luck);
-    }
-  }
-
-  private void count(int[] list, RecordBatch batch, int row, long weight, double luck) {
-    for (int slot : list) {
-      if (luck * gates[slot] >= weight) {
-        continue;
-      }
+  private void count(int[] items, int count) {
+    for (int i = 0; i < count; i++) {
       if (size() >= limit) {
         sweep(limit);
       }
+      int slot = items[i] >>> Gate.SLOT_SHIFT;
+      int row = Gate.rowOf(items[i]);
       KeyLayout key = slots[slot].key();
       long header = batch.header[row] & key.headerMask;
       long tag = SumTable.tag(slot, header);
-      long counted = Math.max(weight, gates[slot]);
+      long counted = gate.weightOf(items[i]);
       boolean added =
           Header.isV6(header)
               ? v6.addV6(
@@ -332,8 +306,8 @@ final class SumCounter {
       report(v6, firstV6[slot], slot, quantum);
       long mass = totals.matched(slots[slot]);
       if (closing && mass > 0) {
-        int gate = gates[slot] > 1 ? LogScale.floor(gates[slot]) : 0;
-        Summary summary = new Summary(mass, slack[slot], variance[slot], gate, 0);
+        int gateCode = gate.of(slot) > 1 ? LogScale.floor(gate.of(slot)) : 0;
+        Summary summary = new Summary(mass, slack[slot], variance[slot], gateCode, 0);
         reporter.report(slot, slots[slot].id(), block, quantum, summary);
       } else if (block.size() > 0) {
         reporter.report(slot, slots[slot].id(), block, quantum, null);

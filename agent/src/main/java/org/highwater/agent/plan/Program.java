@@ -27,6 +27,10 @@ import org.highwater.wire.frame.KeyLayout;
 public final class Program {
   public final Classifier classifier;
   public final int filters;
+
+  /** The filter that passes everything. It comes last, and is not in the classifier. */
+  public final int unfiltered;
+
   public final SumSlot[] sums;
   public final PairSlot[] pairs;
 
@@ -34,6 +38,11 @@ public final class Program {
   public final int[][] sumsOfFilter;
 
   public final int[][] pairsOfFilter;
+
+  /** The same lists, flat. */
+  public final SlotLists sumLists;
+
+  public final SlotLists pairLists;
 
   /** The sums' ids, then the distinct counts'. */
   private final long[] ids;
@@ -45,15 +54,16 @@ public final class Program {
     List<Filter> distinctFilters =
         queries.stream()
             .map(planned -> planned.query().filter())
+            .filter(filter -> !filter.equals(Filter.ALL))
             .distinct()
-            .sorted(
-                Comparator.comparing((Filter filter) -> !filter.srcIp().isEmpty())
-                    .thenComparing(filter -> !filter.dstIp().isEmpty()))
+            .sorted(Comparator.comparingInt(Classifier::constrainedFields))
             .toList();
     Map<Filter, Integer> indexOf = new HashMap<>();
     distinctFilters.forEach(filter -> indexOf.put(filter, indexOf.size()));
     classifier = new Classifier(distinctFilters);
-    filters = distinctFilters.size();
+    unfiltered = distinctFilters.size();
+    indexOf.put(Filter.ALL, unfiltered);
+    filters = unfiltered + 1;
 
     Map<Long, List<PlannedQuery>> served = new TreeMap<>();
     for (PlannedQuery planned : queries) {
@@ -76,6 +86,8 @@ public final class Program {
         sumSlots.add(slot);
       }
     }
+    sumLists = SlotLists.of(sumsOfFilter);
+    pairLists = SlotLists.of(pairsOfFilter);
     sums = sumSlots.toArray(SumSlot[]::new);
     pairs = pairSlots.toArray(PairSlot[]::new);
     ids = new long[sums.length + pairs.length];

@@ -2,7 +2,7 @@ package org.highwater.agent.classify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -77,7 +77,7 @@ class ClassifierTest {
     for (int count : new int[] {0, 1, 64, 65, 400, 4_200}) {
       List<Filter> filters = Stream.generate(this::filter).limit(count).toList();
       Classifier classifier = new Classifier(filters);
-      int[] found = new int[count];
+      Classifier.Scratch scratch = new Classifier.Scratch();
       for (int trial = 0; trial < 2_000; trial++) {
         boolean v6 = random.nextBoolean();
         long high = v6 ? -1 : 0;
@@ -87,8 +87,9 @@ class ClassifierTest {
         RecordBatch batch = new RecordBatch();
         batch.add(0, word() & high, word() & low, word() & high, word() & low, header, 1, 1);
 
-        int[] actual =
-            Arrays.stream(found, 0, classifier.match(batch, 0, found)).sorted().toArray();
+        BitSet found = new BitSet();
+        classifier.classify(batch, 0, 1, scratch, (hits, size) -> found.flip(hits[0] >>> 8));
+        int[] actual = found.stream().toArray();
         assertThat(actual)
             .isEqualTo(
                 IntStream.range(0, count).filter(i -> matches(filters.get(i), batch)).toArray());

@@ -69,12 +69,11 @@ public class MergeBenchmark {
         .forEach(
             id ->
                 new Rehearsal(
-                        plan, program, (epoch, frame, last) -> sent.add(new Sent(id, frame)), id)
-                    .run(
-                        workload.source(id, EPOCH, EPOCH),
-                        EPOCH,
-                        workload.nominalBytes(),
-                        workload.nominalRecords()));
+                        plan,
+                        program,
+                        (epoch, frame, last) -> sent.add(new Sent(id, frame)),
+                        workload.nominalRecords() / workload.records(id, EPOCH))
+                    .run(workload.source(id, EPOCH, EPOCH), EPOCH));
     for (PlannedQuery query : plan.queries()) {
       Measurement measurement = query.measurement();
       shards

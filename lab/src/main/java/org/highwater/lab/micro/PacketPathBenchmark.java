@@ -48,8 +48,7 @@ public class PacketPathBenchmark {
 
   private final List<Path> traces = new ArrayList<>();
   private Rehearsal rehearsal;
-  private double fleetBytes;
-  private double fleetPackets;
+
   private int next;
 
   /** Reported as a rate. */
@@ -85,8 +84,6 @@ public class PacketPathBenchmark {
           for (int row = 0; row < batch.size; row++) {
             batch.bytes[row] /= batch.packets[row];
             batch.packets[row] = 1;
-            fleetBytes += (double) batch.bytes[row] * workload.switches() / EPOCHS;
-            fleetPackets += (double) workload.switches() / EPOCHS;
           }
           writer.write(batch);
         }
@@ -94,14 +91,18 @@ public class PacketPathBenchmark {
     }
     Plan plan = Rehearsal.planOf(workload, queries);
     rehearsal =
-        new Rehearsal(plan, new PlanCompiler().compile(plan, 0), (epoch, frame, last) -> {}, 1);
+        new Rehearsal(
+            plan,
+            new PlanCompiler().compile(plan, 0),
+            (epoch, frame, last) -> {},
+            workload.switches());
   }
 
   @Benchmark
   public void epoch(Work work) throws IOException {
     int index = next++ % EPOCHS;
     try (RecordSource source = Traces.open(traces.get(index), 0)) {
-      work.records += rehearsal.run(source, FIRST_EPOCH + index, fleetBytes, fleetPackets);
+      work.records += rehearsal.run(source, FIRST_EPOCH + index);
     }
   }
 

@@ -2,9 +2,13 @@ package org.highwater.lab.micro;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.Program;
+import org.highwater.coordinator.tune.Tuner;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
@@ -17,27 +21,42 @@ import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.Fidelity;
 import org.highwater.traffic.RecordSource;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.codec.VolumeList;
 import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 
 /**
  * One switch's meter in virtual time, as one of a fleet of like switches. It is told the fleet's
- * whole traffic, late as on a real cluster, and nothing about what each filter matches elsewhere,
- * which costs it more work than it would really have.
+ * traffic as late as on a real cluster. Traffic from given sources is taken to enter at no other
+ * switch, and all other traffic at every switch alike.
  */
 final class Rehearsal {
   private static final int TUNING_INTERVAL_MS = 250;
-  private static final int TUNING_AGE_MS = 200;
+  private static final int FIRST_PROGRESS_MS = 60;
 
   private final Plan plan;
   private final Program program;
   private final Meter meter;
+  private final double likeSwitches;
+  private final Set<Long> local;
   private final RecordBatch batch = new RecordBatch();
 
-  Rehearsal(Plan plan, Program program, FrameBuilder.Output output, long seed) {
+  /**
+   * @param likeSwitches the fleet's traffic over this switch's
+   */
+  Rehearsal(Plan plan, Program program, FrameBuilder.Output output, double likeSwitches) {
+    this.likeSwitches = likeSwitches;
+    local =
+        plan.queries().stream()
+            .map(PlannedQuery::measurement)
+            .filter(measurement -> !measurement.filter().srcIp().isEmpty())
+            .map(Measurement::id)
+            .collect(Collectors.toSet());
     this.plan = plan;
     this.program = program;
-    meter = new Meter(output, new SplittableRandom(seed), false);
+    meter = new Meter(output, new SplittableRandom(), false);
   }
 
   /** The first queries of the standard mix. An absolute threshold's envelope is 200 times it. */
@@ -56,28 +75,45 @@ final class Rehearsal {
   }
 
   /** Measures and seals a source that holds one epoch, and returns how many records it had. */
-  long run(RecordSource source, long epoch, double fleetBytes, double fleetPackets) {
+  long run(RecordSource source, long epoch) {
     meter.open(epoch, plan, program);
-    int tunedMs = 0;
+    Tuner tuner = new Tuner();
+    tuner.tuning(Epochs.startMs(epoch));
+    Tuning due = null;
+    int tunedMs = FIRST_PROGRESS_MS - TUNING_INTERVAL_MS;
     for (source.read(batch); batch.size > 0; source.read(batch)) {
       int elapsedMs = (int) (batch.timeMs[0] - Epochs.startMs(epoch));
       if (elapsedMs >= tunedMs + TUNING_INTERVAL_MS) {
         tunedMs = elapsedMs;
-        double known = (double) (elapsedMs - TUNING_AGE_MS) / Epochs.LENGTH_MS;
-        meter.progress(elapsedMs);
         meter.observe(elapsedMs, 0);
-        meter.tune(
-            Tuning.newBuilder()
-                .setEpoch(epoch)
-                .setElapsedMs(elapsedMs)
-                .setBytesAtLeast((long) (known * fleetBytes))
-                .setPacketsAtLeast((long) (known * fleetPackets))
-                .build());
+        Optional.ofNullable(due).ifPresent(meter::tune);
+        Optional.ofNullable(meter.progress(elapsedMs))
+            .map(this::ofFleet)
+            .ifPresent(tuner::hearSwitch);
+        due =
+            tuner.tuning(batch.timeMs[0]).toBuilder()
+                .setElapsedMs(elapsedMs + TUNING_INTERVAL_MS)
+                .build();
       }
       meter.measure(batch, 0, batch.size);
     }
     meter.observe(Epochs.LENGTH_MS, 0);
     meter.seal(Fidelity.EXACT);
     return meter.records();
+  }
+
+  private Progress ofFleet(Progress own) {
+    VolumeList list = new VolumeList();
+    VolumeList.read(
+        own.getMeasurements(),
+        (id, more, soFar) -> {
+          double copies = local.contains(id) ? 1 : likeSwitches;
+          list.add(id, LogScale.floor((long) (copies * LogScale.value(more))), soFar);
+        });
+    return own.toBuilder()
+        .setBytes((long) (likeSwitches * own.getBytes()))
+        .setPackets((long) (likeSwitches * own.getPackets()))
+        .setMeasurements(list.build())
+        .build();
   }
 }
