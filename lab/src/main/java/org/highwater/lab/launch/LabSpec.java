@@ -16,6 +16,7 @@ public final class LabSpec {
   int nonVoters;
   int switchesPerProcess = 1;
   boolean isolate;
+  boolean lightLoad;
   DeviceSet dead = DeviceSet.EMPTY;
   double headroom = 2;
   int retentionSeconds = 3600;
@@ -55,6 +56,12 @@ public final class LabSpec {
   /** These switches are enrolled and never started. */
   public LabSpec dead(DeviceSet switches) {
     dead = switches;
+    return this;
+  }
+
+  /** Does without the optimising compiler, which costs more than it saves under a light load. */
+  public LabSpec lightLoad() {
+    lightLoad = true;
     return this;
   }
 

@@ -89,7 +89,7 @@ final class Launch {
               directory.configuration(name),
               coordinators,
               switches,
-              spec.coordinatorJvmOptions);
+              withCompiler(spec.coordinatorJvmOptions));
       planned.add(
           LabProcess.coordinator(name, member.api(), host, directory, place(name, command)));
     }
@@ -110,12 +110,23 @@ final class Launch {
               blueprint.members(),
               directory.tls(),
               spec.traffic,
-              spec.switchJvmOptions);
+              withCompiler(spec.switchJvmOptions));
       String address = address(coordinators + planned.size());
       planned.add(
           LabProcess.switches(name, group, address, directory.log(name), place(name, command)));
     }
     return planned;
+  }
+
+  /** With fewer cores than coordinators, optimising compilers starve the work that they are for. */
+  private List<String> withCompiler(List<String> extraOptions) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    List<String> options = new ArrayList<>();
+    if (spec.lightLoad || cores < coordinators) {
+      options.addAll(List.of("-XX:+TieredCompilation", "-XX:TieredStopAtLevel=1"));
+    }
+    options.addAll(extraOptions);
+    return options;
   }
 
   private String address(int index) {

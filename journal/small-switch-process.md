@@ -1,0 +1,64 @@
+# A switch in a small process
+
+## The problem
+
+Each of 4,000 switches is a process of its own, which may keep 96 MB resident (the goal is 64). It needs
+the optimising compiler, since a busy one counts millions of records a second. A JVM left to itself took
+over 150 MB.
+
+## How it was measured
+
+`lab up --profile kestrel,seed=1,switches=12 --coordinators 1`, with the standard mix offered. On so few
+switches 77 of its 500 queries were admitted. The 12 switch processes were then restarted from their
+`command`, two with each set of options, and read from `/proc` after 60 s. OpenJDK 17.0.15, on a 32-core
+AMD EPYC VM shared with other work. Each figure is one process; the two of a row had different traffic.
+`lab fleet usage --data DIR` shows the same figures for any lab.
+
+| options | resident MB | peak MB |
+| --- | --- | --- |
+| the JVM's defaults | 152, 156 | 152, 156 |
+| A: serial collector, 2 MB young generation, two compiler threads, native heap trimmed every 5 s | 92, 95 | 96, 99 |
+| B: A, with unpooled Netty buffers and a heap kept close to what is live | 88, 83 | 91, 90 |
+| B with a class-data archive of the switch's own classes | 81, 81 | 85, 84 |
+| B with less inlining | 90, 84 | 92, 90 |
+| **C: B with the optimising compiler alone, no tiers** | **74, 74, 73, 73** | **86, 86, 79, 76** |
+| C with the archive | 70, 73 | 70, 73 |
+| the same, and no inlining of Netty and big-number arithmetic | 72, 70 | 76, 79 |
+| the same as "C with the archive", with one malloc arena | 70, 70 | 82, 81 |
+| the same, with 64 arenas | 71, 70 | 71, 72 |
+
+## The choice
+
+C, in `deploy/jvm/switch.options`. The launch script and the lab read that same file.
+
+Every row also has a lean start: `SwitchProcess` and `LabSwitch` are main classes of their own, and the
+agent's manifest names the only jars that they open. That was done first, and its share was not measured.
+
+The surprise was the first compiler tier. Dropping the *optimising* compiler is the usual way to a small
+JVM, but dropping the *quick* one saved over 10 MB here, at no cost in CPU that showed over a minute. The
+price (reasoned, not measured) is that new code runs interpreted for longer.
+
+Wrong guesses:
+
+- That class-data sharing would matter most. On top of C it saved about 2 MB, and under a second of CPU at
+  the start. An archive is tied to one JDK build and one set of jars, so it would have to be made on each
+  machine. We left it out. The JDK's own archive is in use.
+- That malloc arenas would. With periodic trimming their number made no difference. The launchers still
+  set `MALLOC_ARENA_MAX=2`, for JDKs that lack `TrimNativeHeapInterval`.
+- That less inlining would lower the compiler's peak. It did not, measurably.
+
+The goal of 64 MB is not met. About 23 MB of each figure is the JVM's own mapped files, which all the
+processes of a machine share. These runs did not fill the 2.5 MB send buffer, and full counter tables
+were not checked for.
+
+## Many processes on two cores
+
+Compiling is most of what a young JVM does. `lab up --profile demo` pinned to two cores, while the rest
+of the machine was overloaded, one run each:
+
+| | until all were connected | CPU of 3 coordinators | CPU of 16 switches |
+| --- | --- | --- | --- |
+| with the optimising compiler | 50 s | 54 s | 44 s |
+| with the quick compiler only | 31 s | 29 s | 29 s |
+
+So the demo, and a lab with fewer cores than coordinators, use the quick compiler only.
