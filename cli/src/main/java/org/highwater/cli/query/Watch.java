@@ -42,8 +42,7 @@ final class Watch implements AnswerListener {
   void run(long fromEpoch, long toEpoch) {
     lastEpoch = toEpoch;
     queries.forEach((id, query) -> nextEpochs.put(id, Math.max(fromEpoch, query.firstEpoch())));
-    StreamStart start =
-        StreamStart.fromEpoch(fromEpoch).onlyQuery(String.join(",", queries.keySet()));
+    StreamStart start = StreamStart.fromEpoch(fromEpoch).onlyQuery(ids());
     try (AnswerStream stream = client.follow(start, this)) {
       while (!isComplete() && !await(CompletableFuture.anyOf(done, stream.ended()))) {
         recheck();
@@ -89,9 +88,14 @@ final class Watch implements AnswerListener {
                     > Math.min(lastEpoch, query.json().path("last_epoch").asLong(lastEpoch)));
   }
 
+  private String ids() {
+    return String.join(",", queries.keySet());
+  }
+
   private void recheck() {
     try {
-      client.list().forEach(query -> queries.replace(query.id(), query));
+      List<SavedQuery> fresh = queries.size() == 1 ? List.of(client.query(ids())) : client.list();
+      fresh.forEach(query -> queries.replace(query.id(), query));
     } catch (UnavailableException e) {
       output.note("Still waiting: " + e.getMessage());
     }
