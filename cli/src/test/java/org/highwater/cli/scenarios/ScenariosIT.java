@@ -41,7 +41,9 @@ class ScenariosIT {
   private static final Workload BUSY = Workload.parse("wide,seed=1,switches=1,markers");
 
   private static final Workload LONE = Workload.parse("demo,seed=1,switches=1,load=10,markers");
-  private static final Workload EVENTFUL = Workload.parse("demo,seed=1,switches=16,markers");
+
+  /** Equal switches and single packets, so that an attack's share of the total is as planned. */
+  private static final Workload EVENTFUL = Workload.parse("dense,seed=1,load=0.0004,markers");
 
   @TempDir static Path directory;
 
