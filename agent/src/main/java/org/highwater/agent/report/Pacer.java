@@ -28,6 +28,7 @@ public final class Pacer {
   private final int[] slices = new int[SLICES];
   private long slice = Long.MIN_VALUE / 2;
   private int inWindow;
+  private int lastTaken;
 
   /** What a message costs with its length, TLS, TCP and IP. */
   static int wireBytes(int messageBytes) {
@@ -43,7 +44,15 @@ public final class Pacer {
     return take(wireBytes, LIMIT - CONTROL_RESERVE, nowMs);
   }
 
+  /** Dates the bytes last taken by when they were written, as the thread may have been held up. */
+  void written(long nowMs) {
+    slices[Math.floorMod(slice, SLICES)] -= lastTaken;
+    inWindow -= lastTaken;
+    take(lastTaken, Integer.MAX_VALUE, nowMs);
+  }
+
   private boolean take(int bytes, int limit, long nowMs) {
+    lastTaken = 0;
     long now = Math.floorDiv(nowMs, SLICE_MS);
     for (slice = Math.max(slice, now - SLICES); slice < now; ) {
       int at = Math.floorMod(++slice, SLICES);
@@ -53,6 +62,7 @@ public final class Pacer {
     if (inWindow + bytes > limit) {
       return false;
     }
+    lastTaken = bytes;
     inWindow += bytes;
     slices[Math.floorMod(slice, SLICES)] += bytes;
     return true;

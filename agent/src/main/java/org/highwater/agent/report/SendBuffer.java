@@ -63,9 +63,9 @@ final class SendBuffer {
   }
 
   /** An epoch with a frame to send: first those that can still be on time. Null if none has. */
-  Held next(long firstTimelyEpoch) {
+  Held next(long firstTimelyEpoch, boolean timelyOnly) {
     Held timely = firstUnsent(epochs.tailMap(firstTimelyEpoch, true));
-    return timely != null ? timely : firstUnsent(epochs);
+    return timely != null || timelyOnly ? timely : firstUnsent(epochs);
   }
 
   private static Held firstUnsent(Map<Long, Held> some) {

@@ -38,6 +38,9 @@ public final class Uplink implements Connection.Listener {
   /** A longer gap between polls means that this switch stood still, not its coordinators. */
   private static final int STALL_MS = 600;
 
+  /** A backlog rests this long before a close, or it would leave the pacer nothing for it. */
+  private static final int SAVE_FOR_CLOSE_MS = 1_100;
+
   /** What the uplink needs from the rest of the switch. */
   public interface Owner {
     SwitchStatus.Builder status();
@@ -125,7 +128,7 @@ public final class Uplink implements Connection.Listener {
     if (home == null || !pacer.takeForReports(Pacer.wireBytes(bytes.length), clock.monotonicMs())) {
       return false;
     }
-    home.connection.send(bytes);
+    write(home, bytes);
     return true;
   }
 
@@ -228,7 +231,7 @@ public final class Uplink implements Connection.Listener {
     SwitchStatus.Builder status = owner.status().setHome(route == home);
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
-      route.connection.send(bytes);
+      write(route, bytes);
       route.statusSentMs = now;
     } else {
       route.statusSentMs = now - STANDBY_STATUS_MS;
@@ -240,16 +243,22 @@ public final class Uplink implements Connection.Listener {
       return false;
     }
     long firstTimely = firstTimelyEpoch();
-    for (SendBuffer.Held held; (held = buffer.next(firstTimely)) != null; ) {
+    boolean timelyOnly = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
+    for (SendBuffer.Held held; (held = buffer.next(firstTimely, timelyOnly)) != null; ) {
       byte[] frame = held.frames.get(held.sent);
       boolean stuck = !inFlight.isEmpty() && now - inFlight.peek().sentMs() > SHUN_MS;
       if (stuck || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
         return true;
       }
-      home.connection.send(frame);
+      write(home, frame);
       inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
     }
     return false;
+  }
+
+  private void write(Route route, byte[] message) {
+    route.connection.sendAtOnce(message);
+    pacer.written(clock.monotonicMs());
   }
 
   @Override

@@ -39,6 +39,9 @@ public final class Mesh implements Connection.Listener {
 
   private static final int LONG_STALL_MS = 1_200;
 
+  /** A node that has just come back is still connecting, which others need not make up for. */
+  private static final int CONNECT_MS = 2_000;
+
   /** What else a heartbeat carries is not the mesh's business. */
   public interface Gossip {
     void hear(String peer, PeerHeartbeat heartbeat);
@@ -155,11 +158,13 @@ public final class Mesh implements Connection.Listener {
     peers.values().stream()
         .filter(peer -> peer.reachable)
         .forEach(peer -> reachable.add(peer.member.name()));
+    List<List<String>> unreachedByPeers =
+        peers.values().stream().filter(peer -> peer.reachable).map(peer -> peer.unreached).toList();
     Map<String, Long> shards = new HashMap<>();
     for (int shard = 0; shard < Measurement.SHARDS; shard++) {
       List<String> order = Placement.order(shard, members, reachable);
       ranks[shard] = order.indexOf(name);
-      for (String merger : order.subList(0, Math.min(Placement.MERGERS, order.size()))) {
+      for (String merger : Placement.mergers(order, unreachedByPeers)) {
         shards.merge(merger, 1L << shard, (a, b) -> a | b);
       }
     }
@@ -216,6 +221,11 @@ public final class Mesh implements Connection.Listener {
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
     common.setIncarnation(incarnation).setUnixMs(clock.unixMs());
+    for (Peer peer : peers.values()) {
+      if (!peer.reachable && majority && steadyForMs() > CONNECT_MS) {
+        common.addUnreached(peer.member.name());
+      }
+    }
     for (Peer peer : peers.values()) {
       common.setHears(peer.isHeard(now) ? peer.incarnation : 0);
       common.setAcknowledged(peer.receivedNumber).setReceivedBytes(peer.receivedBytes);
@@ -321,6 +331,8 @@ public final class Mesh implements Connection.Listener {
     } else {
       PeerHeartbeat heartbeat = Messages.parseControl(message, PeerHeartbeat.parser());
       peer.hear(heartbeat, incarnation, now);
+      placementStale |= !peer.unreached.equals(heartbeat.getUnreachedList());
+      peer.unreached = heartbeat.getUnreachedList();
       gossip.hear(peer.member.name(), heartbeat);
     }
   }

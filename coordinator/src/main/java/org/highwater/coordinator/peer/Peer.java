@@ -2,6 +2,7 @@ package org.highwater.coordinator.peer;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.BadFrameException;
@@ -39,6 +40,9 @@ final class Peer implements Connection.Listener {
 
   /** The number of the last of this node's frames that it holds. */
   long acknowledged;
+
+  /** The members that it last said it cannot reach. */
+  List<String> unreached = List.of();
 
   long incarnation;
   long receivedNumber;

@@ -2,6 +2,7 @@ package org.highwater.coordinator.peer;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -23,5 +24,17 @@ final class Placement {
     Collections.rotate(order.subList(1, order.size()), -(shard / order.size()));
     order.retainAll(reachable);
     return order;
+  }
+
+  /**
+   * The first two, and whichever a peer uses in their place. If two mergers lose only each other,
+   * neither gets the other's switches, and it takes a third to have them all.
+   */
+  static Set<String> mergers(List<String> order, List<List<String>> unreachedByPeers) {
+    Set<String> mergers = new LinkedHashSet<>(order.subList(0, Math.min(MERGERS, order.size())));
+    for (List<String> unreached : unreachedByPeers) {
+      order.stream().filter(name -> !unreached.contains(name)).limit(MERGERS).forEach(mergers::add);
+    }
+    return mergers;
   }
 }

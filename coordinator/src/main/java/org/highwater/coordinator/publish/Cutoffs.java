@@ -21,6 +21,9 @@ final class Cutoffs {
   /** After an outage, switches need this long to come back before their absence means anything. */
   static final int RECONNECT_MS = 2_000;
 
+  /** After an outage, switches get this long to send what they kept for the overdue epochs. */
+  static final int BACKLOG_MS = 5_000;
+
   /** Late switches tend to come together, and each revision merges the whole shard again. */
   private static final int GATHER_LATE_MS = 1_000;
 

@@ -192,6 +192,9 @@ public final class Publisher {
     if (sinceClose < Epochs.DEADLINE_MS) {
       return "cutoff";
     }
+    if (mesh.steadyForMs() < Cutoffs.BACKLOG_MS) {
+      return null;
+    }
     work.overdueSinceMs = Math.min(work.overdueSinceMs, now);
     return now - work.overdueSinceMs >= Cutoffs.whenOverdueMs(rank) ? "overdue" : null;
   }

@@ -26,6 +26,11 @@ public interface Connection {
   /** Never blocks. Does nothing once closed. */
   void send(byte[] message);
 
+  /** Does not wait to share a write with later messages, for a sender that paces itself. */
+  default void sendAtOnce(byte[] message) {
+    send(message);
+  }
+
   /** Drops whatever has not been sent yet. */
   void close();
 }

@@ -115,6 +115,16 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
+  @Override
+  public void sendAtOnce(byte[] message) {
+    if (!closed && channel.eventLoop().inEventLoop()) {
+      outbox.add(message);
+      flush();
+    } else {
+      send(message);
+    }
+  }
+
   /** Messages that were sent close together share TLS records and system calls. */
   private void flush() {
     flushScheduled.set(false);
