@@ -97,7 +97,7 @@ final class AddressIndex {
       int bucket = v4Buckets[(int) lows[row] >>> V4_BUCKET_SHIFT];
       rows[row] = bucket;
       rest[count] = row;
-      count += bucket >>> 31 | (int) (headers[row] / Header.V6);
+      count += bucket >>> 31 | Header.family(headers[row]);
     }
     for (int i = 0; i < count; i++) {
       int row = rest[i];

@@ -82,7 +82,9 @@ final class Gate {
 
   /** What an item that passed counts as. */
   long weightOf(int item) {
-    return Math.max(weights[item & WEIGHT_BITS], gates[item >>> SLOT_SHIFT]);
+    long weight = weights[item & WEIGHT_BITS];
+    long lack = gates[item >>> SLOT_SHIFT] - weight;
+    return weight + (lack & ~(lack >> 63));
   }
 
   static int rowOf(int item) {

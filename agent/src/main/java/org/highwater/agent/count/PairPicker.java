@@ -84,7 +84,7 @@ final class PairPicker {
     int v4 = 0;
     int v6 = 0;
     for (int row = from; row < to; row++) {
-      int isV6 = (int) (batch.header[row] / Header.V6);
+      int isV6 = Header.family(batch.header[row]);
       v4Items[v4] = row;
       v6Items[v6] = row;
       v4 += 1 - isV6;
@@ -121,7 +121,7 @@ final class PairPicker {
         int candidate = candidates[i];
         int entry = entries[candidate >>> 8];
         int item = entry >>> 1 << 8 | candidate & 0xff;
-        int isV6 = (int) (batch.header[candidate & 0xff] / Header.V6);
+        int isV6 = Header.family(batch.header[candidate & 0xff]);
         v4Items[v4] = item;
         v6Items[v6] = item;
         v4 += 1 - isV6;
@@ -167,7 +167,7 @@ final class PairPicker {
               batch.dstHigh[row] & slots[at + V6 + 2] ^ seedD,
               batch.dstLow[row] & slots[at + V6 + 3] ^ seedB);
       // A pair without addresses must hash as it does in an IPv4 record.
-      long addresses = src + dst & -(header / Header.V6);
+      long addresses = src + dst & -Header.family(header);
       long hash = Hashing.mix(addresses ^ seedA, header ^ seedB);
       picked[end] = item;
       hashes[end] = hash;

@@ -47,6 +47,7 @@ final class SumCounter {
   private final SplittableRandom random;
   private final SumTable v4;
   private final SumTable v6;
+  private final int[] v6Items = new int[SumTable.STAGED];
   private final BlockBuilder block = new BlockBuilder();
   private final Entitlements counters = new Entitlements();
 
@@ -111,28 +112,46 @@ final class SumCounter {
   }
 
   private void count(int[] items, int count) {
-    for (int i = 0; i < count; i++) {
+    for (int from = 0; from < count; ) {
       if (size() >= limit) {
         sweep(limit);
       }
-      int slot = items[i] >>> Gate.SLOT_SHIFT;
-      int row = Gate.rowOf(items[i]);
-      KeyLayout key = slots[slot].key();
-      long header = batch.header[row] & key.headerMask;
-      long tag = SumTable.tag(slot, header);
-      long counted = gate.weightOf(items[i]);
-      boolean added =
-          Header.isV6(header)
-              ? v6.addV6(
-                  tag,
-                  batch.srcHigh[row] & key.srcHighMask,
-                  batch.srcLow[row] & key.srcLowMask,
-                  batch.dstHigh[row] & key.dstHighMask,
-                  batch.dstLow[row] & key.dstLowMask,
-                  counted)
-              : v4.addV4(tag, (batch.srcLow[row] << 32 | batch.dstLow[row]) & key.v4Mask, counted);
-      held[slot] += added ? 1 : 0;
+      int to = Math.min(count, from + Math.min(SumTable.STAGED, limit - size()));
+      int v4Updates = 0;
+      int v6Updates = 0;
+      for (; from < to; from++) {
+        int item = items[from];
+        int slot = item >>> Gate.SLOT_SHIFT;
+        int row = Gate.rowOf(item);
+        KeyLayout key = slots[slot].key();
+        long header = batch.header[row] & key.headerMask;
+        long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & key.v4Mask;
+        v4.stageV4(v4Updates, SumTable.tag(slot, header), addresses, gate.weightOf(item));
+        v6Items[v6Updates] = item;
+        int isV6 = Header.family(header);
+        v4Updates += 1 - isV6;
+        v6Updates += isV6;
+      }
+      v4.apply(v4Updates, held);
+      countV6(v6Updates);
     }
+  }
+
+  private void countV6(int count) {
+    for (int i = 0; i < count; i++) {
+      int slot = v6Items[i] >>> Gate.SLOT_SHIFT;
+      int row = Gate.rowOf(v6Items[i]);
+      KeyLayout key = slots[slot].key();
+      v6.stageV6(
+          i,
+          SumTable.tag(slot, batch.header[row] & key.headerMask),
+          batch.srcHigh[row] & key.srcHighMask,
+          batch.srcLow[row] & key.srcLowMask,
+          batch.dstHigh[row] & key.dstHighMask,
+          batch.dstLow[row] & key.dstLowMask,
+          gate.weightOf(v6Items[i]));
+    }
+    v6.apply(count, held);
   }
 
   /** Gives counters back, for the duplicate filters. */

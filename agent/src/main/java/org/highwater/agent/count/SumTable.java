@@ -12,21 +12,35 @@ import org.highwater.wire.frame.KeyLayout;
  * Counts of one address family, for all sum measurements together. Entries lie back to back as
  * {@code tag, address words, count}, where the tag is the masked header and the slot; a separate
  * index finds them, so that a sweep is one pass over memory.
+ *
+ * <p>Updates are staged, and then applied a probe at a time for the whole list, with no branch on
+ * what a probe found. That way the processor has many cache misses in flight and mispredicts none.
  */
 final class SumTable {
+  /** The most updates that may be staged. */
+  static final int STAGED = 256;
+
   private static final int SLOT_SHIFT = 40;
-  private static final int ENTRY_BITS = 0xffff;
-  private static final int FIRST_CAPACITY = 256;
+  private static final int FIRST_CAPACITY = 2 * STAGED;
+
+  /** Cells of the index for each entry that there is room for. */
+  private static final int SPARSENESS = 4;
 
   private final int stride;
   private final long seedA;
   private final long seedB;
   private long[] entries;
 
-  /** 16 bits of the hash, and the entry's number plus 1. */
-  private int[] index;
+  /** An entry's number plus 1. */
+  private char[] index;
 
   private int size;
+
+  /** Staged updates, laid out as entries. */
+  private final long[] staged;
+
+  /** For those not applied yet: {@code cell of the index << 8 | number of the update}. */
+  private final int[] probes = new int[STAGED];
 
   /**
    * @param addressWords 1 for IPv4, 4 for IPv6
@@ -36,73 +50,121 @@ final class SumTable {
     seedA = random.nextLong();
     seedB = random.nextLong();
     entries = new long[FIRST_CAPACITY * stride];
-    index = new int[2 * FIRST_CAPACITY];
+    index = new char[SPARSENESS * FIRST_CAPACITY];
+    staged = new long[STAGED * stride];
   }
 
   static long tag(int slot, long maskedHeader) {
     return (long) slot << SLOT_SHIFT | maskedHeader & ~Header.V6;
   }
 
-  /** Whether the key is new. */
-  boolean addV4(long tag, long addresses, long weight) {
-    long hash = Hashing.fold(tag ^ seedA, addresses ^ seedB);
-    int mark = (int) hash & ~ENTRY_BITS;
-    int mask = index.length - 1;
-    int at = Hashing.index(hash, index.length);
-    for (int found; (found = index[at]) != 0; at = at + 1 & mask) {
-      int base = ((found & ENTRY_BITS) - 1) * 3;
-      if ((found & ~ENTRY_BITS) == mark && entries[base] == tag && entries[base + 1] == addresses) {
-        entries[base + 2] += weight;
-        return false;
-      }
-    }
-    int base = size * 3;
-    entries[base] = tag;
-    entries[base + 1] = addresses;
-    entries[base + 2] = weight;
-    return inserted(at, mark);
+  void stageV4(int update, long tag, long addresses, long weight) {
+    staged[3 * update] = tag;
+    staged[3 * update + 1] = addresses;
+    staged[3 * update + 2] = weight;
   }
 
-  boolean addV6(long tag, long srcHigh, long srcLow, long dstHigh, long dstLow, long weight) {
-    long hash = hashV6(tag, srcHigh, srcLow, dstHigh, dstLow);
-    int mark = (int) hash & ~ENTRY_BITS;
-    int mask = index.length - 1;
-    int at = Hashing.index(hash, index.length);
-    for (int found; (found = index[at]) != 0; at = at + 1 & mask) {
-      int base = ((found & ENTRY_BITS) - 1) * 6;
-      if ((found & ~ENTRY_BITS) == mark
-          && entries[base] == tag
-          && entries[base + 1] == srcHigh
-          && entries[base + 2] == srcLow
-          && entries[base + 3] == dstHigh
-          && entries[base + 4] == dstLow) {
-        entries[base + 5] += weight;
-        return false;
-      }
-    }
-    int base = size * 6;
-    entries[base] = tag;
-    entries[base + 1] = srcHigh;
-    entries[base + 2] = srcLow;
-    entries[base + 3] = dstHigh;
-    entries[base + 4] = dstLow;
-    entries[base + 5] = weight;
-    return inserted(at, mark);
+  void stageV6(
+      int update, long tag, long srcHigh, long srcLow, long dstHigh, long dstLow, long weight) {
+    int at = 6 * update;
+    staged[at] = tag;
+    staged[at + 1] = srcHigh;
+    staged[at + 2] = srcLow;
+    staged[at + 3] = dstHigh;
+    staged[at + 4] = dstLow;
+    staged[at + 5] = weight;
   }
 
-  private long hashV6(long tag, long srcHigh, long srcLow, long dstHigh, long dstLow) {
-    long first = Hashing.fold(srcHigh ^ seedA, srcLow ^ seedB) + tag;
-    return Hashing.fold(first ^ seedB, Hashing.fold(dstHigh ^ seedB, dstLow ^ seedA) ^ seedA);
-  }
-
-  private boolean inserted(int at, int mark) {
-    index[at] = mark | ++size;
-    if (size * stride == entries.length) {
+  /** Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}. */
+  void apply(int count, int[] held) {
+    if ((size + count + 1) * stride > entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
-      index = new int[2 * index.length];
+      index = new char[2 * index.length];
       reindex();
     }
-    return true;
+    int before = size;
+    for (int update = 0; update < count; update++) {
+      probes[update] = home(staged, update * stride) << 8 | update;
+    }
+    while (count > 0) {
+      count = stride == 3 ? probeV4(count) : probeV6(count);
+    }
+    for (int entry = before; entry < size; entry++) {
+      held[slot(entry)]++;
+    }
+  }
+
+  private int home(long[] words, int at) {
+    long hash = Hashing.fold(words[at] ^ seedA, words[at + 1] ^ seedB);
+    if (stride != 3) {
+      hash += Hashing.fold(words[at + 2] ^ seedB, words[at + 3] ^ seedA);
+      hash = Hashing.fold(hash ^ seedA, words[at + 4] ^ seedB);
+    }
+    return Hashing.index(hash, index.length);
+  }
+
+  /**
+   * Each update is written past the last entry, where an empty cell then finds it. Returns how many
+   * met another key, and must try the next cell.
+   */
+  private int probeV4(int count) {
+    long[] all = entries;
+    char[] cells = index;
+    int end = size;
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int probe = probes[i];
+      int from = 3 * (probe & 0xff);
+      int cell = probe >>> 8 & cells.length - 1;
+      long tag = staged[from];
+      long addresses = staged[from + 1];
+      all[3 * end] = tag;
+      all[3 * end + 1] = addresses;
+      all[3 * end + 2] = 0;
+      int empty = cells[cell] - 1 >> 31;
+      end -= empty;
+      int found = cells[cell] | end & empty;
+      cells[cell] = (char) found;
+      int at = 3 * found - 3;
+      long difference = all[at] ^ tag | all[at + 1] ^ addresses;
+      long other = (difference | -difference) >> 63;
+      all[at + 2] += staged[from + 2] & ~other;
+      probes[left] = probe + (1 << 8);
+      left -= (int) other;
+    }
+    size = end;
+    return left;
+  }
+
+  private int probeV6(int count) {
+    long[] all = entries;
+    char[] cells = index;
+    int end = size;
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int probe = probes[i];
+      int from = 6 * (probe & 0xff);
+      int cell = probe >>> 8 & cells.length - 1;
+      for (int word = 0; word < 5; word++) {
+        all[6 * end + word] = staged[from + word];
+      }
+      all[6 * end + 5] = 0;
+      int empty = cells[cell] - 1 >> 31;
+      end -= empty;
+      int found = cells[cell] | end & empty;
+      cells[cell] = (char) found;
+      int at = 6 * found - 6;
+      long difference = 0;
+      for (int word = 0; word < 5; word++) {
+        difference |= all[at + word] ^ staged[from + word];
+      }
+      long other = (difference | -difference) >> 63;
+      all[at + 5] += staged[from + 5] & ~other;
+      probes[left] = probe + (1 << 8);
+      left -= (int) other;
+    }
+    size = end;
+    return left;
   }
 
   int size() {
@@ -130,15 +192,15 @@ final class SumTable {
   }
 
   /**
-   * Chains an entry to another, in the index's space: the index is of no use again until {@link
-   * #subtract} or {@link #clear}.
+   * Chains an entry to another, or to -1, in the index's space: the index is of no use again until
+   * {@link #subtract} or {@link #clear}.
    */
   void link(int entry, int next) {
-    index[entry] = next;
+    index[entry] = (char) (next + 1);
   }
 
   int next(int entry) {
-    return index[entry];
+    return index[entry] - 1;
   }
 
   /** Adds the entry to the block, with its count. */
@@ -170,28 +232,22 @@ final class SumTable {
       kept += stride & (int) (-left >> 63);
     }
     size = kept / stride;
-    Arrays.fill(index, 0);
+    Arrays.fill(index, (char) 0);
     reindex();
   }
 
   void clear() {
     size = 0;
-    Arrays.fill(index, 0);
+    Arrays.fill(index, (char) 0);
   }
 
   private void reindex() {
-    long[] all = entries;
-    int mask = index.length - 1;
-    for (int entry = 0, base = 0; entry < size; base += stride) {
-      long hash =
-          stride == 3
-              ? Hashing.fold(all[base] ^ seedA, all[base + 1] ^ seedB)
-              : hashV6(all[base], all[base + 1], all[base + 2], all[base + 3], all[base + 4]);
-      int at = Hashing.index(hash, index.length);
-      while (index[at] != 0) {
-        at = at + 1 & mask;
+    for (int entry = 0; entry < size; entry++) {
+      int cell = home(entries, entry * stride);
+      while (index[cell] != 0) {
+        cell = cell + 1 & index.length - 1;
       }
-      index[at] = (int) hash & ~ENTRY_BITS | ++entry;
+      index[cell] = (char) (entry + 1);
     }
   }
 }

@@ -6,7 +6,8 @@ public final class Header {
   public static final int DST_PORT_SHIFT = 16;
   public static final int PROTO_SHIFT = 32;
   public static final int FLAGS_SHIFT = 40;
-  public static final long V6 = 1L << 56;
+  private static final int V6_SHIFT = 56;
+  public static final long V6 = 1L << V6_SHIFT;
 
   private static final int TCP = 6;
 
@@ -23,6 +24,11 @@ public final class Header {
 
   public static boolean isV6(long header) {
     return (header & V6) != 0;
+  }
+
+  /** 1 for IPv6 and 0 for IPv4, for arithmetic in place of a branch. */
+  public static int family(long header) {
+    return (int) (header >>> V6_SHIFT);
   }
 
   public static int srcPort(long header) {
