@@ -75,7 +75,9 @@ final class SumTable {
     staged[at + 5] = weight;
   }
 
-  /** Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}. */
+  /**
+   * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
+   */
   void apply(int count, int[] held) {
     if ((size + count + 1) * stride > entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
