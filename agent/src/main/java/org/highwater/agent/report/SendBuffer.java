@@ -33,6 +33,9 @@ final class SendBuffer {
     private int repeats;
     private long quietSinceMs;
     private boolean sealed;
+
+    /** Some were acknowledged by a home that then failed, perhaps with both mergers of a shard. */
+    private boolean orphaned;
   }
 
   private final NavigableMap<Long, Held> epochs = new TreeMap<>();
@@ -93,6 +96,7 @@ final class SendBuffer {
       held.acknowledged = distrustAcknowledgements ? 0 : held.acknowledged;
       events.count("frames_resent", held.sent - held.acknowledged);
       held.sent = held.acknowledged;
+      held.orphaned = held.acknowledged > 0;
     }
   }
 
@@ -110,7 +114,8 @@ final class SendBuffer {
           || held.acknowledged < held.frames.size()
           || (news.getLacking() & bit) == 0) {
         held.quietSinceMs = nowMs;
-      } else if (nowMs - held.quietSinceMs > REPEAT_AFTER_MS && held.repeats++ < MAX_REPEATS) {
+      } else if ((held.orphaned || nowMs - held.quietSinceMs > REPEAT_AFTER_MS) && held.repeats++ < MAX_REPEATS) {
+        held.orphaned = false;
         events.count("frames_resent", held.frames.size());
         held.sent = 0;
         held.acknowledged = 0;
