@@ -114,7 +114,8 @@ final class SendBuffer {
           || held.acknowledged < held.frames.size()
           || (news.getLacking() & bit) == 0) {
         held.quietSinceMs = nowMs;
-      } else if ((held.orphaned || nowMs - held.quietSinceMs > REPEAT_AFTER_MS) && held.repeats++ < MAX_REPEATS) {
+      } else if ((held.orphaned || nowMs - held.quietSinceMs > REPEAT_AFTER_MS)
+          && held.repeats++ < MAX_REPEATS) {
         held.orphaned = false;
         events.count("frames_resent", held.frames.size());
         held.sent = 0;

@@ -69,6 +69,7 @@ final class Problem extends RuntimeException implements Reply {
           case GONE -> Kind.GONE;
           case CONFLICT -> Kind.CONFLICT;
           case OVER_QUOTA -> Kind.OVER_QUOTA;
+          case REFUSED -> Kind.DOES_NOT_FIT;
           case OVERBOOKED, UNRECOGNIZED -> Kind.UNAVAILABLE;
         };
     if (kind != null) {

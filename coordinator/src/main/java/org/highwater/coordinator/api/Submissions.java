@@ -61,7 +61,7 @@ final class Submissions {
         }
         reassessed.increment();
       } else if (caughtUp) {
-        throw refusal(query, (Verdict.Refused) verdict);
+        return refuse(call, query, key, (Verdict.Refused) verdict);
       }
       backend.catchUp();
       caughtUp = true;
@@ -101,6 +101,17 @@ final class Submissions {
       }
     }
     return share;
+  }
+
+  /** A client that is told 422 must not find that an earlier attempt was saved after all. */
+  private Reply refuse(Call call, Query query, String key, Verdict.Refused refused) {
+    if (!key.isEmpty()) {
+      Outcome outcome = backend.request(call, Bookings.refuse(query, key));
+      if (outcome.getCode() != Outcome.Code.REFUSED) {
+        return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
+      }
+    }
+    throw refusal(query, refused);
   }
 
   private Problem refusal(Query query, Verdict.Refused refused) {

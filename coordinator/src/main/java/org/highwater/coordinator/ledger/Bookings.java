@@ -26,8 +26,7 @@ public final class Bookings {
     return Command.newBuilder()
         .setSubmit(
             Submit.newBuilder()
-                .setQueryJson(
-                    ByteString.copyFrom(QueryJson.write(query).toString(), StandardCharsets.UTF_8))
+                .setQueryJson(json(query))
                 .setReceipt(
                     Receipt.newBuilder()
                         .setIdempotencyKey(idempotencyKey)
@@ -37,6 +36,20 @@ public final class Bookings {
                 .setEnvelopeBusiestSwitch(verdict.envelope().busiestSwitch())
                 .setAssessedPlanVersion(verdict.booking().planVersion())
                 .addAllRoomLeft(amounts(verdict.booking().roomLeft())));
+  }
+
+  /** Makes a refusal final for its key, unless another attempt with that key got in first. */
+  public static Command.Builder refuse(Query query, String idempotencyKey) {
+    return Command.newBuilder()
+        .setSubmit(
+            Submit.newBuilder()
+                .setQueryJson(json(query))
+                .setReceipt(Receipt.newBuilder().setIdempotencyKey(idempotencyKey))
+                .setRefused(true));
+  }
+
+  private static ByteString json(Query query) {
+    return ByteString.copyFrom(QueryJson.write(query).toString(), StandardCharsets.UTF_8);
   }
 
   static Booking of(Submit submit) {

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.ledger;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -26,6 +27,8 @@ public final class QueryBook {
   /** A lost cluster may have given out ids that this state never saw. None may be reused. */
   private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
 
+  private static final int MOST_REFUSED_KEYS = 10_000;
+
   /** What one owner's standing queries add up to. */
   public record Usage(int queries, double share) {}
 
@@ -37,6 +40,10 @@ public final class QueryBook {
 
   private final Map<Long, StoredQuery> byNumber = new ConcurrentSkipListMap<>();
   private final Map<RetryKey, Long> byRetryKey = new ConcurrentHashMap<>();
+
+  /** An earlier attempt may still be on its way, as in a paused coordinator's socket. */
+  private final Map<RetryKey, Receipt> refused = new LinkedHashMap<>();
+
   private final long secret;
   private long version;
   private long baseVersion;
@@ -52,6 +59,7 @@ public final class QueryBook {
     baseVersion = saved.getBaseVersion();
     validFromEpoch = saved.getValidFromEpoch();
     lastNumber = saved.getLastNumber();
+    saved.getRefusedList().forEach(receipt -> refused.put(RetryKey.of(receipt), receipt));
     saved.getQueriesList().forEach(query -> put(StoredQuery.load(query)));
     replan();
   }
@@ -125,6 +133,17 @@ public final class QueryBook {
         throw new Refusal(Code.CONFLICT, "this Idempotency-Key was used for a different query");
       }
       return earlier.get();
+    }
+    if (submit.getRefused()) {
+      refused.putIfAbsent(RetryKey.of(receipt), receipt);
+      if (refused.size() > MOST_REFUSED_KEYS) {
+        refused.remove(refused.keySet().iterator().next());
+      }
+    }
+    if (submit.getRefused() || refused.containsKey(RetryKey.of(receipt))) {
+      throw new Refusal(
+          Code.REFUSED,
+          "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.");
     }
     Optional<String> objection = quotaObjection(token, receipt.getShare());
     if (objection.isPresent()) {
@@ -201,6 +220,7 @@ public final class QueryBook {
 
   /** Forgets the cancelled queries that have no answer left, with their idempotency keys. */
   void forget(long oldestEpoch, long cancelledBeforeMs) {
+    refused.values().removeIf(receipt -> receipt.getSubmittedAtMs() < cancelledBeforeMs);
     for (StoredQuery query : byNumber.values()) {
       if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
           && query.cancelledAtMs() < cancelledBeforeMs) {
@@ -242,6 +262,7 @@ public final class QueryBook {
         .setValidFromEpoch(validFromEpoch)
         .setSecret(secret)
         .setLastNumber(lastNumber)
+        .addAllRefused(refused.values())
         .addAllQueries(byNumber.values().stream().map(StoredQuery::save).toList())
         .build();
   }

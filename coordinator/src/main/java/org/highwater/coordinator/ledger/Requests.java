@@ -55,7 +55,7 @@ final class Requests {
     }
     outcome = outcome.toBuilder().setRequest(caller.getRequest()).build();
     books.remember(outcome);
-    if (outcome.getCode() != Code.OVERBOOKED) {
+    if (outcome.getCode() != Code.OVERBOOKED && outcome.getCode() != Code.REFUSED) {
       books.audit.add(
           AuditEntry.newBuilder()
               .setTimeMs(books.timeMs)
