@@ -14,6 +14,12 @@ final class Pulse implements AutoCloseable {
   private static final int INTERVAL_MS = 40;
   private static final long ECHO_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * Ratis deposes a leader after 300 ms without a majority, which a pause on a busy machine can
+   * cause. This adds to that time. Reads do not rely on it, and a majority need not wait for it.
+   */
+  private static final long FORBEARANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private final RaftNode node;
   private final LogAppender appender;
   private final FollowerInfo follower;
@@ -77,6 +83,9 @@ final class Pulse implements AutoCloseable {
     if (appender.isRunning()) {
       long sentNanos = System.nanoTime();
       follower.updateLastRpcSendTime(true);
+      if (acceptedNanos() > sentNanos - FORBEARANCE_NANOS) {
+        follower.updateLastRpcResponseTime();
+      }
       node.call(name(), Kind.HEARTBEAT, heartbeat.encode())
           .orTimeout(2, TimeUnit.SECONDS)
           .thenAccept(reply -> hear(sentNanos, Heartbeat.Reply.decode(reply)));
