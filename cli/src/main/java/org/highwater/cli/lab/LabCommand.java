@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       GenerateCommand.class,
       ChaosCommand.class,
       CheckCommand.class,
+      SimCommand.class,
       BenchCommand.class,
       CompareCommand.class,
     })

@@ -153,13 +153,12 @@ public final class Ingest implements Connection.Listener {
     return Math.floorMod(mesh.clusterTimeMs(), Epochs.LENGTH_MS) > Epochs.LENGTH_MS - 400;
   }
 
-  /** A standby steps in only when the switch's home has left it behind. */
+  /** A standby sends the changes too, as the home may be cut off from the log's leader. */
   private void addPlan(Session session, Downstream.Builder news) {
     Plan plan = catalog.plan();
     boolean sameCluster = session.planBaseVersion == plan.baseVersion();
     long held = sameCluster ? session.planVersion : 0;
-    boolean leftBehind = held > 0 && plan.version() - held > 2 * STANDBY_INTERVAL_MS + 1_500;
-    if (held < plan.version() && (session.isHome() || leftBehind)) {
+    if (held < plan.version() && (session.isHome() || held > 0)) {
       news.setPlan(
           updates.computeIfAbsent(
               held, since -> PlanCodec.update(plan, plan.baseVersion(), since)));

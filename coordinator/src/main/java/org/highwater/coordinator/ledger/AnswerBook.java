@@ -17,7 +17,7 @@ import org.highwater.coordinator.ledger.message.Publish;
 import org.highwater.coordinator.ledger.message.SavedAnswers;
 import org.highwater.coordinator.store.Changes;
 import org.highwater.coordinator.store.Keys;
-import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.store.Tables;
 import org.highwater.coordinator.store.Table;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Plan;
@@ -44,7 +44,7 @@ public final class AnswerBook {
   /** The selected events up to and including a position. */
   public record Page(List<StreamEvent> events, long throughPosition) {}
 
-  private final Store store;
+  private final Tables store;
   private volatile Tail tail;
   private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
   private volatile long lastPosition;
@@ -54,7 +54,7 @@ public final class AnswerBook {
   private volatile long highestEpoch;
   final Revisions revisions;
 
-  AnswerBook(Store store, SavedAnswers saved) {
+  AnswerBook(Tables store, SavedAnswers saved) {
     this.store = store;
     lastPosition = saved.getLastPosition();
     goneThroughPosition = saved.getGoneThroughPosition();

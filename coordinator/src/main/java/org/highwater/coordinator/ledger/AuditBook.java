@@ -7,7 +7,7 @@ import java.util.List;
 import org.highwater.coordinator.ledger.message.AuditEntry;
 import org.highwater.coordinator.store.Changes;
 import org.highwater.coordinator.store.Keys;
-import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.store.Tables;
 import org.highwater.coordinator.store.Table;
 
 /** Who changed what, or tried to. Any thread may call the public methods. */
@@ -15,10 +15,10 @@ public final class AuditBook {
   private static final long ENTRIES_KEPT = 1_000_000;
   private static final long DROP_EVERY = 10_000;
 
-  private final Store store;
+  private final Tables store;
   private volatile long lastSequence;
 
-  AuditBook(Store store, long lastSequence) {
+  AuditBook(Tables store, long lastSequence) {
     this.store = store;
     this.lastSequence = lastSequence;
   }

@@ -10,7 +10,7 @@ import org.highwater.coordinator.ledger.message.SavedAnswers;
 import org.highwater.coordinator.ledger.message.SavedQueries;
 import org.highwater.coordinator.ledger.message.Snapshot;
 import org.highwater.coordinator.ledger.message.Token;
-import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.store.Tables;
 import org.highwater.core.time.Epochs;
 
 /** The whole of the ledger's state. Loading a snapshot replaces this object. */
@@ -29,7 +29,7 @@ final class Books {
   /** The latest stamp of any command. */
   long timeMs;
 
-  Books(Snapshot saved, Store store) {
+  Books(Snapshot saved, Tables store) {
     timeMs = saved.getTimeMs();
     cluster = new ClusterBook(saved.getCluster());
     queries = new QueryBook(saved.getQueries(), cluster.enrolled().size());
@@ -40,7 +40,7 @@ final class Books {
     saved.getOutcomesList().forEach(this::remember);
   }
 
-  static Books formed(Form form, long stampMs, Store store) {
+  static Books formed(Form form, long stampMs, Tables store) {
     long minuteAgo = Epochs.at(stampMs - 60_000);
     Snapshot first =
         Snapshot.newBuilder()

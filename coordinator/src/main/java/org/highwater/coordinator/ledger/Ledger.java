@@ -22,7 +22,7 @@ import org.highwater.coordinator.ledger.message.Outcome;
 import org.highwater.coordinator.ledger.message.Publish;
 import org.highwater.coordinator.ledger.message.Snapshot;
 import org.highwater.coordinator.log.ReplicatedState;
-import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.store.Tables;
 
 /**
  * The state that the log's commands build. The log's thread applies; any thread may read, and sees
@@ -34,7 +34,7 @@ public final class Ledger implements ReplicatedState {
   private static final String SNAPSHOT_FILE = "ledger.pb";
   private static final byte[] NO_REPLY = {};
 
-  private final Store store;
+  private final Tables store;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Counter kept;
   private final Counter turnedDown;
@@ -43,7 +43,7 @@ public final class Ledger implements ReplicatedState {
   private volatile Books books;
   private volatile Catalog catalog = Catalog.EMPTY;
 
-  public Ledger(Store store, MeterRegistry metrics) {
+  public Ledger(Tables store, MeterRegistry metrics) {
     this.store = store;
     books = new Books(Snapshot.getDefaultInstance(), store);
     kept =

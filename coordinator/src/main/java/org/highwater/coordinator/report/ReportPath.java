@@ -154,9 +154,10 @@ public final class ReportPath implements AutoCloseable {
 
   @Override
   public void close() {
+    // The node first, or its next tick would use sockets whose threads are gone.
+    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     switchThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     peerThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-    thread.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     workers.shutdownNow();
   }
 }

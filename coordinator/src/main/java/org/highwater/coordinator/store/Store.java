@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * <p>Nothing here is durable by itself. The store starts empty, and the replicated log fills it
  * from a checkpoint and the commands after that.
  */
-public final class Store implements AutoCloseable {
+public final class Store implements Tables, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -72,11 +72,13 @@ public final class Store implements AutoCloseable {
   }
 
   /** Null if there is no such row. */
+  @Override
   public byte[] get(Table table, byte[] key) {
     return use(db -> db.rocks.get(db.family(table), key));
   }
 
   /** Shows the rows from {@code first} on to the visitor, until it returns false. */
+  @Override
   public void scan(Table table, byte[] first, BiPredicate<byte[], byte[]> visitor) {
     use(
         db -> {
@@ -95,6 +97,7 @@ public final class Store implements AutoCloseable {
    * Waits for as long as the disk refuses. A replica may fall behind, which it can say, but may not
    * skip a write, which would make it differ from the others unnoticed.
    */
+  @Override
   public void write(Changes changes) {
     while (true) {
       try {
@@ -116,11 +119,13 @@ public final class Store implements AutoCloseable {
   }
 
   /** Why writes are stuck, if they are. */
+  @Override
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble);
   }
 
   /** Creates the directory, with a durable copy that shares its large files with this store. */
+  @Override
   public void checkpointTo(Path target) throws IOException {
     try {
       use(
@@ -136,6 +141,7 @@ public final class Store implements AutoCloseable {
   }
 
   /** Replaces all rows with those of a checkpoint, which it leaves as it is. */
+  @Override
   public void loadCheckpoint(Path source) throws IOException {
     try (Stream<Path> files = Files.list(source)) {
       reopen(files.filter(Files::isRegularFile).toList());

@@ -1,0 +1,78 @@
+package org.highwater.lab.simulation;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.highwater.lab.simulation.cluster.Cluster;
+import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.fault.Fault;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Findings;
+import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Timeline;
+
+/**
+ * One run of real switches and coordinators on one thread in virtual time. The seed decides
+ * everything, so a run that fails can be replayed as often as it takes to see why.
+ */
+public final class Simulation {
+  /** Long enough after the last fault for every gap to be filled and every revision made. */
+  private static final int CALM_MS = 19_000;
+
+  /**
+   * @param traceHash of every message read and every command committed, with their times
+   * @param checks how many each invariant made, by its name
+   * @param violations the first of each invariant that was broken
+   */
+  public record Result(
+      long seed,
+      long traceHash,
+      long virtualMs,
+      List<Fault> faults,
+      Map<String, Long> checks,
+      List<String> violations) {}
+
+  private Simulation() {}
+
+  /**
+   * @param narrator is told what happens, a line at a time; null for nobody
+   */
+  public static Result run(long seed, Consumer<String> narrator) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Timeline timeline = new Timeline(narrator);
+    Cluster cluster = new Cluster(timeline, random.split());
+    Faults faults = new Faults(cluster, random.split());
+    new Operator(cluster, random.split()).workUntil(faults.endMs());
+    Map<String, Long> checks = new LinkedHashMap<>();
+    List<String> violations = new ArrayList<>();
+    try {
+      timeline.runUntil(faults.endMs() + CALM_MS);
+      check(new Evidence(cluster, faults), checks, violations);
+    } catch (RuntimeException e) {
+      violations.add(
+          "Threw: at "
+              + Timeline.label(timeline.nowMs())
+              + ", "
+              + e
+              + " in "
+              + Arrays.stream(e.getStackTrace()).limit(4).toList());
+    }
+    long virtualMs = timeline.nowMs() - Timeline.START_MS;
+    return new Result(seed, timeline.hash(), virtualMs, faults.all(), checks, violations);
+  }
+
+  private static void check(Evidence evidence, Map<String, Long> checks, List<String> violations) {
+    for (Invariant invariant : Invariant.all()) {
+      String name = invariant.getClass().getSimpleName();
+      Findings findings = new Findings();
+      invariant.check(evidence, findings);
+      checks.put(name, findings.checks());
+      findings.violations().stream().limit(1).forEach(first -> violations.add(name + ": " + first));
+    }
+  }
+}

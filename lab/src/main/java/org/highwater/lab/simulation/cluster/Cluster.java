@@ -1,0 +1,90 @@
+package org.highwater.lab.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.highwater.agent.Switch;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.Form;
+import org.highwater.coordinator.ledger.message.SavedCluster;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Network;
+import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.wire.tls.Identity;
+
+/** Coordinators, switches, their network and their traffic, in sizes that the seed chooses. */
+public final class Cluster {
+  static final String TOKEN_SHA256 = "ab".repeat(32);
+
+  public final Timeline timeline;
+  public final Network network;
+  public final Consensus consensus;
+  public final Observations seen;
+  public final Traffic traffic;
+  public final List<CoordinatorProcess> coordinators = new ArrayList<>();
+
+  /** By id. */
+  public final List<Host> switches = new ArrayList<>();
+
+  public Cluster(Timeline timeline, SplittableRandom random) {
+    this.timeline = timeline;
+    seen = new Observations(timeline);
+    network = new Network(timeline, random.split(), random.nextBoolean() ? 2 : 20, seen.uplinks);
+    traffic = new Traffic(random.nextLong(), random.nextInt(3, 10), random.nextInt(12) == 0);
+    List<Host> voters =
+        IntStream.range(0, random.nextInt(3) == 0 ? 5 : 3)
+            .mapToObj(
+                i ->
+                    new Host(
+                        Identity.Role.COORDINATOR, "coordinator-" + i, timeline, random.split()))
+            .toList();
+    consensus = new Consensus(timeline, network, random.split(), voters, seen);
+    for (Host host : voters) {
+      coordinators.add(new CoordinatorProcess(host, network, consensus, seen, random.split()));
+      timeline.after(random.nextInt(300), host::start);
+    }
+    for (int id = 0; id < traffic.switches(); id++) {
+      Host host = new Host(Identity.Role.SWITCH, "switch-" + id, timeline, random.split());
+      SplittableRandom own = random.split();
+      host.install(() -> startSwitch(host, own.split()));
+      switches.add(host);
+      timeline.after(random.nextInt(1_500), host::start);
+    }
+    form(random.nextLong());
+  }
+
+  public List<Host> coordinatorHosts() {
+    return coordinators.stream().map(each -> each.host).toList();
+  }
+
+  public DeviceSet enrolled() {
+    return DeviceSet.parse("0-" + (switches.size() - 1));
+  }
+
+  private void form(long secret) {
+    SavedCluster.Builder members = SavedCluster.newBuilder().setEnrolled(enrolled().toString());
+    coordinators.forEach(each -> members.addMembers(each.member()));
+    Form.Builder form =
+        Form.newBuilder().setSecret(secret).setAdminTokenSha256(TOKEN_SHA256).setCluster(members);
+    consensus.commit(
+        Command.newBuilder().setStampMs(timeline.nowMs()).setForm(form).build().toByteArray());
+  }
+
+  private void startSwitch(Host host, SplittableRandom random) {
+    int id = host.identity().switchId();
+    Switch node =
+        new Switch(
+            id,
+            coordinators.stream().map(each -> each.member().getSwitches()).toList(),
+            traffic.sourceOf(id),
+            network.dialerOf(host),
+            seen.uplinks.of(host),
+            new PlanCompiler(),
+            host,
+            random);
+    host.loop(node::poll);
+  }
+}

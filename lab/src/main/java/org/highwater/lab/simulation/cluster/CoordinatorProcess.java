@@ -1,0 +1,107 @@
+package org.highwater.lab.simulation.cluster;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.highwater.coordinator.ledger.Proposals;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.SavedMember;
+import org.highwater.coordinator.ledger.message.Tick;
+import org.highwater.coordinator.report.ReportNode;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Network;
+
+/** The real report path, ledger and proposals of one coordinator, on a simulated host. */
+public final class CoordinatorProcess {
+  private static final int WORKERS = 4;
+  private static final long HELD_BYTES = 1 << 30;
+  private static final int UPKEEP_MS = 2_500;
+  private static final long RETENTION_MS = 3_600_000;
+
+  public final Host host;
+
+  /** The most that a fault adds to each merge. */
+  public int mergeDelayMs;
+
+  private final Network network;
+  private final Consensus consensus;
+  private final Observations seen;
+  private final SplittableRandom random;
+  private Replica replica;
+  private ReportNode node;
+
+  CoordinatorProcess(
+      Host host, Network network, Consensus consensus, Observations seen, SplittableRandom random) {
+    this.host = host;
+    this.network = network;
+    this.consensus = consensus;
+    this.seen = seen;
+    this.random = random;
+    host.install(this::start);
+  }
+
+  SavedMember member() {
+    return SavedMember.newBuilder()
+        .setName(host.name())
+        .setLog(host.name() + ":log")
+        .setPeer(host.name() + ":peers")
+        .setSwitches(host.name() + ":switches")
+        .setVoter(true)
+        .build();
+  }
+
+  private void start() {
+    MeterRegistry metrics = new SimpleMeterRegistry();
+    seen.metrics.add(metrics);
+    Replica fresh = new Replica(host, consensus, metrics, event -> seen.read(host, event));
+    replica = fresh;
+    Proposals proposals = new Proposals(replica.ledger, replica, this::timeMs, host, metrics);
+    Executor workers = task -> host.after(random.nextInt(1, 40 + mergeDelayMs), task);
+    node =
+        new ReportNode(
+            host.name(),
+            proposals,
+            new ReportNode.Environment(
+                host, network.dialerOf(host), host, workers, WORKERS, random.split(), HELD_BYTES),
+            metrics);
+    network.listen(member().getPeer(), host, node.peers());
+    network.listen(member().getSwitches(), host, node.switches());
+    host.after(random.nextInt(50, 1_000), () -> consensus.join(host, fresh));
+    host.loop(
+        () -> {
+          node.tick();
+          return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0);
+        });
+    host.after(UPKEEP_MS, this::keepUp);
+  }
+
+  private void keepUp() {
+    if (consensus.leader() == host) {
+      append(Command.newBuilder().setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS)), r -> {});
+    }
+    host.after(UPKEEP_MS, this::keepUp);
+  }
+
+  /** As the API does: only while in touch, and stamped with the cluster's time. */
+  void append(Command.Builder command, Consumer<byte[]> onReply) {
+    if (replica != null && replica.inTouch()) {
+      replica
+          .append(command.setStampMs(timeMs()).build().toByteArray(), Duration.ofMillis(1_500))
+          .thenAccept(reply -> host.execute(() -> onReply.accept(reply)));
+    }
+  }
+
+  private long timeMs() {
+    return node.fleet().clusterTimeMs();
+  }
+
+  /** The switches whose home it is, as far as it knows. */
+  public boolean isHomeOf(int device) {
+    return node != null
+        && node.fleet().devices().stream()
+            .anyMatch(each -> each.id() == device && host.name().equals(each.home()));
+  }
+}

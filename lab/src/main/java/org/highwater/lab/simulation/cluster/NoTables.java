@@ -1,0 +1,56 @@
+package org.highwater.lab.simulation.cluster;
+
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.highwater.coordinator.ledger.AnswerBook;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.StreamEvent;
+import org.highwater.coordinator.store.Changes;
+import org.highwater.coordinator.store.Table;
+import org.highwater.coordinator.store.Tables;
+
+/** A ledger's disk, for one whose answers are read from memory as soon as they are published. */
+final class NoTables implements Tables {
+  /** Shows the reader every answer after a position, and returns the new position. */
+  static long readOn(Ledger ledger, long position, Consumer<StreamEvent> reader) {
+    AnswerBook answers = ledger.answers();
+    long from = Math.max(position, answers.goneThroughPosition());
+    AnswerBook.Page page = answers.recentAfter(from, (query, epoch) -> true, Integer.MAX_VALUE);
+    page.events().forEach(reader);
+    return page.throughPosition();
+  }
+
+  @Override
+  public void write(Changes changes) {}
+
+  @Override
+  public Optional<String> trouble() {
+    return Optional.empty();
+  }
+
+  @Override
+  public byte[] get(Table table, byte[] key) {
+    throw unused();
+  }
+
+  @Override
+  public void scan(Table table, byte[] first, BiPredicate<byte[], byte[]> visitor) {
+    throw unused();
+  }
+
+  @Override
+  public void checkpointTo(Path target) {
+    throw unused();
+  }
+
+  @Override
+  public void loadCheckpoint(Path source) {
+    throw unused();
+  }
+
+  private static UnsupportedOperationException unused() {
+    return new UnsupportedOperationException("the simulation has no disk");
+  }
+}

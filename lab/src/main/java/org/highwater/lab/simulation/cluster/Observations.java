@@ -1,0 +1,103 @@
+package org.highwater.lab.simulation.cluster;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.StreamEvent;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+
+/** What could be seen of a run from outside. The invariants read nothing else of the system. */
+public final class Observations {
+  /** A query, as the operator was last told of it. */
+  public record Asked(Question question, PlannedQuery planned, long acknowledgedMs) {}
+
+  /** All revisions of one answer. */
+  public record Slot(long query, long epoch) {
+    @Override
+    public String toString() {
+      return "q-" + query + " " + Timeline.epochLabel(epoch);
+    }
+  }
+
+  /** One revision, with when the log took it and when each coordinator could first show it. */
+  public record Revision(Answer answer, byte[] json, long committedMs, Map<Host, Long> readMs) {}
+
+  public final Map<Long, Asked> queries = new TreeMap<>();
+  public final Map<Slot, List<Revision>> answers = new LinkedHashMap<>();
+
+  /** Coordinators that showed something other than what the log first took at that position. */
+  public final List<String> disagreements = new ArrayList<>();
+
+  /** Moments, a few milliseconds apart, at which the log had no leader. */
+  public final TreeSet<Long> leaderless = new TreeSet<>();
+
+  /** One for each start of a coordinator. */
+  public final List<MeterRegistry> metrics = new ArrayList<>();
+
+  public final Uplinks uplinks;
+  private final Timeline timeline;
+  private final Ledger committed = new Ledger(new NoTables(), new SimpleMeterRegistry());
+  private final Map<Long, Revision> byPosition = new HashMap<>();
+  private long position;
+
+  Observations(Timeline timeline) {
+    this.timeline = timeline;
+    uplinks = new Uplinks(timeline);
+  }
+
+  public List<Revision> revisions(long query, long epoch) {
+    return answers.getOrDefault(new Slot(query, epoch), List.of());
+  }
+
+  String tokenId() {
+    return committed.tokens().all().iterator().next().getId();
+  }
+
+  void acknowledged(Question question, PlannedQuery planned) {
+    timeline.tell(
+        () -> "q-" + planned.number() + " is saved, from " + Timeline.epochLabel(planned.firstEpoch()));
+    queries.put(planned.number(), new Asked(question, planned, timeline.nowMs()));
+  }
+
+  void cancelled(PlannedQuery planned) {
+    Asked before = queries.get(planned.number());
+    queries.put(planned.number(), new Asked(before.question(), planned, before.acknowledgedMs()));
+  }
+
+  byte[] commit(long index, byte[] command) {
+    byte[] reply = committed.apply(index, command);
+    position = NoTables.readOn(committed, position, this::published);
+    return reply;
+  }
+
+  private void published(StreamEvent event) {
+    Answer answer = AnswerJson.parse(event.json());
+    Slot slot = new Slot(answer.query(), answer.epoch());
+    Revision revision = new Revision(answer, event.json(), timeline.nowMs(), new HashMap<>());
+    answers.computeIfAbsent(slot, unused -> new ArrayList<>()).add(revision);
+    byPosition.put(event.position(), revision);
+    timeline.tell(
+        () -> slot + " has revision " + answer.revision() + " over [" + answer.contributors() + "]");
+  }
+
+  void read(Host coordinator, StreamEvent event) {
+    Revision revision = byPosition.get(event.position());
+    if (revision == null || !Arrays.equals(revision.json(), event.json())) {
+      disagreements.add(coordinator + " on " + new Slot(event.query(), event.epoch()));
+    } else {
+      revision.readMs().putIfAbsent(coordinator, timeline.nowMs());
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package org.highwater.lab.simulation.cluster;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.highwater.coordinator.ledger.StoredQuery;
+import org.highwater.coordinator.ledger.message.Caller;
+import org.highwater.coordinator.ledger.message.Command;
+import org.highwater.coordinator.ledger.message.Outcome;
+import org.highwater.coordinator.ledger.message.Submit;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.lab.simulation.world.Timeline;
+
+/** Adds and cancels queries throughout a run, trying one coordinator after another. */
+public final class Operator {
+  private static final int RETRY_MS = 700;
+
+  private final Cluster cluster;
+  private final SplittableRandom random;
+  private final List<Long> cancellable = new ArrayList<>();
+  private final Set<String> answered = new HashSet<>();
+  private int requests;
+
+  public Operator(Cluster cluster, SplittableRandom random) {
+    this.cluster = cluster;
+    this.random = random;
+  }
+
+  public void workUntil(long endMs) {
+    Timeline timeline = cluster.timeline;
+    for (Question standing : List.of(Question.SOURCES, Question.UDP_PORTS, Question.PAIRS)) {
+      timeline.after(1_500, () -> submit(standing, false));
+    }
+    for (long atMs = timeline.nowMs() + 2_000; atMs < endMs; atMs += random.nextInt(12_000)) {
+      timeline.at(atMs, this::change);
+    }
+  }
+
+  private void change() {
+    if (cancellable.size() > random.nextInt(3)) {
+      long number = cancellable.remove(random.nextInt(cancellable.size()));
+      request(Command.newBuilder().setCancel(number), cluster.seen::cancelled);
+    } else {
+      submit(Question.values()[random.nextInt(Question.values().length)], true);
+    }
+  }
+
+  private void submit(Question question, boolean temporary) {
+    double envelope = question.envelope(cluster.traffic);
+    Submit.Builder submit =
+        Submit.newBuilder()
+            .setQueryJson(ByteString.copyFromUtf8(question.json()))
+            .setAssessedPlanVersion(Timeline.START_MS)
+            .setEnvelopeTotal(envelope)
+            .setEnvelopeBusiestSwitch(envelope);
+    request(
+        Command.newBuilder().setSubmit(submit),
+        planned -> {
+          cluster.seen.acknowledged(question, planned);
+          if (temporary) {
+            cancellable.add(planned.number());
+          }
+        });
+  }
+
+  private void request(Command.Builder command, Consumer<PlannedQuery> onSaved) {
+    String id = "request-" + requests++;
+    command.setCaller(Caller.newBuilder().setRequest(id).setToken(cluster.seen.tokenId()));
+    attempt(id, command, onSaved);
+  }
+
+  private void attempt(String id, Command.Builder command, Consumer<PlannedQuery> onSaved) {
+    if (answered.contains(id)) {
+      return;
+    }
+    CoordinatorProcess asked = cluster.coordinators.get(random.nextInt(cluster.coordinators.size()));
+    asked.append(
+        command,
+        reply -> {
+          if (answered.add(id)) {
+            onSaved.accept(savedIn(reply));
+          }
+        });
+    cluster.timeline.after(RETRY_MS, () -> attempt(id, command, onSaved));
+  }
+
+  private static PlannedQuery savedIn(byte[] reply) {
+    try {
+      Outcome outcome = Outcome.parseFrom(reply);
+      if (!outcome.hasQuery()) {
+        throw new IllegalStateException("a request was refused: " + outcome);
+      }
+      return StoredQuery.load(outcome.getQuery()).planned();
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.highwater.lab.simulation.cluster;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.coordinator.ledger.StreamEvent;
+import org.highwater.coordinator.log.ReplicatedLog;
+import org.highwater.lab.simulation.world.Host;
+
+/** One process's end of the modelled log, with a real ledger that it fills from the start. */
+final class Replica implements ReplicatedLog {
+  private static final int RETRY_MS = 150;
+
+  final Ledger ledger;
+
+  /** How many entries are applied or on their way here. */
+  int offered;
+
+  private final Host host;
+  private final Consensus consensus;
+  private final Consumer<StreamEvent> reader;
+  private int applied;
+  private long position;
+
+  Replica(Host host, Consensus consensus, MeterRegistry metrics, Consumer<StreamEvent> reader) {
+    this.host = host;
+    this.consensus = consensus;
+    this.reader = reader;
+    ledger = new Ledger(new NoTables(), metrics);
+  }
+
+  void applyUpTo(List<byte[]> entries, int size) {
+    for (; applied < size; applied++) {
+      ledger.apply(applied + 1, entries.get(applied));
+      position = NoTables.readOn(ledger, position, reader);
+    }
+  }
+
+  @Override
+  public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
+    CompletableFuture<byte[]> reply = new CompletableFuture<>();
+    attempt(command, reply, host.monotonicMs() + timeout.toMillis());
+    return reply;
+  }
+
+  private void attempt(byte[] command, CompletableFuture<byte[]> reply, long giveUpMs) {
+    if (reply.isDone()) {
+      return;
+    }
+    if (host.monotonicMs() >= giveUpMs) {
+      reply.completeExceptionally(new TimeoutException());
+    } else {
+      consensus.send(host, command, reply::complete);
+      host.after(RETRY_MS, () -> attempt(command, reply, giveUpMs));
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp(Duration timeout) {
+    throw new UnsupportedOperationException("only the API asks for this");
+  }
+
+  @Override
+  public boolean recovered() {
+    return applied > 0;
+  }
+
+  @Override
+  public boolean inTouch() {
+    return recovered() && consensus.follows(host);
+  }
+
+  @Override
+  public Optional<String> leader() {
+    return Optional.ofNullable(consensus.leader()).map(Host::name);
+  }
+
+  @Override
+  public Optional<String> waitingFor() {
+    return inTouch() ? Optional.empty() : Optional.of("a leader");
+  }
+}

@@ -1,0 +1,111 @@
+package org.highwater.lab.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.traffic.RecordSource;
+
+/**
+ * The switches' records, as a function of the seed, so that a restarted switch and the exact count
+ * see the same. Keys are skewed so that some lie near every threshold.
+ */
+public final class Traffic {
+  private static final int QUIET_RECORDS = 60;
+
+  /** With {@link Question#PAIRS}, enough to fill the uplink after any delay. */
+  private static final int BUSY_RECORDS = 45_000;
+
+  /** One record. Addresses are IPv4. */
+  public record Flow(
+      long timeMs, long source, long destination, int port, boolean udp, int packets, int bytes) {}
+
+  private final long seed;
+  private final int switches;
+  private final boolean hasBusySwitch;
+
+  Traffic(long seed, int switches, boolean hasBusySwitch) {
+    this.seed = seed;
+    this.switches = switches;
+    this.hasBusySwitch = hasBusySwitch;
+  }
+
+  public int switches() {
+    return switches;
+  }
+
+  public boolean isBusy(int device) {
+    return hasBusySwitch && device == 0;
+  }
+
+  /** No epoch has more over all switches. */
+  int mostRecords() {
+    return switches * QUIET_RECORDS + (hasBusySwitch ? BUSY_RECORDS : 0);
+  }
+
+  /** In time order. The first and last fall on the epoch's first and last millisecond. */
+  public List<Flow> flows(int device, long epoch) {
+    SplittableRandom random = new SplittableRandom(Hashing.mix(seed + device, epoch));
+    int count = isBusy(device) ? BUSY_RECORDS : random.nextInt(QUIET_RECORDS);
+    List<Flow> flows = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      int packets = 1 + skewed(random, 50);
+      flows.add(
+          new Flow(
+              Epochs.startMs(epoch) + (Epochs.LENGTH_MS - 1L) * i / Math.max(1, count - 1),
+              0x0a000000L + skewed(random, 40),
+              0xc0000000L + 67L * skewed(random, isBusy(device) ? 4_000_000 : 200),
+              50 + skewed(random, 12),
+              random.nextInt(3) == 0,
+              packets,
+              packets * random.nextInt(40, 1_500)));
+    }
+    return flows;
+  }
+
+  private static int skewed(SplittableRandom random, int values) {
+    double uniform = random.nextDouble();
+    return (int) (values * uniform * uniform * uniform);
+  }
+
+  RecordSource sourceOf(int device) {
+    return new RecordSource() {
+      private long nextEpoch = Epochs.at(Timeline.START_MS) - 4;
+      private List<Flow> flows = List.of();
+      private int next;
+
+      @Override
+      public void read(RecordBatch batch) {
+        while (next == flows.size()) {
+          flows = flows(device, nextEpoch++);
+          next = 0;
+        }
+        for (batch.size = 0; next < flows.size() && !batch.isFull(); next++) {
+          Flow flow = flows.get(next);
+          long header = Header.of(false, 40_000, flow.port(), flow.udp() ? 17 : 6, 0);
+          batch.add(
+              flow.timeMs(),
+              0,
+              flow.source(),
+              0,
+              flow.destination(),
+              header,
+              flow.packets(),
+              flow.bytes());
+        }
+      }
+
+      @Override
+      public void skipTo(long unixMs) {
+        nextEpoch = Math.max(nextEpoch, Epochs.at(unixMs));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

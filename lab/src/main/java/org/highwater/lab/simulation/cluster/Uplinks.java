@@ -1,0 +1,149 @@
+package org.highwater.lab.simulation.cluster;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.agent.Switch;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Network;
+import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.frame.Frame;
+import org.highwater.wire.frame.Seal;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
+
+/** Watches what switches send: how many bytes in any second, and when a report has arrived whole. */
+public final class Uplinks implements Network.Tap {
+  /** Counted apart from the switch's own pacer: TLS 1.3, and TCP with timestamps at MTU 1500. */
+  private static final int HANDSHAKE_BYTES = 3_000;
+
+  private static final int LENGTH_BYTES = 4;
+  private static final int RECORD_BYTES = 16_384;
+  private static final int RECORD_OVERHEAD = 22;
+  private static final int SEGMENT_BYTES = 1_448;
+  private static final int SEGMENT_OVERHEAD = 52;
+
+  /** A report whose every frame coordinators have read, the last of them at {@code atMs}. */
+  public record Arrival(Host from, long epoch, long planVersion, long atMs) {}
+
+  private record Run(Host from, long incarnation, long epoch) {}
+
+  private static final class Received {
+    final BitSet sequences = new BitSet();
+    Frame sealed;
+    boolean whole;
+  }
+
+  /** One switch's use of its two budgets. */
+  public static final class Use implements Switch.SocketMeter {
+    private record Sent(long atMs, int bytes) {}
+
+    private final Deque<Sent> lastSecond = new ArrayDeque<>();
+    private long inSecond;
+    private long peak;
+    private long total;
+    private int countersPeak;
+
+    private void add(long nowMs, int bytes) {
+      while (!lastSecond.isEmpty() && lastSecond.peek().atMs() < nowMs - 1_000) {
+        inSecond -= lastSecond.poll().bytes();
+      }
+      lastSecond.add(new Sent(nowMs, bytes));
+      inSecond += bytes;
+      total += bytes;
+      peak = Math.max(peak, inSecond);
+    }
+
+    @Override
+    public long totalBytes() {
+      return total;
+    }
+
+    @Override
+    public long peakBytesPerSecond() {
+      return peak;
+    }
+
+    /** By the switch's own census. */
+    public int countersPeak() {
+      return countersPeak;
+    }
+  }
+
+  public final List<Arrival> arrivals = new ArrayList<>();
+  private final Timeline timeline;
+  private final Map<Host, Use> uses = new HashMap<>();
+  private final Map<Connection, Long> incarnations = new HashMap<>();
+  private final Map<Run, Received> runs = new HashMap<>();
+
+  Uplinks(Timeline timeline) {
+    this.timeline = timeline;
+  }
+
+  public Use of(Host device) {
+    return uses.computeIfAbsent(device, unused -> new Use());
+  }
+
+  private static boolean isSwitch(Host host) {
+    return host.identity().role() == Identity.Role.SWITCH;
+  }
+
+  @Override
+  public void dialed(Host from) {
+    if (isSwitch(from)) {
+      of(from).add(timeline.nowMs(), HANDSHAKE_BYTES);
+    }
+  }
+
+  @Override
+  public void sent(Host from, byte[] message) {
+    if (isSwitch(from)) {
+      int plain = LENGTH_BYTES + message.length;
+      int encrypted = plain + RECORD_OVERHEAD * (1 + plain / RECORD_BYTES);
+      of(from).add(timeline.nowMs(), encrypted + SEGMENT_OVERHEAD * (1 + encrypted / SEGMENT_BYTES));
+    }
+  }
+
+  @Override
+  public void read(Host from, Host to, Connection socket, byte[] message) {
+    if (isSwitch(from) && Messages.isFrame(message)) {
+      readFrame(from, to, Frame.fromSwitch(message, 0, incarnations.get(socket)));
+    } else if (isSwitch(from)) {
+      Upstream control = Messages.parseControl(message, Upstream.parser());
+      if (control.hasStatus()) {
+        incarnations.put(socket, control.getStatus().getIncarnation());
+      }
+      of(from).countersPeak = Math.max(of(from).countersPeak, control.getCensus().getCountersPeak());
+    }
+  }
+
+  private void readFrame(Host from, Host to, Frame frame) {
+    Seal seal = frame.seal();
+    timeline.tell(
+        () ->
+            String.format(
+                "%s reads frame %d of %s from %s%s",
+                to,
+                frame.sequence(),
+                Timeline.epochLabel(frame.epoch()),
+                from,
+                seal == null ? "" : seal.abstains() ? ", which abstains" : ", the seal"));
+    Run run = new Run(from, frame.origin().incarnation(), frame.epoch());
+    Received received = runs.computeIfAbsent(run, unused -> new Received());
+    received.sequences.set(frame.sequence());
+    received.sealed = seal == null || seal.abstains() ? received.sealed : frame;
+    if (!received.whole
+        && received.sealed != null
+        && received.sequences.nextClearBit(0) > received.sealed.sequence()) {
+      received.whole = true;
+      long planVersion = received.sealed.seal().planVersion();
+      arrivals.add(new Arrival(from, frame.epoch(), planVersion, timeline.nowMs()));
+    }
+  }
+}

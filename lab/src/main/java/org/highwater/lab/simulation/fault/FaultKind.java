@@ -1,0 +1,57 @@
+package org.highwater.lab.simulation.fault;
+
+/** What can go wrong. */
+public enum FaultKind {
+  KILL_COORDINATOR(true),
+  PAUSE_COORDINATOR(true),
+  /** Two neighbours, which are both mergers of some shards. */
+  KILL_MERGERS(false),
+  PAUSE_MERGERS(false),
+  KILL_ALL_COORDINATORS(false),
+  KILL_SWITCH(true),
+  PAUSE_SWITCH(true),
+  KILL_A_THIRD(true),
+  PAUSE_A_THIRD(true),
+  /** One coordinator from everything else. */
+  CUT_COORDINATOR(true),
+  /** As many coordinators as can be spared, with some switches on their side. */
+  CUT_MINORITY(false),
+  /** Between two coordinators. */
+  CUT_LINK(true),
+  CUT_ONE_WAY(true),
+  /** One coordinator from the others, while switches still reach it. */
+  CUT_FROM_PEERS(true),
+  /** Switches from their home, but not from the other coordinators. */
+  CUT_FROM_HOME(true),
+  CUT_SWITCH(true),
+  NO_MAJORITY(false),
+  FLAP(true),
+  DELAY_COORDINATOR(true),
+  DELAY_SWITCH(true),
+  /** Connections break with frames and acknowledgements on their way. */
+  RESET_COORDINATOR(true),
+  RESET_SWITCH(true),
+  SCRAMBLE_FRAMES(true),
+  SLOW_MERGES(true),
+  /** By 200 ms, which must cost nothing. */
+  NUDGE_CLOCK(true),
+  /** By 10 s. */
+  SKEW_COORDINATOR(true),
+  SKEW_SWITCH(true);
+
+  private final boolean single;
+
+  FaultKind(boolean single) {
+    this.single = single;
+  }
+
+  /** Whether it is one failure, through which every healthy switch must stay in revision 0. */
+  public boolean isSingle() {
+    return single;
+  }
+
+  /** Whether the hosts lose what they hold in memory. */
+  public boolean kills() {
+    return name().startsWith("KILL");
+  }
+}

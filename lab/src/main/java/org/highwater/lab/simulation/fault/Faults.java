@@ -1,0 +1,82 @@
+package org.highwater.lab.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Cluster;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+
+/** A run's faults: drawn from the seed, caused on time, and kept for the invariants to ask about. */
+public final class Faults {
+  /** The cluster has formed, and has answered once, by then. */
+  private static final int FIRST_FAULT_MS = 12_000;
+
+  private final List<Fault> caused = new ArrayList<>();
+  private long endMs;
+
+  /** Half of the runs have faults one at a time; in the others they pile up. */
+  public Faults(Cluster cluster, SplittableRandom random) {
+    boolean overlapping = random.nextBoolean();
+    long atMs = Timeline.START_MS + FIRST_FAULT_MS;
+    for (int left = overlapping ? random.nextInt(2, 7) : 2; left > 0; left--) {
+      FaultKind kind = FaultKind.values()[random.nextInt(FaultKind.values().length)];
+      long startMs = aim(atMs, random);
+      long lastingMs = duration(random);
+      SplittableRandom own = random.split();
+      cluster.timeline.at(
+          startMs,
+          () -> {
+            Fault fault = new Injection(cluster, own, kind, lastingMs).cause();
+            caused.add(fault);
+            cluster.timeline.tell(fault::toString);
+          });
+      endMs = Math.max(endMs, startMs + lastingMs);
+      atMs = overlapping ? atMs + random.nextInt(5_000) : endMs + 3 * Epochs.LENGTH_MS;
+    }
+  }
+
+  /** Mostly just around a close, or while its answers are being made. */
+  private static long aim(long notBeforeMs, SplittableRandom random) {
+    long closeMs = Epochs.closeMs(Epochs.at(notBeforeMs));
+    return closeMs
+        + switch (random.nextInt(4)) {
+          case 0 -> random.nextInt(-30, 90);
+          case 1 -> random.nextInt(-900, 100);
+          case 2 -> random.nextInt(0, 2_500);
+          default -> random.nextInt(-2_500, 2_500);
+        };
+  }
+
+  private static long duration(SplittableRandom random) {
+    return switch (random.nextInt(12)) {
+      case 0 -> random.nextInt(25_000, 75_000);
+      case 1, 2, 3 -> random.nextInt(6_000, 25_000);
+      case 4, 5, 6, 7 -> random.nextInt(1_200, 6_000);
+      default -> random.nextInt(100, 1_500);
+    };
+  }
+
+  /** When the last one ends. */
+  public long endMs() {
+    return endMs;
+  }
+
+  public List<Fault> all() {
+    return caused;
+  }
+
+  /** Those that were in force, or being recovered from, at some time in this span. */
+  public List<Fault> during(long fromMs, long toMs) {
+    return caused.stream().filter(fault -> fault.overlaps(fromMs, toMs)).toList();
+  }
+
+  public static int failures(List<Fault> faults) {
+    return faults.stream().mapToInt(Fault::failures).sum();
+  }
+
+  public static boolean impair(List<Fault> faults, Host host) {
+    return faults.stream().anyMatch(fault -> fault.impaired().contains(host));
+  }
+}

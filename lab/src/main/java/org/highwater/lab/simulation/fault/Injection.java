@@ -1,0 +1,214 @@
+package org.highwater.lab.simulation.fault;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.highwater.lab.simulation.cluster.Cluster;
+import org.highwater.lab.simulation.cluster.CoordinatorProcess;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Way;
+
+/** Causes one fault now, and arranges for its end. */
+final class Injection {
+  private final Cluster cluster;
+  private final SplittableRandom random;
+  private final FaultKind kind;
+  private final long lastingMs;
+  private final List<Host> coordinators;
+  private final List<Host> everyone = new ArrayList<>();
+
+  /** The leader more often than any other. */
+  private final Host coordinator;
+
+  private final Host neighbour;
+  private final Host device;
+
+  Injection(Cluster cluster, SplittableRandom random, FaultKind kind, long lastingMs) {
+    this.cluster = cluster;
+    this.random = random;
+    this.kind = kind;
+    this.lastingMs = lastingMs;
+    coordinators = cluster.coordinatorHosts();
+    everyone.addAll(coordinators);
+    everyone.addAll(cluster.switches);
+    Host leader = cluster.consensus.leader();
+    coordinator = leader != null && random.nextInt(3) == 0 ? leader : any(coordinators);
+    neighbour = coordinators.get((coordinators.indexOf(coordinator) + 1) % coordinators.size());
+    device = any(cluster.switches);
+  }
+
+  Fault cause() {
+    List<Host> one = List.of(coordinator);
+    List<Host> two = List.of(coordinator, neighbour);
+    List<Host> third = some(cluster.switches, cluster.switches.size() / 3);
+    return switch (kind) {
+      case KILL_COORDINATOR -> kill(one);
+      case PAUSE_COORDINATOR -> pause(one);
+      case KILL_MERGERS -> kill(two);
+      case PAUSE_MERGERS -> pause(two);
+      case KILL_ALL_COORDINATORS -> kill(coordinators);
+      case KILL_SWITCH -> kill(List.of(device));
+      case PAUSE_SWITCH -> pause(List.of(device));
+      case KILL_A_THIRD -> kill(third);
+      case PAUSE_A_THIRD -> pause(third);
+      case CUT_COORDINATOR -> isolate(one, everyone);
+      case CUT_MINORITY -> {
+        List<Host> side = new ArrayList<>(some(coordinators, coordinators.size() / 2));
+        side.addAll(third);
+        yield isolate(side, everyone);
+      }
+      case CUT_LINK -> {
+        isolate(one, List.of(neighbour));
+        yield fault(1, two);
+      }
+      case CUT_ONE_WAY -> {
+        boolean outward = random.nextBoolean();
+        cut(outward ? one : everyone, outward ? everyone : one, lastingMs);
+        yield impairing(one);
+      }
+      case CUT_FROM_PEERS -> isolate(one, coordinators);
+      case CUT_FROM_HOME -> cutFromHome();
+      case CUT_SWITCH -> isolate(List.of(device), everyone);
+      case NO_MAJORITY -> {
+        cut(coordinators, coordinators, lastingMs);
+        yield impairing(coordinators);
+      }
+      case FLAP -> flap(one);
+      case DELAY_COORDINATOR -> delay(coordinator);
+      case DELAY_SWITCH -> delay(device);
+      case RESET_COORDINATOR -> reset(coordinator);
+      case RESET_SWITCH -> {
+        reset(device);
+        yield impairing(List.of());
+      }
+      case SCRAMBLE_FRAMES -> {
+        forWays(everyone, everyone, way -> change(by -> way.scrambles += by, 1));
+        yield impairing(List.of());
+      }
+      case SLOW_MERGES -> {
+        CoordinatorProcess slow = cluster.coordinators.get(coordinators.indexOf(coordinator));
+        change(by -> slow.mergeDelayMs += by, random.nextInt(200, 4_000));
+        yield impairing(one);
+      }
+      case NUDGE_CLOCK -> {
+        change(any(everyone)::stepClock, random.nextBoolean() ? 200 : -200);
+        yield impairing(List.of());
+      }
+      case SKEW_COORDINATOR -> skew(coordinator);
+      case SKEW_SWITCH -> skew(device);
+    };
+  }
+
+  private Fault kill(List<Host> hosts) {
+    boolean powerLoss = random.nextBoolean();
+    for (Host host : hosts) {
+      cluster.network.crash(host, powerLoss);
+      cluster.timeline.after(lastingMs, host::start);
+    }
+    return impairing(hosts);
+  }
+
+  private Fault pause(List<Host> hosts) {
+    for (Host host : hosts) {
+      host.pause();
+      cluster.timeline.after(lastingMs, host::resume);
+    }
+    return impairing(hosts);
+  }
+
+  private Fault isolate(List<Host> side, List<Host> from) {
+    List<Host> others = from.stream().filter(host -> !side.contains(host)).toList();
+    cut(side, others, lastingMs);
+    cut(others, side, lastingMs);
+    return impairing(side);
+  }
+
+  private Fault cutFromHome() {
+    CoordinatorProcess home = cluster.coordinators.get(coordinators.indexOf(coordinator));
+    isolate(
+        List.of(coordinator),
+        cluster.switches.stream().filter(each -> home.isHomeOf(each.identity().switchId())).toList());
+    return fault(1, List.of());
+  }
+
+  private Fault flap(List<Host> side) {
+    for (long atMs = 0; atMs < lastingMs; ) {
+      long downMs = Math.min(lastingMs - atMs, random.nextInt(50, 1_500));
+      cluster.timeline.after(
+          atMs,
+          () -> {
+            cut(side, everyone, downMs);
+            cut(everyone, side, downMs);
+          });
+      atMs += downMs + random.nextInt(50, 1_500);
+    }
+    return impairing(side);
+  }
+
+  private Fault delay(Host host) {
+    int delayMs = random.nextInt(50, 700);
+    forWays(List.of(host), everyone, way -> change(by -> way.delayMs += by, delayMs));
+    forWays(everyone, List.of(host), way -> change(by -> way.delayMs += by, delayMs));
+    return impairing(List.of(host));
+  }
+
+  private Fault reset(Host host) {
+    for (long atMs = 0; atMs < lastingMs; atMs += random.nextInt(1_000, 5_000)) {
+      cluster.timeline.after(atMs, () -> cluster.network.resetSome(host));
+    }
+    return impairing(List.of(host));
+  }
+
+  /** A switch that was ahead has already measured the next 10 s, by the plan that it had then. */
+  private Fault skew(Host host) {
+    int errorMs = random.nextBoolean() ? 10_000 : -10_000;
+    change(host::stepClock, errorMs);
+    Fault fault = impairing(List.of(host));
+    return host == device && errorMs > 0
+        ? new Fault(kind, fault.startMs(), fault.endMs() + errorMs, 0, fault.impaired())
+        : fault;
+  }
+
+  private void cut(List<Host> from, List<Host> to, long forMs) {
+    forWays(
+        from,
+        to,
+        way -> {
+          way.cuts++;
+          cluster.timeline.after(forMs, () -> way.cuts--);
+        });
+  }
+
+  private void forWays(List<Host> from, List<Host> to, Consumer<Way> action) {
+    for (Host one : from) {
+      to.stream().filter(other -> other != one).forEach(other -> action.accept(cluster.network.way(one, other)));
+    }
+  }
+
+  private void change(Consumer<Integer> add, int amount) {
+    add.accept(amount);
+    cluster.timeline.after(lastingMs, () -> add.accept(-amount));
+  }
+
+  private Fault impairing(List<Host> hosts) {
+    return fault((int) hosts.stream().filter(coordinators::contains).count(), hosts);
+  }
+
+  private Fault fault(int failures, List<Host> impaired) {
+    long nowMs = cluster.timeline.nowMs();
+    return new Fault(kind, nowMs, nowMs + lastingMs, failures, impaired);
+  }
+
+  private Host any(List<Host> hosts) {
+    return hosts.get(random.nextInt(hosts.size()));
+  }
+
+  private List<Host> some(List<Host> hosts, int count) {
+    List<Host> chosen = new ArrayList<>(hosts);
+    while (chosen.size() > count) {
+      chosen.remove(random.nextInt(chosen.size()));
+    }
+    return chosen;
+  }
+}

@@ -1,0 +1,76 @@
+package org.highwater.lab.simulation.invariant;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Cluster;
+import org.highwater.lab.simulation.cluster.Observations;
+import org.highwater.lab.simulation.cluster.Question;
+import org.highwater.lab.simulation.cluster.Traffic;
+import org.highwater.lab.simulation.fault.Faults;
+
+/** A finished run: what was done to the cluster, what was seen of it, and the exact counts. */
+public final class Evidence {
+  /** An epoch that a query is owed an answer for, with the revisions that it got. */
+  record Owed(Observations.Asked asked, long epoch, List<Observations.Revision> revisions) {
+    long closeMs() {
+      return Epochs.closeMs(epoch);
+    }
+
+    @Override
+    public String toString() {
+      return new Observations.Slot(asked.planned().number(), epoch).toString();
+    }
+  }
+
+  private record Count(Question question, long epoch, DeviceSet contributors) {}
+
+  final Cluster cluster;
+  final Observations seen;
+  final Faults faults;
+  final long endMs;
+  private final Map<Count, Question.Truth> truths = new HashMap<>();
+
+  public Evidence(Cluster cluster, Faults faults) {
+    this.cluster = cluster;
+    this.faults = faults;
+    seen = cluster.seen;
+    endMs = cluster.timeline.nowMs();
+  }
+
+  /** Every epoch of every acknowledged query whose deadline passed within the run. */
+  List<Owed> owed() {
+    List<Owed> owed = new ArrayList<>();
+    long lastEpoch = Epochs.at(endMs - Epochs.DEADLINE_MS) - 1;
+    for (Observations.Asked asked : seen.queries.values()) {
+      PlannedQuery planned = asked.planned();
+      for (long e = planned.firstEpoch(); e <= Math.min(lastEpoch, planned.lastEpoch()); e++) {
+        owed.add(new Owed(asked, e, seen.revisions(planned.number(), e)));
+      }
+    }
+    return owed;
+  }
+
+  void forEachAnswer(BiConsumer<Owed, Answer> check) {
+    for (Owed owed : owed()) {
+      owed.revisions().forEach(revision -> check.accept(owed, revision.answer()));
+    }
+  }
+
+  Question.Truth truth(Owed owed, Answer answer) {
+    return truths.computeIfAbsent(
+        new Count(owed.asked().question(), owed.epoch(), answer.contributors()),
+        count -> {
+          List<Traffic.Flow> flows = new ArrayList<>();
+          count.contributors().stream()
+              .forEach(device -> flows.addAll(cluster.traffic.flows(device, count.epoch())));
+          return count.question().count(flows);
+        });
+  }
+}

@@ -1,0 +1,24 @@
+package org.highwater.lab.simulation.invariant;
+
+import org.highwater.core.answer.Answer;
+
+/** No revision changes or differs between coordinators, and each adds contributors to the last. */
+final class Final implements Invariant {
+  @Override
+  public void check(Evidence run, Findings findings) {
+    findings.require(run.seen.disagreements.isEmpty(), run.seen.disagreements::toString);
+    run.seen.answers.forEach(
+        (slot, revisions) -> {
+          for (int i = 0; i < revisions.size(); i++) {
+            Answer answer = revisions.get(i).answer();
+            findings.require(answer.revision() == i, () -> slot + " repeats or skips a revision");
+            findings.require(
+                i == 0
+                    || answer
+                        .contributors()
+                        .isStrictSupersetOf(revisions.get(i - 1).answer().contributors()),
+                () -> slot + " has a revision that adds nobody, or drops somebody");
+          }
+        });
+  }
+}

@@ -1,0 +1,32 @@
+package org.highwater.lab.simulation.invariant;
+
+import java.util.List;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.fault.Fault;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.world.Host;
+
+/** With no failure or a single one, revision 0 has every switch that the failure did not hit. */
+final class HealthySwitchesContribute implements Invariant {
+  @Override
+  public void check(Evidence run, Findings findings) {
+    for (Evidence.Owed owed : run.owed()) {
+      List<Fault> faults =
+          run.faults.during(Epochs.startMs(owed.epoch()), owed.closeMs() + Epochs.DEADLINE_MS);
+      if (owed.revisions().isEmpty()
+          || faults.size() > 1
+          || !faults.stream().allMatch(fault -> fault.kind().isSingle())) {
+        continue;
+      }
+      DeviceSet contributors = owed.revisions().get(0).answer().contributors();
+      for (Host device : run.cluster.switches) {
+        if (!Faults.impair(faults, device)) {
+          findings.require(
+              contributors.contains(device.identity().switchId()),
+              () -> owed + " lacks " + device + " in revision 0");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package org.highwater.lab.simulation.invariant;
+
+import java.util.List;
+
+/** One promise of the contract, held against a finished run. */
+public interface Invariant {
+  void check(Evidence run, Findings findings);
+
+  static List<Invariant> all() {
+    return List.of(
+        new Saved(),
+        new OnTime(),
+        new Final(),
+        new Accurate(),
+        new CountedOnce(),
+        new OkInsideEnvelope(),
+        new WithinBudgets(),
+        new HealthySwitchesContribute(),
+        new LateReportsRevised(),
+        new NothingDamaged());
+  }
+}

@@ -1,0 +1,59 @@
+package org.highwater.lab.simulation.invariant;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Uplinks;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+
+/**
+ * A report that arrives up to 30 s after the close is in a revision within 10 s. Reports are held
+ * in memory by two mergers, so this is promised through one coordinator's failure and no more.
+ */
+final class LateReportsRevised implements Invariant {
+  private static final int WITHIN_MS = 10_000;
+
+  @Override
+  public void check(Evidence run, Findings findings) {
+    Map<Long, List<Evidence.Owed>> byEpoch =
+        run.owed().stream().collect(Collectors.groupingBy(Evidence.Owed::epoch));
+    for (Uplinks.Arrival arrival : run.seen.uplinks.arrivals) {
+      long closeMs = Epochs.closeMs(arrival.epoch());
+      long dueMs = Math.max(closeMs, arrival.atMs()) + WITHIN_MS;
+      if (arrival.atMs() > closeMs + Epochs.LATE_REPORT_MS
+          || dueMs > run.endMs
+          || isExcused(run, arrival, dueMs)) {
+        continue;
+      }
+      for (Evidence.Owed owed : byEpoch.getOrDefault(arrival.epoch(), List.of())) {
+        // A switch that had not heard of a query has no report for it.
+        if (arrival.planVersion() >= owed.asked().planned().addedVersion()) {
+          findings.require(
+              includes(owed, arrival.from(), dueMs),
+              () -> owed + " lacks " + arrival.from() + ", in at " + Timeline.label(arrival.atMs()));
+        }
+      }
+    }
+  }
+
+  /** If the coordinator that read it fails, only the switch itself can send it again. */
+  private static boolean isExcused(Evidence run, Uplinks.Arrival arrival, long dueMs) {
+    long fromMs = Math.min(arrival.atMs(), Epochs.startMs(arrival.epoch()));
+    int failures = Faults.failures(run.faults.during(fromMs, dueMs));
+    boolean switchFails =
+        run.faults.during(arrival.atMs(), dueMs).stream()
+            .anyMatch(fault -> fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
+    return failures > 1 || (failures == 1 && switchFails);
+  }
+
+  private static boolean includes(Evidence.Owed owed, Host device, long byMs) {
+    return owed.revisions().stream()
+        .anyMatch(
+            revision ->
+                revision.committedMs() <= byMs
+                    && revision.answer().contributors().contains(device.identity().switchId()));
+  }
+}

@@ -1,0 +1,15 @@
+package org.highwater.lab.simulation.invariant;
+
+import org.highwater.core.answer.Answer;
+
+/** The traffic never leaves the envelope, so no fault may widen a bound beyond what was asked. */
+final class OkInsideEnvelope implements Invariant {
+  @Override
+  public void check(Evidence run, Findings findings) {
+    run.forEachAnswer(
+        (owed, answer) ->
+            findings.require(
+                answer.status() != Answer.Status.DEGRADED,
+                () -> owed + " is degraded: " + answer.reason()));
+  }
+}

@@ -1,0 +1,34 @@
+package org.highwater.lab.simulation.invariant;
+
+import java.util.List;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.fault.Fault;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.world.Host;
+
+/**
+ * While a majority is healthy, each of its coordinators shows every answer within 3 s of the close,
+ * by the true time. That holds through an election too, unless other faults come on top of it.
+ */
+final class OnTime implements Invariant {
+  @Override
+  public void check(Evidence run, Findings findings) {
+    for (Evidence.Owed owed : run.owed()) {
+      long deadlineMs = owed.closeMs() + Epochs.DEADLINE_MS;
+      List<Fault> faults = run.faults.during(owed.closeMs(), deadlineMs);
+      boolean majority = Faults.failures(faults) <= run.cluster.coordinators.size() / 2;
+      boolean election = !run.seen.leaderless.subSet(owed.closeMs(), deadlineMs).isEmpty();
+      if (owed.revisions().isEmpty() || !majority || (election && faults.size() > 1)) {
+        continue;
+      }
+      for (Host host : run.cluster.coordinatorHosts()) {
+        long readMs = owed.revisions().get(0).readMs().getOrDefault(host, run.endMs);
+        if (!Faults.impair(faults, host)) {
+          findings.require(
+              readMs <= deadlineMs,
+              () -> owed + " took " + (readMs - owed.closeMs()) + " ms to show on " + host);
+        }
+      }
+    }
+  }
+}

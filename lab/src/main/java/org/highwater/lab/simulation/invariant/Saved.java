@@ -1,0 +1,22 @@
+package org.highwater.lab.simulation.invariant;
+
+import org.highwater.lab.simulation.cluster.Observations;
+
+/** An acknowledged query has an answer for every epoch of its life, everywhere, and for no other. */
+final class Saved implements Invariant {
+  @Override
+  public void check(Evidence run, Findings findings) {
+    int coordinators = run.cluster.coordinators.size();
+    for (Evidence.Owed owed : run.owed()) {
+      findings.require(
+          !owed.revisions().isEmpty() && owed.revisions().get(0).readMs().size() == coordinators,
+          () -> owed + " cannot be read on every coordinator at the end");
+    }
+    for (Observations.Slot slot : run.seen.answers.keySet()) {
+      Observations.Asked asked = run.seen.queries.get(slot.query());
+      findings.require(
+          asked != null && asked.planned().isActiveIn(slot.epoch()),
+          () -> slot + " has an answer that nobody asked for");
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package org.highwater.lab.simulation.world;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import org.highwater.core.time.Clock;
+import org.highwater.wire.tls.Identity;
+
+/** A machine with one process, which can be paused, killed and started again, and its clocks. */
+public final class Host implements Clock, Executor {
+  private final Identity identity;
+  private final Timeline timeline;
+  private final SplittableRandom random;
+  private final List<Runnable> heldTasks = new ArrayList<>();
+  private Runnable program;
+  private Runnable heldLoop;
+  private boolean up;
+  private boolean powered = true;
+  private int pauses;
+  private int life;
+  private long clockErrorMs;
+  private long monotonicOriginMs;
+
+  public Host(Identity.Role role, String name, Timeline timeline, SplittableRandom random) {
+    identity = new Identity(role, name, BigInteger.ONE);
+    this.timeline = timeline;
+    this.random = random;
+    clockErrorMs = random.nextInt(-25, 26);
+  }
+
+  public Identity identity() {
+    return identity;
+  }
+
+  public String name() {
+    return identity.name();
+  }
+
+  /** What runs at each start. */
+  public void install(Runnable main) {
+    program = main;
+  }
+
+  public void start() {
+    if (!up) {
+      up = true;
+      powered = true;
+      // A monotonic clock starts anywhere, and may be negative.
+      monotonicOriginMs = timeline.nowMs() + random.nextLong(-1_000_000_000, 1_000_000_000);
+      execute(program);
+    }
+  }
+
+  /** Whatever the process had scheduled never runs. */
+  void stop(boolean powerLoss) {
+    up = false;
+    powered = !powerLoss;
+    life++;
+    heldTasks.clear();
+    heldLoop = null;
+  }
+
+  public void pause() {
+    pauses++;
+  }
+
+  /** A process that wakes may look at its timers first, or at its sockets. */
+  public void resume() {
+    if (--pauses > 0) {
+      return;
+    }
+    List<Runnable> tasks = new ArrayList<>(heldTasks);
+    if (heldLoop != null) {
+      tasks.add(random.nextBoolean() ? 0 : tasks.size(), heldLoop);
+    }
+    heldTasks.clear();
+    heldLoop = null;
+    tasks.forEach(Runnable::run);
+  }
+
+  public void stepClock(long byMs) {
+    clockErrorMs += byMs;
+  }
+
+  public boolean isRunning() {
+    return up && pauses == 0;
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  /** Rises each time the process ends. */
+  int life() {
+    return life;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    after(0, task);
+  }
+
+  public void after(long delayMs, Runnable task) {
+    int scheduledIn = life;
+    timeline.after(
+        delayMs,
+        () -> {
+          if (scheduledIn == life) {
+            runOrHold(task);
+          }
+        });
+  }
+
+  void runOrHold(Runnable task) {
+    if (pauses > 0) {
+      heldTasks.add(task);
+    } else {
+      task.run();
+    }
+  }
+
+  /** The process's main loop. Each step says how many milliseconds later the next one is due. */
+  public void loop(LongSupplier step) {
+    int startedIn = life;
+    timeline.after(
+        0,
+        new Runnable() {
+          @Override
+          public void run() {
+            if (startedIn == life && pauses > 0) {
+              heldLoop = this;
+            } else if (startedIn == life) {
+              timeline.after(Math.max(1, step.getAsLong()), this);
+            }
+          }
+        });
+  }
+
+  @Override
+  public long unixMs() {
+    return timeline.nowMs() + clockErrorMs;
+  }
+
+  @Override
+  public long monotonicMs() {
+    return timeline.nowMs() - monotonicOriginMs;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

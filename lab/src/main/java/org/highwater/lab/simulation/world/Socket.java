@@ -1,0 +1,185 @@
+package org.highwater.lab.simulation.world;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.link.Connection;
+
+/**
+ * One end of a connection, as TLS over TCP behaves: ordered, stalled by a cut until a backed-off
+ * retry gets through, and losing its tail when it is closed.
+ */
+final class Socket implements Connection {
+  private static final int FIRST_RETRY_MS = 200;
+  private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
+
+  private enum Kind {
+    HELLO,
+    WELCOME,
+    FINISHED,
+    MESSAGE,
+    RESET
+  }
+
+  private record Segment(Kind kind, byte[] message, long arrivesMs) {}
+
+  final Host host;
+  private final Network network;
+  private final Timeline timeline;
+  private final Listener listener;
+  private final Deque<Segment> outgoing = new ArrayDeque<>();
+  private Socket other;
+  private Way way;
+  private boolean open;
+  private boolean closed;
+
+  /** While not 0, nothing moves until the retry. */
+  private long retryMs;
+
+  Socket(Network network, Host host, Listener listener) {
+    this.network = network;
+    this.host = host;
+    this.listener = listener;
+    timeline = network.timeline;
+  }
+
+  void shakeHandsWith(Socket server) {
+    join(server);
+    server.join(this);
+    transmit(Kind.HELLO, null);
+  }
+
+  private void join(Socket otherEnd) {
+    other = otherEnd;
+    way = network.way(host, other.host);
+    host.after(
+        HANDSHAKE_TIMEOUT_MS,
+        () -> {
+          if (!open) {
+            close();
+          }
+        });
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  @Override
+  public void send(byte[] message) {
+    if (closed) {
+      return;
+    }
+    if (!open) {
+      throw new IllegalStateException(host + " sent on a connection that was not open yet");
+    }
+    network.tap.sent(host, message);
+    if (way.scrambles > 0 && Messages.isFrame(message)) {
+      // No TLS stream does this, but mergers must not depend on that.
+      if (network.random.nextBoolean()) {
+        timeline.after(network.random.nextInt(300), () -> transmit(Kind.MESSAGE, message));
+        return;
+      }
+      timeline.after(network.random.nextInt(3_000), () -> transmit(Kind.MESSAGE, message));
+    }
+    transmit(Kind.MESSAGE, message);
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      abandon(true);
+      host.execute(() -> listener.closed(this));
+    }
+  }
+
+  void abandon(boolean reset) {
+    closed = true;
+    int kept = retryMs == 0 ? network.random.nextInt(outgoing.size() + 1) : 0;
+    while (outgoing.size() > kept) {
+      outgoing.pollLast();
+    }
+    if (reset && other != null) {
+      timeline.tell(() -> host + " closes its connection with " + other.host);
+      transmit(Kind.RESET, null);
+    }
+  }
+
+  /** This end is told at once. The other finds out when it next sends. */
+  void sever() {
+    outgoing.clear();
+    abandon(false);
+    host.execute(() -> listener.closed(this));
+  }
+
+  private void transmit(Kind kind, byte[] message) {
+    if (closed && kind != Kind.RESET) {
+      return;
+    }
+    long arrivesMs = timeline.nowMs() + network.transitMs(way);
+    arrivesMs = outgoing.isEmpty() ? arrivesMs : Math.max(arrivesMs, outgoing.getLast().arrivesMs());
+    outgoing.add(new Segment(kind, message, arrivesMs));
+    timeline.at(
+        arrivesMs,
+        () -> {
+          if (retryMs == 0) {
+            deliver();
+          }
+        });
+  }
+
+  private void deliver() {
+    while (!outgoing.isEmpty() && outgoing.peek().arrivesMs() <= timeline.nowMs()) {
+      if (way.cuts > 0 || !other.host.isPowered()) {
+        stall();
+        return;
+      }
+      other.arrive(outgoing.poll());
+    }
+    retryMs = 0;
+  }
+
+  private void stall() {
+    if (closed) {
+      outgoing.clear();
+      retryMs = 0;
+    } else {
+      retryMs = Math.max(FIRST_RETRY_MS, 2 * retryMs);
+      timeline.after(retryMs, this::deliver);
+    }
+  }
+
+  private void arrive(Segment segment) {
+    if (!closed) {
+      host.runOrHold(() -> read(segment));
+    } else if (segment.kind() != Kind.RESET) {
+      transmit(Kind.RESET, null);
+    }
+  }
+
+  private void read(Segment segment) {
+    if (closed) {
+      return;
+    }
+    switch (segment.kind()) {
+      case HELLO -> transmit(Kind.WELCOME, null);
+      case WELCOME, FINISHED -> {
+        if (segment.kind() == Kind.WELCOME) {
+          transmit(Kind.FINISHED, null);
+          timeline.tell(() -> host + " connects to " + other.host);
+        }
+        open = true;
+        listener.opened(this, other.host.identity());
+      }
+      case MESSAGE -> {
+        byte[] message = segment.message();
+        // The order of a map in a control message differs from one JVM to the next.
+        timeline.witness(Messages.isFrame(message) ? Arrays.hashCode(message) : message.length);
+        network.tap.read(other.host, host, this, message);
+        listener.received(this, message);
+      }
+      case RESET -> sever();
+    }
+  }
+}
