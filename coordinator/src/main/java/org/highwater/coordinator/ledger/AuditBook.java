@@ -7,8 +7,8 @@ import java.util.List;
 import org.highwater.coordinator.ledger.message.AuditEntry;
 import org.highwater.coordinator.store.Changes;
 import org.highwater.coordinator.store.Keys;
-import org.highwater.coordinator.store.Tables;
 import org.highwater.coordinator.store.Table;
+import org.highwater.coordinator.store.Tables;
 
 /** Who changed what, or tried to. Any thread may call the public methods. */
 public final class AuditBook {

@@ -41,7 +41,9 @@ public final class Sweep {
   /** A failed run, with how to see it again. */
   public static String describe(Simulation.Result result) {
     StringBuilder text =
-        new StringBuilder("seed %d failed; replay it with: highwater lab sim --seeds %1$d --trace".formatted(result.seed()));
+        new StringBuilder(
+            "seed %d failed; replay it with: highwater lab sim --seeds %1$d --trace"
+                .formatted(result.seed()));
     result.violations().forEach(violation -> text.append("\n  ").append(violation));
     result.faults().forEach(fault -> text.append("\n    ").append(fault));
     return text.toString();
@@ -75,7 +77,8 @@ public final class Sweep {
   public String toString() {
     StringBuilder text = new StringBuilder();
     checks.forEach(
-        (name, count) -> text.append(String.format(Locale.ROOT, "%-26s %,13d checks%n", name, count)));
+        (name, count) ->
+            text.append(String.format(Locale.ROOT, "%-26s %,13d checks%n", name, count)));
     long injected = faults.values().stream().mapToLong(Long::longValue).sum();
     return text
         + String.format(

@@ -67,7 +67,11 @@ public final class Observations {
 
   void acknowledged(Question question, PlannedQuery planned) {
     timeline.tell(
-        () -> "q-" + planned.number() + " is saved, from " + Timeline.epochLabel(planned.firstEpoch()));
+        () ->
+            "q-"
+                + planned.number()
+                + " is saved, from "
+                + Timeline.epochLabel(planned.firstEpoch()));
     queries.put(planned.number(), new Asked(question, planned, timeline.nowMs()));
   }
 
@@ -89,7 +93,8 @@ public final class Observations {
     answers.computeIfAbsent(slot, unused -> new ArrayList<>()).add(revision);
     byPosition.put(event.position(), revision);
     timeline.tell(
-        () -> slot + " has revision " + answer.revision() + " over [" + answer.contributors() + "]");
+        () ->
+            slot + " has revision " + answer.revision() + " over [" + answer.contributors() + "]");
   }
 
   void read(Host coordinator, StreamEvent event) {

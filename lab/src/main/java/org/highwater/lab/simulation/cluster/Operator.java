@@ -78,7 +78,8 @@ public final class Operator {
     if (answered.contains(id)) {
       return;
     }
-    CoordinatorProcess asked = cluster.coordinators.get(random.nextInt(cluster.coordinators.size()));
+    CoordinatorProcess asked =
+        cluster.coordinators.get(random.nextInt(cluster.coordinators.size()));
     asked.append(
         command,
         reply -> {

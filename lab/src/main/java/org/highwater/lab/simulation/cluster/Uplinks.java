@@ -18,7 +18,9 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 
-/** Watches what switches send: how many bytes in any second, and when a report has arrived whole. */
+/**
+ * Watches what switches send: how many bytes in any second, and when a report has arrived whole.
+ */
 public final class Uplinks implements Network.Tap {
   /** Counted apart from the switch's own pacer: TLS 1.3, and TCP with timestamps at MTU 1500. */
   private static final int HANDSHAKE_BYTES = 3_000;
@@ -106,7 +108,8 @@ public final class Uplinks implements Network.Tap {
     if (isSwitch(from)) {
       int plain = LENGTH_BYTES + message.length;
       int encrypted = plain + RECORD_OVERHEAD * (1 + plain / RECORD_BYTES);
-      of(from).add(timeline.nowMs(), encrypted + SEGMENT_OVERHEAD * (1 + encrypted / SEGMENT_BYTES));
+      of(from)
+          .add(timeline.nowMs(), encrypted + SEGMENT_OVERHEAD * (1 + encrypted / SEGMENT_BYTES));
     }
   }
 
@@ -119,7 +122,8 @@ public final class Uplinks implements Network.Tap {
       if (control.hasStatus()) {
         incarnations.put(socket, control.getStatus().getIncarnation());
       }
-      of(from).countersPeak = Math.max(of(from).countersPeak, control.getCensus().getCountersPeak());
+      of(from).countersPeak =
+          Math.max(of(from).countersPeak, control.getCensus().getCountersPeak());
     }
   }
 

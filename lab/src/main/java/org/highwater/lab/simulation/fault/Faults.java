@@ -8,7 +8,9 @@ import org.highwater.lab.simulation.cluster.Cluster;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 
-/** A run's faults: drawn from the seed, caused on time, and kept for the invariants to ask about. */
+/**
+ * A run's faults: drawn from the seed, caused on time, and kept for the invariants to ask about.
+ */
 public final class Faults {
   /** The cluster has formed, and has answered once, by then. */
   private static final int FIRST_FAULT_MS = 12_000;

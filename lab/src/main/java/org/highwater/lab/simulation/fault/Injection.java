@@ -128,7 +128,9 @@ final class Injection {
     CoordinatorProcess home = cluster.coordinators.get(coordinators.indexOf(coordinator));
     isolate(
         List.of(coordinator),
-        cluster.switches.stream().filter(each -> home.isHomeOf(each.identity().switchId())).toList());
+        cluster.switches.stream()
+            .filter(each -> home.isHomeOf(each.identity().switchId()))
+            .toList());
     return fault(1, List.of());
   }
 
@@ -182,7 +184,9 @@ final class Injection {
 
   private void forWays(List<Host> from, List<Host> to, Consumer<Way> action) {
     for (Host one : from) {
-      to.stream().filter(other -> other != one).forEach(other -> action.accept(cluster.network.way(one, other)));
+      to.stream()
+          .filter(other -> other != one)
+          .forEach(other -> action.accept(cluster.network.way(one, other)));
     }
   }
 

@@ -1,6 +1,8 @@
 package org.highwater.lab.simulation.invariant;
 
-/** A share's total is exact, so one record lost or counted twice shows, however often it was sent. */
+/**
+ * A share's total is exact, so one record lost or counted twice shows, however often it was sent.
+ */
 final class CountedOnce implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {

@@ -33,7 +33,8 @@ final class LateReportsRevised implements Invariant {
         if (arrival.planVersion() >= owed.asked().planned().addedVersion()) {
           findings.require(
               includes(owed, arrival.from(), dueMs),
-              () -> owed + " lacks " + arrival.from() + ", in at " + Timeline.label(arrival.atMs()));
+              () ->
+                  owed + " lacks " + arrival.from() + ", in at " + Timeline.label(arrival.atMs()));
         }
       }
     }
@@ -45,7 +46,9 @@ final class LateReportsRevised implements Invariant {
     int failures = Faults.failures(run.faults.during(fromMs, dueMs));
     boolean switchFails =
         run.faults.during(arrival.atMs(), dueMs).stream()
-            .anyMatch(fault -> fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
+            .anyMatch(
+                fault ->
+                    fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
     return failures > 1 || (failures == 1 && switchFails);
   }
 

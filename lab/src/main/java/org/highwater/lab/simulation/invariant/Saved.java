@@ -2,7 +2,9 @@ package org.highwater.lab.simulation.invariant;
 
 import org.highwater.lab.simulation.cluster.Observations;
 
-/** An acknowledged query has an answer for every epoch of its life, everywhere, and for no other. */
+/**
+ * An acknowledged query has an answer for every epoch of its life, everywhere, and for no other.
+ */
 final class Saved implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {

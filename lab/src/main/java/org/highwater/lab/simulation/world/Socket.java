@@ -118,7 +118,8 @@ final class Socket implements Connection {
       return;
     }
     long arrivesMs = timeline.nowMs() + network.transitMs(way);
-    arrivesMs = outgoing.isEmpty() ? arrivesMs : Math.max(arrivesMs, outgoing.getLast().arrivesMs());
+    arrivesMs =
+        outgoing.isEmpty() ? arrivesMs : Math.max(arrivesMs, outgoing.getLast().arrivesMs());
     outgoing.add(new Segment(kind, message, arrivesMs));
     timeline.at(
         arrivesMs,
