@@ -27,7 +27,9 @@ final class PairSampler {
 
   final PairPicker picker = new PairPicker(this::sampled);
 
-  private final CounterBudget budget;
+  private final PairBatch waiting = new PairBatch();
+ private final BlockBuilder block = new BlockBuilder();
+ private final CounterBudget budget;
   private final Totals totals;
   private final Reporter reporter;
   private final SplittableRandom random;
@@ -43,10 +45,10 @@ final class PairSampler {
   private int reported;
   private int sinceHalving;
 
-  private BlockBuilder[] blocks = {};
+  
   private short[] levels = {};
   private short[] startLevels;
-  private byte[] couponBytes;
+  
 
   /** Bytes that the slot would have sent at its planned level. */
   private float[] demand = {};
@@ -93,13 +95,12 @@ final class PairSampler {
     levels = nextLevels;
     startLevels = levels.clone();
     picker.open(next, epochSecret);
-    couponBytes = new byte[slots.length];
+    
     demand = new float[slots.length];
     recentBytes = new int[slots.length];
-    int built = blocks.length;
-    blocks = Arrays.copyOf(blocks, slots.length);
+    
     for (int slot = 0; slot < slots.length; slot++) {
-      blocks[slot] = slot < built ? blocks[slot] : new BlockBuilder();
+      
 
       setLevel(slot, levels[slot]);
     }
@@ -141,9 +142,8 @@ final class PairSampler {
   }
 
   private void setLevel(int slot, int level) {
-    PairSampling sampling = slots[slot].sampling();
     levels[slot] = (short) level;
-    couponBytes[slot] = (byte) sampling.couponBytes(level);
+    
     picker.setLevel(slot, level);
   }
 
@@ -152,36 +152,22 @@ final class PairSampler {
     if (!filters[pairs.sampling().ordinal()].add(Hashing.mix(hash ^ salt, slotSalt + slot))) {
       return;
     }
-    KeyLayout key = pairs.key();
-    long header = batch.header[row];
-    BlockBuilder block = blocks[slot];
-    ByteSink sink =
-        Header.isV6(header & key.headerMask)
-            ? block.reportV6(
-                key,
-                batch.srcHigh[row],
-                batch.srcLow[row],
-                batch.dstHigh[row],
-                batch.dstLow[row],
-                header)
-            : block.reportV4(key, batch.srcLow[row] << 32 | batch.dstLow[row], header);
-    sink.fixed(hash >>> 64 - pairs.sampling().couponBits(), couponBytes[slot]);
+    waiting.add(slot, pairs.key(), batch, row, hash >>> 64 - pairs.sampling().couponBits());
     reported++;
-    if (block.size() >= BlockBuilder.FULL_BYTES / 4) {
-      report(slot, null);
-      keepBudget();
+    if (waiting.isFull()) {
+      flush();
     }
   }
 
   private void report(int slot, Summary summary) {
-    int bytes = blocks[slot].size();
+    int bytes = block.size();
     double halvings =
         (levels[slot] - slots[slot].level()) / (double) PairSampling.LEVELS_PER_HALVING;
     demand[slot] += (float) (halvings == 0 ? bytes : bytes * Math.pow(2, halvings));
     recentBytes[slot] += bytes;
     sinceHalving += bytes;
     int index = program.sums.length + slot;
-    reporter.report(index, slots[slot].id(), blocks[slot], levels[slot], summary);
+    reporter.report(index, slots[slot].id(), block, levels[slot], summary);
   }
 
   /** When the uplink is spoken for, halves the probability of whichever is overrunning most. */
@@ -203,7 +189,7 @@ final class PairSampler {
       }
     }
     if (worst >= 0) {
-      report(worst, null);
+      
       int halved = levels[worst] + PairSampling.LEVELS_PER_HALVING;
       setLevel(worst, Math.min(PairSampling.MAX_LEVEL, halved));
       Arrays.fill(recentBytes, 0);
@@ -213,15 +199,12 @@ final class PairSampler {
 
   /** Hands over the reports so far. */
   void flush() {
-    for (int slot = 0; slot < slots.length; slot++) {
-      if (blocks[slot].size() > 0) {
-        report(slot, null);
-      }
-    }
+    waiting.writeTo(block, slots, levels, slot -> report(slot, null));
     keepBudget();
   }
 
   void close() {
+    waiting.writeTo(block, slots, levels, slot -> report(slot, null));
     for (int slot = 0; slot < slots.length; slot++) {
       long records = totals.matchedRecords(slots[slot].filter());
       if (records > 0) {

@@ -3,7 +3,7 @@ package org.highwater.coordinator.merge;
 import org.highwater.core.flow.Hashing;
 
 /**
- * The union of a distinct count's reports, each as its coupon XORed with a hash of its key. It is a
+ * The union of a distinct count's reports, each as a hash of its key and its coupon. It is a
  * plain open-addressed set, written out so that {@link #touch} can overlap its cache misses.
  */
 final class PairSet {

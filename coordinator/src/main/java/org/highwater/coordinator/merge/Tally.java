@@ -21,6 +21,13 @@ final class Tally {
     final long[] numbers = new long[CHUNK];
     final int[] positions = new int[CHUNK];
 
+    /** For distinct counts, whose keys must be put together again. */
+    static final int KEY_BYTES = 40;
+
+    final byte[] keyBytes = new byte[(CHUNK + 1) * KEY_BYTES];
+    final long[] pairs = new long[CHUNK * (Block.NIBBLE + 1) + 1];
+    int lastKeyAt;
+
     /** Keeps the reads that warm the cache from being optimised away. */
     long touched;
 
@@ -59,6 +66,7 @@ final class Tally {
       declared.add(block.summary(), device);
     }
     ByteSource source = block.reports();
+ chunk.lastKeyAt = -1;
     for (int left = block.v4Reports(); left > 0; left -= CHUNK) {
       if (merge(source, Math.min(left, CHUNK), false, block.scale(), chunk)
           < Math.min(left, CHUNK)) {
@@ -68,8 +76,8 @@ final class Tally {
     if (source.remaining() > 0 && (layout.headerMask & Header.V6) == 0) {
       throw new BadFrameException("IPv6 reports for a key without addresses");
     }
-    while (source.remaining() > 0) {
-      merge(source, CHUNK, true, block.scale(), chunk);
+    chunk.lastKeyAt = -1;
+ while (source.remaining() > 0) { merge(source, CHUNK, true, block.scale(), chunk);
     }
   }
 
@@ -95,12 +103,13 @@ final class Tally {
       chunk.codes[kept] = code;
       chunk.positions[kept] = at;
       chunk.numbers[kept] = amount(source.varint(), quantum);
-      touched += keys.touch(code);
+      
       kept += parts == 1 || isOwn(Hashing.mix(code ^ seed, ~seed)) ? 1 : 0;
     }
-    chunk.touched += touched;
     for (int i = 0; i < kept; i++) {
-      keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
+      touched += keys.touch(chunk.codes[i]);
+    }
+    chunk.touched += touched; for (int i = 0; i < kept; i++) { keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
     }
     return read;
   }
@@ -114,34 +123,58 @@ final class Tally {
     return amount;
   }
 
+  /** A report is a key with up to 16 coupons. */
   private int mergePairs(ByteSource source, int most, boolean v6, int level, Chunk chunk) {
-    byte[] bytes = source.array();
+    byte[] keyBytes = chunk.keyBytes;
     int length = layout.bytes(v6);
     int couponBytes = sampling.couponBytes(level);
     long cut = sampling.cut(declared.level());
     int read = 0;
     int kept = 0;
     for (; read < most && source.remaining() > 0; read++) {
-      int at = source.skip(length + couponBytes);
-      long code = keys.code(bytes, at, length, v6);
-      long coupon = ByteSource.fixedAt(bytes, at + length, couponBytes);
-      long keyHash = Hashing.mix(code ^ seed, ~seed);
-      chunk.codes[kept] = code;
-      chunk.positions[kept] = at;
-      chunk.numbers[kept] = coupon ^ keyHash;
-      kept += (coupon < cut ? 1 : 0) & (isOwn(keyHash) ? 1 : 0);
+      int head = source.oneByte();
+      int shared = head >>> 4;
+      int coupons = (head & Block.NIBBLE) + 1;
+      if (shared > (chunk.lastKeyAt < 0 ? 0 : length)) {
+        throw new BadFrameException("a key shares bytes that the one before does not have");
+      }
+      int at = read * Chunk.KEY_BYTES;
+      System.arraycopy(keyBytes, Math.max(0, chunk.lastKeyAt), keyBytes, at, Block.NIBBLE + 1);
+      System.arraycopy(source.array(), source.skip(length - shared), keyBytes, at + shared, length - shared);
+      chunk.lastKeyAt = at;
+      chunk.codes[read] = keys.code(keyBytes, at, length, v6);
+      long keyHash = Hashing.mix(chunk.codes[read] ^ seed, ~seed);
+      int first = source.skip(coupons * couponBytes);
+      for (int i = isOwn(keyHash) ? 0 : coupons; i < coupons; i++) {
+        long coupon = ByteSource.fixedAt(source.array(), first + i * couponBytes, couponBytes);
+        chunk.pairs[kept] = Hashing.mix(coupon ^ seed, keyHash);
+        kept += (int) (coupon - cut >>> 63 & ~coupon >>> 63);
+      }
+      chunk.positions[read] = kept;
+      chunk.reports += coupons - 1;
     }
+    addPairs(chunk, read, kept, length);
+    return read;
+  }
+
+  private void addPairs(Chunk chunk, int keyCount, int pairCount, int keyLength) {
     long touched = 0;
-    for (int i = 0; i < kept; i++) {
-      touched += pairs.touch(chunk.numbers[i]) + keys.touch(chunk.codes[i]);
+    for (int i = 0; i < pairCount; i++) {
+      touched += pairs.touch(chunk.pairs[i]);
+    }
+    for (int key = 0; key < keyCount; key++) {
+      touched += keys.touch(chunk.codes[key]);
     }
     chunk.touched += touched;
-    for (int i = 0; i < kept; i++) {
-      if (pairs.add(chunk.numbers[i])) {
-        keys.add(chunk.codes[i], bytes, chunk.positions[i], length, 1);
+    for (int key = 0, i = 0; key < keyCount; key++) {
+      int added = 0;
+      for (; i < chunk.positions[key]; i++) {
+        added += pairs.add(chunk.pairs[i]) ? 1 : 0;
+      }
+      if (added > 0) {
+        keys.add(chunk.codes[key], chunk.keyBytes, key * Chunk.KEY_BYTES, keyLength, added);
       }
     }
-    return read;
   }
 
   private boolean isOwn(long keyHash) {

@@ -70,14 +70,15 @@ final class Victims {
     SplittableRandom random = new SplittableRandom(1);
     for (PlannedQuery planned : PLAN.queries()) {
       KeyLayout layout = new KeyLayout(planned.query().key());
-      BlockBuilder block = new BlockBuilder();
+      byte[] zeros = new byte[layout.bytes(false)];
+ BlockBuilder block = new BlockBuilder();
       boolean distinct = planned.query().measure().isDistinct();
       for (int i = 0; i < (distinct ? HEAVY : 1); i++) {
-        ByteSink report = block.reportV4(layout, 0, 0);
+        
         if (distinct) {
-          report.fixed(random.nextLong(), PairSampling.COMPACT.couponBytes(0));
+          block.reportPair(false, zeros, 0, zeros.length).fixed(random.nextLong(), PairSampling.COMPACT.couponBytes(0));
         } else {
-          report.varint(HEAVY);
+          block.reportV4(layout, 0, 0).varint(HEAVY);
         }
       }
       builder.add(

@@ -8,8 +8,8 @@ import org.highwater.core.query.Query;
  * probability halves every {@link #LEVELS_PER_HALVING} levels.
  */
 public enum PairSampling {
-  /** Four bytes a coupon at most, and about ten bits a pair in the duplicate filter. */
-  COMPACT(32, 1.0 / 64),
+  /** Three bytes a coupon at most, and about ten bits a pair in the duplicate filter. */
+  COMPACT(24, 1.0 / 64),
   EXACT(62, 0x1p-62);
 
   public static final int LEVELS_PER_HALVING = 32;
@@ -34,10 +34,11 @@ public enum PairSampling {
     return exactPairs ? EXACT : COMPACT;
   }
 
-  /** Compact, unless its rare lost pairs would use up much of the error that the query allows. */
+  /** Compact, unless its rare lost pairs would use up much of the error that the query allows, or its coupons run out. */
   public static PairSampling neededBy(Query query) {
     double allowed = query.epsilon() * query.threshold().value();
-    return of(query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
+    boolean huge = query.threshold().value() > 0x1p24;
+ return of(huge || query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
   }
 
   public int couponBits() {

@@ -19,6 +19,11 @@ public final class ByteSink {
     return size;
   }
 
+  /** Valid up to {@link #size}, and until the next write. */
+  public byte[] array() {
+    return bytes;
+  }
+
   public void clear() {
     size = 0;
   }

@@ -14,10 +14,16 @@ import org.highwater.wire.codec.Messages;
  * byte    flags                         varint  scale: a sum's quantum, or a sampling level
  * [varint mass] [varint slack] [varint deviation] [byte gate] [varint start level]
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
- * reports: a packed key, then a varint count of quanta or a fixed-size coupon
+ * of a sum: a packed key, then a varint count of quanta
+ * of a distinct count: a byte with, in its upper half, how many leading bytes the key shares with
+ *         the one before, and in its lower half the number of coupons less 1; the rest of the key;
+ *         the fixed-size coupons
  * </pre>
  */
 public final class Block {
+  /** The most that half a byte can say. */
+  public static final int NIBBLE = 15;
+
   static final int MASS = 1;
   static final int SLACK = 2;
   static final int DEVIATION = 4;

@@ -1,5 +1,7 @@
 package org.highwater.wire.frame;
 
+import java.util.Arrays;
+
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
 
@@ -12,6 +14,12 @@ public final class BlockBuilder {
   private final ByteSink v6 = new ByteSink();
   private int v4Reports;
 
+  /** The last report of a distinct count: where it is, and where its key is in the caller's bytes. */
+  private ByteSink lastSink;
+
+  private int lastReportAt;
+  private int lastKeyAt;
+
   /** Starts a report with an IPv4 key; the caller adds the count or the coupon. */
   public ByteSink reportV4(KeyLayout layout, long addresses, long header) {
     v4Reports++;
@@ -23,6 +31,28 @@ public final class BlockBuilder {
       KeyLayout layout, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
     layout.writeV6(v6, srcHigh, srcLow, dstHigh, dstLow, header);
     return v6;
+  }
+
+  /**
+   * Adds a pair, whose packed key is in {@code keys}; the caller adds the coupon. A block's keys
+   * must all be in that array, and it pays to give them in order.
+   */
+  public ByteSink reportPair(boolean isV6, byte[] keys, int at, int length) {
+    ByteSink sink = isV6 ? v6 : v4;
+    int shared = 0;
+    if (sink == lastSink) {
+      shared = Arrays.mismatch(keys, lastKeyAt, lastKeyAt + length, keys, at, at + length);
+      if (shared < 0 && (sink.array()[lastReportAt] & Block.NIBBLE) < Block.NIBBLE) {
+        sink.array()[lastReportAt]++;
+        return sink;
+      }
+      shared = Math.min(Block.NIBBLE, shared < 0 ? length : shared);
+    }
+    v4Reports += isV6 ? 0 : 1;
+    lastSink = sink;
+    lastReportAt = sink.size();
+    lastKeyAt = at;
+    return sink.oneByte(shared << 4).append(keys, at + shared, length - shared);
   }
 
   public int size() {
@@ -43,6 +73,7 @@ public final class BlockBuilder {
     v4.clear();
     v6.clear();
     v4Reports = 0;
+ lastSink = null;
   }
 
   private static void writeSummary(ByteSink head, long scale, Summary summary) {

@@ -63,7 +63,7 @@ public final class KeyLayout {
   }
 
   /** Writes the key of an IPv4 record, whose addresses are {@code src << 32 | dst}. */
-  void writeV4(ByteSink sink, long addresses, long header) {
+  public void writeV4(ByteSink sink, long addresses, long header) {
     int[] width = widths[0];
     long masked = addresses & v4Mask;
     sink.fixed(Long.reverseBytes(masked), width[0])
@@ -71,7 +71,7 @@ public final class KeyLayout {
     writeHeader(sink, header);
   }
 
-  void writeV6(ByteSink sink, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
+  public void writeV6(ByteSink sink, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
     writeAddress(sink, srcHigh & srcHighMask, srcLow & srcLowMask, widths[1][0]);
     writeAddress(sink, dstHigh & dstHighMask, dstLow & dstLowMask, widths[1][1]);
     writeHeader(sink, header);
