@@ -88,7 +88,9 @@ public final class Meter {
     frames.open(epoch);
     sample.open(totals.records, plan.switches());
     flows.open(sample.capacity() / 2);
-    budget.open(next, sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairBatch.CAPACITY : 0));
+    budget.open(
+        next,
+        sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairBatch.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
     totals.open(next.filters);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);

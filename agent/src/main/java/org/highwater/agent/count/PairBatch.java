@@ -46,7 +46,12 @@ final class PairBatch {
       key.writeV4(keys, batch.srcLow[row] << 32 | batch.dstLow[row], header);
     } else {
       key.writeV6(
-          keys, batch.srcHigh[row], batch.srcLow[row], batch.dstHigh[row], batch.dstLow[row], header);
+          keys,
+          batch.srcHigh[row],
+          batch.srcLow[row],
+          batch.dstHigh[row],
+          batch.dstLow[row],
+          header);
     }
     long rank = (2L * slot + family) << ORDER_BITS | rank(keys.array(), start, keys.size());
     order[size] = rank << PAIR_BITS | size;
@@ -80,7 +85,9 @@ final class PairBatch {
             .reportPair(v6, keys.array(), keyStarts[pair], slots[slot].key().bytes(v6))
             .fixed(coupons[pair], sampling.couponBytes(levels[slot]));
       }
-      if (i + 1 == size || slotOf(order[i + 1]) != slot || block.size() >= BlockBuilder.FULL_BYTES) {
+      if (i + 1 == size
+          || slotOf(order[i + 1]) != slot
+          || block.size() >= BlockBuilder.FULL_BYTES) {
         sink.take(slot);
       }
     }

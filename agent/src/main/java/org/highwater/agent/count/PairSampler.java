@@ -6,12 +6,9 @@ import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.plan.Program;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
-import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.BlockBuilder;
-import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
 
 /**
@@ -28,8 +25,8 @@ final class PairSampler {
   final PairPicker picker = new PairPicker(this::sampled);
 
   private final PairBatch waiting = new PairBatch();
- private final BlockBuilder block = new BlockBuilder();
- private final CounterBudget budget;
+  private final BlockBuilder block = new BlockBuilder();
+  private final CounterBudget budget;
   private final Totals totals;
   private final Reporter reporter;
   private final SplittableRandom random;
@@ -45,10 +42,8 @@ final class PairSampler {
   private int reported;
   private int sinceHalving;
 
-  
   private short[] levels = {};
   private short[] startLevels;
-  
 
   /** Bytes that the slot would have sent at its planned level. */
   private float[] demand = {};
@@ -95,12 +90,11 @@ final class PairSampler {
     levels = nextLevels;
     startLevels = levels.clone();
     picker.open(next, epochSecret);
-    
+
     demand = new float[slots.length];
     recentBytes = new int[slots.length];
-    
+
     for (int slot = 0; slot < slots.length; slot++) {
-      
 
       setLevel(slot, levels[slot]);
     }
@@ -143,7 +137,7 @@ final class PairSampler {
 
   private void setLevel(int slot, int level) {
     levels[slot] = (short) level;
-    
+
     picker.setLevel(slot, level);
   }
 
@@ -189,7 +183,7 @@ final class PairSampler {
       }
     }
     if (worst >= 0) {
-      
+
       int halved = levels[worst] + PairSampling.LEVELS_PER_HALVING;
       setLevel(worst, Math.min(PairSampling.MAX_LEVEL, halved));
       Arrays.fill(recentBytes, 0);

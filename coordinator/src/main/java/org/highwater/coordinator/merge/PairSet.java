@@ -3,8 +3,8 @@ package org.highwater.coordinator.merge;
 import org.highwater.core.flow.Hashing;
 
 /**
- * The union of a distinct count's reports, each as a hash of its key and its coupon. It is a
- * plain open-addressed set, written out so that {@link #touch} can overlap its cache misses.
+ * The union of a distinct count's reports, each as a hash of its key and its coupon. It is a plain
+ * open-addressed set, written out so that {@link #touch} can overlap its cache misses.
  */
 final class PairSet {
   private static final long ODD = 0x9e3779b97f4a7c15L;

@@ -66,7 +66,7 @@ final class Tally {
       declared.add(block.summary(), device);
     }
     ByteSource source = block.reports();
- chunk.lastKeyAt = -1;
+    chunk.lastKeyAt = -1;
     for (int left = block.v4Reports(); left > 0; left -= CHUNK) {
       if (merge(source, Math.min(left, CHUNK), false, block.scale(), chunk)
           < Math.min(left, CHUNK)) {
@@ -77,7 +77,8 @@ final class Tally {
       throw new BadFrameException("IPv6 reports for a key without addresses");
     }
     chunk.lastKeyAt = -1;
- while (source.remaining() > 0) { merge(source, CHUNK, true, block.scale(), chunk);
+    while (source.remaining() > 0) {
+      merge(source, CHUNK, true, block.scale(), chunk);
     }
   }
 
@@ -103,13 +104,15 @@ final class Tally {
       chunk.codes[kept] = code;
       chunk.positions[kept] = at;
       chunk.numbers[kept] = amount(source.varint(), quantum);
-      
+
       kept += parts == 1 || isOwn(Hashing.mix(code ^ seed, ~seed)) ? 1 : 0;
     }
     for (int i = 0; i < kept; i++) {
       touched += keys.touch(chunk.codes[i]);
     }
-    chunk.touched += touched; for (int i = 0; i < kept; i++) { keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
+    chunk.touched += touched;
+    for (int i = 0; i < kept; i++) {
+      keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
     }
     return read;
   }
@@ -140,7 +143,8 @@ final class Tally {
       }
       int at = read * Chunk.KEY_BYTES;
       System.arraycopy(keyBytes, Math.max(0, chunk.lastKeyAt), keyBytes, at, Block.NIBBLE + 1);
-      System.arraycopy(source.array(), source.skip(length - shared), keyBytes, at + shared, length - shared);
+      System.arraycopy(
+          source.array(), source.skip(length - shared), keyBytes, at + shared, length - shared);
       chunk.lastKeyAt = at;
       chunk.codes[read] = keys.code(keyBytes, at, length, v6);
       long keyHash = Hashing.mix(chunk.codes[read] ^ seed, ~seed);

@@ -14,7 +14,6 @@ import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
@@ -71,12 +70,14 @@ final class Victims {
     for (PlannedQuery planned : PLAN.queries()) {
       KeyLayout layout = new KeyLayout(planned.query().key());
       byte[] zeros = new byte[layout.bytes(false)];
- BlockBuilder block = new BlockBuilder();
+      BlockBuilder block = new BlockBuilder();
       boolean distinct = planned.query().measure().isDistinct();
       for (int i = 0; i < (distinct ? HEAVY : 1); i++) {
-        
+
         if (distinct) {
-          block.reportPair(false, zeros, 0, zeros.length).fixed(random.nextLong(), PairSampling.COMPACT.couponBytes(0));
+          block
+              .reportPair(false, zeros, 0, zeros.length)
+              .fixed(random.nextLong(), PairSampling.COMPACT.couponBytes(0));
         } else {
           block.reportV4(layout, 0, 0).varint(HEAVY);
         }

@@ -7,9 +7,10 @@ import org.highwater.core.query.Query;
  * The bound for distinct counts.
  *
  * <p>A key with {@code n} items shows at most {@code Binomial(n, p)} coupons, and at least a
- * binomial with {@code p} reduced by false suppression and by collisions. Where collisions are many,
- * it is better seen as balls in bins. Both tails get the Chernoff bound in its relative-entropy form,
- * by whichever view is tighter, and a key gets the share {@code n / records} of delta.
+ * binomial with {@code p} reduced by false suppression and by collisions. Where collisions are
+ * many, it is better seen as balls in bins. Both tails get the Chernoff bound in its
+ * relative-entropy form, by whichever view is tighter, and a key gets the share {@code n / records}
+ * of delta.
  */
 public final class DistinctBound implements Bound {
   /** Levels are planned for this many matching records, so that they need no forecast. */
@@ -17,8 +18,8 @@ public final class DistinctBound implements Bound {
 
   private final PairSampling sampling;
   private final double probability;
- private final double coupons;
- private final double couponChance;
+  private final double coupons;
+  private final double couponChance;
   private final double records;
   private final double logUnion;
 
@@ -33,8 +34,8 @@ public final class DistinctBound implements Bound {
     this.records = Math.max(1, records);
     probability = sampling.probability(level);
     coupons = sampling.cut(level);
- couponChance = Math.scalb(1.0, -sampling.couponBits());
- double raised = level - startLevel;
+    couponChance = Math.scalb(1.0, -sampling.couponBits());
+    double raised = level - startLevel;
     logUnion = Math.log(2 * this.records * (raised + 1) * (raised + 2)) - Math.log(delta);
   }
 
@@ -58,7 +59,10 @@ public final class DistinctBound implements Bound {
     DistinctBound bound = new DistinctBound(sampling, level, level, records, query.delta());
     double threshold = query.threshold().value();
     Listing listing = Listing.best(bound, threshold);
-    long typical = Math.max(listing.cutoff(), (long) Math.ceil(-bound.coupons * Math.expm1(-threshold * bound.couponChance)));
+    long typical =
+        Math.max(
+            listing.cutoff(),
+            (long) Math.ceil(-bound.coupons * Math.expm1(-threshold * bound.couponChance)));
     double width = bound.upper(typical) - bound.lower(typical);
     return Math.max(listing.epsilon(), width / (Listing.WIDTH_FACTOR * threshold));
   }
@@ -69,7 +73,8 @@ public final class DistinctBound implements Bound {
     for (int round = 0; round < 2 && observed > 0; round++) {
       double allowed = allowedExponent(lower);
       double floor = lower - 1;
-      lower = firstWhere(items -> tooMany(observed, items) <= allowed, floor, estimate(observed) + 1);
+      lower =
+          firstWhere(items -> tooMany(observed, items) <= allowed, floor, estimate(observed) + 1);
     }
     return lower;
   }
@@ -138,8 +143,6 @@ public final class DistinctBound implements Bound {
   private double allowedExponent(double itemsAtLeast) {
     return Math.max(0, logUnion - Math.log(Math.max(1, itemsAtLeast)));
   }
-
-  
 
   /** {@code trials × KL(hits / trials ‖ chance)}. */
   private static double exponent(double hits, double trials, double logHit, double logMiss) {

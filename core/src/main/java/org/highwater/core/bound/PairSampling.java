@@ -34,11 +34,14 @@ public enum PairSampling {
     return exactPairs ? EXACT : COMPACT;
   }
 
-  /** Compact, unless its rare lost pairs would use up much of the error that the query allows, or its coupons run out. */
+  /**
+   * Compact, unless its rare lost pairs would use up much of the error that the query allows, or
+   * its coupons run out.
+   */
   public static PairSampling neededBy(Query query) {
     double allowed = query.epsilon() * query.threshold().value();
     boolean huge = query.threshold().value() > 0x1p24;
- return of(huge || query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
+    return of(huge || query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
   }
 
   public int couponBits() {

@@ -1,7 +1,6 @@
 package org.highwater.wire.frame;
 
 import java.util.Arrays;
-
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
 
@@ -14,7 +13,9 @@ public final class BlockBuilder {
   private final ByteSink v6 = new ByteSink();
   private int v4Reports;
 
-  /** The last report of a distinct count: where it is, and where its key is in the caller's bytes. */
+  /**
+   * The last report of a distinct count: where it is, and where its key is in the caller's bytes.
+   */
   private ByteSink lastSink;
 
   private int lastReportAt;
@@ -73,7 +74,7 @@ public final class BlockBuilder {
     v4.clear();
     v6.clear();
     v4Reports = 0;
- lastSink = null;
+    lastSink = null;
   }
 
   private static void writeSummary(ByteSink head, long scale, Summary summary) {

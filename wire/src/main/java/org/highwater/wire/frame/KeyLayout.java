@@ -71,7 +71,8 @@ public final class KeyLayout {
     writeHeader(sink, header);
   }
 
-  public void writeV6(ByteSink sink, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
+  public void writeV6(
+      ByteSink sink, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
     writeAddress(sink, srcHigh & srcHighMask, srcLow & srcLowMask, widths[1][0]);
     writeAddress(sink, dstHigh & dstHighMask, dstLow & dstLowMask, widths[1][1]);
     writeHeader(sink, header);
