@@ -37,6 +37,7 @@ final class Answers {
   /** Oldest first. An epoch that is not published is left out. */
   Reply history(Call call) {
     long revision = revision(call);
+    Excerpt excerpt = Excerpt.askedIn(call);
     backend.catchUp();
     PlannedQuery query = Queries.find(backend, call.path().get("id")).planned();
     AnswerBook book = backend.ledger().answers();
@@ -51,7 +52,8 @@ final class Answers {
     for (long bytes = 0; epoch <= pageEnd && bytes < PAGE_BYTES; epoch++) {
       byte[] answer = read(book, query.number(), epoch, revision);
       if (answer != null) {
-        answers.addRawValue(new RawValue(new String(answer, StandardCharsets.UTF_8)));
+        answers.addRawValue(new RawValue(new String(excerpt.of(answer), StandardCharsets.UTF_8)));
+        // The whole answer counts: a page also bounds what one request reads from the disk.
         bytes += answer.length;
       }
     }

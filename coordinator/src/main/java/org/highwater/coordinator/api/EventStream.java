@@ -33,6 +33,7 @@ final class EventStream {
   private final Executor diskReaders;
   private final StreamMeters meters;
   private final AnswerBook.Selection selection;
+  private final Excerpt excerpt;
   private Runnable onEnd;
   private long position;
 
@@ -48,7 +49,8 @@ final class EventStream {
       Executor diskReaders,
       StreamMeters meters,
       long position,
-      AnswerBook.Selection selection) {
+      AnswerBook.Selection selection,
+      Excerpt excerpt) {
     this.response = response;
     this.loop = loop;
     this.ledger = ledger;
@@ -56,6 +58,7 @@ final class EventStream {
     this.meters = meters;
     this.position = position;
     this.selection = selection;
+    this.excerpt = excerpt;
   }
 
   void start(Runnable whenEnded) {
@@ -140,7 +143,7 @@ final class EventStream {
       int part = 0;
       for (StreamEvent event : events) {
         parts[part++] = ("id: " + event.position() + "\ndata: ").getBytes(US_ASCII);
-        parts[part++] = event.json();
+        parts[part++] = excerpt.of(event.json());
         parts[part++] = END_OF_EVENT;
       }
       // Wrapped, not copied: every stream shares the one copy of an answer until the socket.

@@ -19,6 +19,7 @@ final class StreamRequests {
 
   Reply open(Call call) {
     LongSet queries = queries(call);
+    Excerpt excerpt = Excerpt.askedIn(call);
     String lastEventId = call.headers().get(LAST_EVENT_ID);
     OptionalLong requested = call.number("from_epoch");
     long position;
@@ -36,7 +37,7 @@ final class StreamRequests {
     }
     AnswerBook.Selection selection =
         (query, epoch) -> epoch >= fromEpoch && (queries.isEmpty() || queries.contains(query));
-    Reply stream = response -> streams.open(response, call.token(), position, selection);
+    Reply stream = response -> streams.open(response, call.token(), position, selection, excerpt);
     return stream.withHeader("Highwater-Oldest-Epoch", Long.toString(answers().oldestEpoch()));
   }
 

@@ -40,7 +40,11 @@ final class Streams {
 
   /** Sends the selected events after this position, for as long as the client stays. */
   void open(
-      HttpServerResponse response, Token token, long position, AnswerBook.Selection selection) {
+      HttpServerResponse response,
+      Token token,
+      long position,
+      AnswerBook.Selection selection,
+      Excerpt excerpt) {
     if (!limits.tryOpenStream(token)) {
       meters.refused().increment();
       int most = backend.config().api().streamsPerToken();
@@ -51,7 +55,8 @@ final class Streams {
       return;
     }
     EventStream stream =
-        new EventStream(response, loop, backend.ledger(), diskReaders, meters, position, selection);
+        new EventStream(
+            response, loop, backend.ledger(), diskReaders, meters, position, selection, excerpt);
     Open entry = new Open(stream, token);
     open.add(entry);
     meters.open().incrementAndGet();

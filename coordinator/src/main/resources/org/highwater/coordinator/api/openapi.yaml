@@ -90,6 +90,8 @@ paths:
         - {$ref: "#/components/parameters/Id"}
         - {name: from_epoch, in: query, schema: {type: integer}}
         - {name: to_epoch, in: query, description: Inclusive., schema: {type: integer}}
+        - {$ref: "#/components/parameters/Top"}
+        - {$ref: "#/components/parameters/Key"}
         - {$ref: "#/components/parameters/Revision"}
       responses:
         "200":
@@ -129,6 +131,8 @@ paths:
           in: query
           description: Ids, repeated or separated by commas.
           schema: {type: array, items: {type: string}}
+        - {$ref: "#/components/parameters/Top"}
+        - {$ref: "#/components/parameters/Key"}
         - name: Last-Event-ID
           in: header
           description: Resumes without a gap on any coordinator, or gets 410. Overrides from_epoch.
@@ -464,6 +468,16 @@ components:
 
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: string}}
+    Top:
+      name: top
+      in: query
+      description: Send only this many of each answer's keys, largest first, and add key_count.
+      schema: {type: integer, minimum: 0}
+    Key:
+      name: key
+      in: query
+      description: Send only this key of each answer, if it is listed, and add key_count.
+      schema: {type: string, examples: ["203.0.113.0/24,53"]}
     Revision:
       name: revision
       in: query
@@ -654,6 +668,7 @@ components:
         threshold: {type: number}
         epsilon: {type: number}
         delta: {type: number}
+        key_count: {type: integer, description: "Only with top or key: how many keys the whole answer lists."}
         keys:
           type: array
           items:

@@ -1,0 +1,64 @@
+// Numbers, times and lists of switches, as people read them.
+
+export const EPOCH_MS = 5000;
+const PREFIXES = ['', 'k', 'M', 'G', 'T', 'P', 'E'];
+const WHOLE = new Intl.NumberFormat('en-US', { maximumFractionDigits: 0 });
+const CLOCK = new Intl.DateTimeFormat('en-GB', { timeStyle: 'medium' });
+const DATE = new Intl.DateTimeFormat('sv-SE', { dateStyle: 'short', timeStyle: 'medium' });
+
+/** An answer writes the largest double for a bound that it does not have. */
+export const isUnbounded = (value) => value > 1e300;
+
+export const whole = (value) => (isUnbounded(value) ? '∞' : WHOLE.format(value));
+export const counted = (count, one, many = `${one}s`) => `${whole(count)} ${count === 1 ? one : many}`;
+
+/** Three figures and an SI prefix. */
+export function scaled(value, unit = '') {
+  if (isUnbounded(value)) return '∞';
+  let rounded = Number(value.toPrecision(3));
+  let step = 0;
+  for (; Math.abs(rounded) >= 1000 && step < PREFIXES.length - 1; step++) rounded /= 1000;
+  return `${Number(rounded.toPrecision(3))}${unit ? ' ' : ''}${PREFIXES[step]}${unit}`;
+}
+
+export const percent = (share) => (isUnbounded(share) ? '∞' : `${Number((100 * share).toPrecision(share >= 1 ? 3 : 2))}%`);
+export const exactPercent = (share) => `${Number((100 * share).toPrecision(10))}%`;
+export const bitRate = (bytesAnEpoch) => scaled((8000 * bytesAnEpoch) / EPOCH_MS, 'bit/s');
+
+/** How to show a measure's values: `amount` for an epoch, and `rate`, which a distinct count lacks. */
+export function unitsOf(measure) {
+  if (measure === 'bytes') return { name: 'bytes', amount: (value) => scaled(value, 'B'), rate: bitRate };
+  const amount = (value) => (value < 1e5 ? whole(value) : scaled(value));
+  if (measure === 'packets') {
+    return { name: 'packets', amount, rate: (value) => scaled((1000 * value) / EPOCH_MS, 'pkt/s') };
+  }
+  return { name: `distinct ${measure.distinct.join(', ')}`, amount };
+}
+
+export const clock = (ms) => CLOCK.format(ms);
+export const dateTime = (ms) => DATE.format(ms);
+export const closeOf = (epoch) => (epoch + 1) * EPOCH_MS;
+export const epochTime = (epoch) => clock(closeOf(epoch));
+
+export function duration(ms) {
+  if (ms < 1000) return `${Math.round(ms)} ms`;
+  if (ms < 120_000) return `${Number((ms / 1000).toFixed(1))} s`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+}
+
+const rangesIn = (list) => (list ? list.split(',').map((range) => range.split('-').map(Number)) : []);
+
+/** These three read lists such as `0-15,20`. */
+export const countIds = (list) => rangesIn(list).reduce((sum, [low, high = low]) => sum + high - low + 1, 0);
+export const idsIn = (list) =>
+  rangesIn(list).flatMap(([low, high = low]) => Array.from({ length: high - low + 1 }, (_, i) => low + i));
+export function someIds(list, most = 12) {
+  const ranges = list.split(',');
+  const rest = countIds(ranges.slice(most).join(','));
+  return ranges.slice(0, most).join(', ') + (rest ? ` and ${whole(rest)} more` : '');
+}
+
+export const titleOf = (saved) => saved.name || saved.id;
+export const keyText = (key) => key.join(',');
+export const keyLabel = (text) => text.replaceAll(',', ' · ');
+export const words = (name) => name.replaceAll('_', ' ');

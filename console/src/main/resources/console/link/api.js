@@ -1,0 +1,69 @@
+// Requests, which go to one coordinator until it fails and then to the next.
+import { session, signOut } from './session.js';
+
+const READ_TIMEOUT_MS = 5000;
+const CHANGE_TIMEOUT_MS = 12_000;
+const PAUSE_BETWEEN_ROUNDS_MS = 700;
+const ROUNDS = 4;
+
+let members = [location.origin];
+let current = location.origin;
+
+/** An RFC 9457 document, or the same shape for a cluster that cannot be reached. */
+export class Problem extends Error {
+  constructor(document) {
+    super(document.detail);
+    Object.assign(this, document);
+  }
+}
+
+export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
+export const coordinator = () => current;
+
+/** The page's own origin stays on the list: behind a proxy, it may be the only one that a browser reaches. */
+export function learnMembers(urls) {
+  members = [...new Set([location.origin, ...urls.map((url) => new URL(url).origin)])];
+}
+
+/** Several requests may notice the same failure, and only the first moves on. */
+export function leave(failed) {
+  if (current === failed) current = members[(members.indexOf(failed) + 1) % members.length];
+}
+
+/** One try at one coordinator. Throws a Problem unless the reply is a success. */
+export async function ask(origin, path, { headers, ...options }) {
+  const { token } = session.get();
+  const response = await fetch(origin + path, { ...options, headers: { ...headers, Authorization: `Bearer ${token}` } });
+  if (response.ok) return response;
+  const problem = new Problem({ status: response.status, detail: response.statusText, ...(await response.json().catch(() => ({}))) });
+  if (response.status === 401 && session.get().token === token) signOut(problem.detail);
+  throw problem;
+}
+
+/**
+ * @param once for a change that is not safe to repeat when its outcome is unknown
+ * @param rounds how often to go round the coordinators, which outlasts an election by default
+ */
+export async function request(method, path, { body, headers, signal, once, rounds = ROUNDS } = {}) {
+  const options = { method, body: JSON.stringify(body), headers: { ...headers, ...(body && { 'Content-Type': 'application/json' }) } };
+  let failure = new Problem({ code: 'unavailable', detail: 'no coordinator can be reached' });
+  for (let attempt = 1; ; attempt++) {
+    const origin = current;
+    const timeout = AbortSignal.timeout(method === 'GET' ? READ_TIMEOUT_MS : CHANGE_TIMEOUT_MS);
+    try {
+      const response = await ask(origin, path, { ...options, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
+      return await response.json();
+    } catch (error) {
+      if (signal?.aborted || error.status <= 500) throw error;
+      if (error instanceof Problem) failure = error;
+    }
+    leave(origin);
+    if (once || attempt >= rounds * members.length) throw failure;
+    if (attempt % members.length === 0) await pause(PAUSE_BETWEEN_ROUNDS_MS);
+  }
+}
+
+export const get = (path, signal) => request('GET', path, { signal });
+
+/** crypto.randomUUID is missing on plain HTTP off a local address. */
+export const newIdempotencyKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');

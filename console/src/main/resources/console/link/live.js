@@ -1,0 +1,129 @@
+// What every page shares: the caller, the cluster's status, the queries, and their recent answers.
+// One stream carries all queries, with only the largest key of each answer.
+import { EPOCH_MS, closeOf, countIds } from '../format.js';
+import { observable } from '../view.js';
+import { get, learnMembers, pause, request } from './api.js';
+import { follow } from './stream.js';
+
+export const RECENT_EPOCHS = 24;
+const BACKFILL_ANSWERS = 1500;
+const STATUS_EVERY_MS = 2000;
+const QUERIES_EVERY_MS = 30_000;
+const REDRAW_AFTER_MS = 60;
+/** An answer is due 3 s after the close. The rest allows for the way to the browser. */
+const OVERDUE_MS = 4000;
+
+const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, trouble: null });
+let state = blank();
+let clockOffsetMs = 0;
+let redraw = null;
+let listedAtMs = 0;
+
+/** `queries` and `recent` are maps by id. A query's recent answers are an array, oldest first, replaced on change. */
+export const live = observable(state);
+
+/** By the cluster's clock, which a laptop's may be far from. */
+const nowMs = () => Date.now() + clockOffsetMs;
+export const dueEpoch = () => Math.floor((nowMs() - OVERDUE_MS) / EPOCH_MS) - 1;
+export const closedEpoch = () => Math.floor(nowMs() / EPOCH_MS) - 1;
+export const isLost = ({ lostAtMs }) => lostAtMs !== null && Date.now() - lostAtMs > 2000;
+
+function change(changes) {
+  Object.assign(state, changes);
+  redraw ??= setTimeout(() => {
+    redraw = null;
+    live.set({ ...state });
+  }, REDRAW_AFTER_MS);
+}
+
+/** Adds what every view of an answer needs. A revision does not say that revision 0 was late, so that is carried over. */
+export function digest(answer, earlier) {
+  return Object.assign(answer, {
+    missingCount: countIds(answer.missing),
+    delayMs: answer.published_at_ms - closeOf(answer.epoch),
+    late: answer.late || earlier?.late,
+  });
+}
+
+function onAnswer(answer) {
+  const recent = state.recent.get(answer.query) ?? [];
+  const earlier = recent.find((each) => each.epoch === answer.epoch);
+  if (earlier?.revision >= answer.revision) return;
+  const merged = [...recent.filter((each) => each !== earlier), digest(answer, earlier)];
+  state.recent.set(answer.query, merged.sort((a, b) => a.epoch - b.epoch).slice(-RECENT_EPOCHS));
+  if (!state.queries.has(answer.query)) listedAtMs = Math.min(listedAtMs, Date.now() - QUERIES_EVERY_MS + 2 * STATUS_EVERY_MS);
+  change();
+}
+
+export async function refreshQueries(signal) {
+  const [me, list] = await Promise.all([get('/v1/me', signal), get('/v1/queries', signal)]);
+  const queries = new Map(list.queries.map((saved) => [saved.id, saved]));
+  for (const id of state.recent.keys()) if (!queries.has(id)) state.recent.delete(id);
+  listedAtMs = Date.now();
+  change({ me, queries });
+}
+
+/** Shows a change that this page made, without waiting for the next list. */
+export function noteQuery(saved) {
+  state.queries = new Map(state.queries).set(saved.id, saved);
+  live.set({ ...state });
+}
+
+async function refreshStatus(signal) {
+  const status = await request('GET', '/v1/status', { signal, rounds: 1 });
+  clockOffsetMs = status.time_ms - Date.now();
+  learnMembers(status.coordinators.map((member) => member.api));
+  change({ status, trouble: null });
+}
+
+function listIsStale() {
+  const standing = [...state.queries.values()].filter((saved) => saved.state === 'standing').length;
+  return standing !== state.status.standing_queries || Date.now() - listedAtMs > QUERIES_EVERY_MS;
+}
+
+function streamPath() {
+  const epochs = Math.max(2, Math.min(RECENT_EPOCHS, Math.floor(BACKFILL_ANSWERS / state.status.standing_queries)));
+  return `/v1/answers/stream?top=1&from_epoch=${closedEpoch() - epochs + 1}`;
+}
+
+async function run(signal) {
+  let following = false;
+  while (!signal.aborted) {
+    try {
+      await refreshStatus(signal);
+      if (!state.queries || (state.status.ready && listIsStale())) await refreshQueries(signal);
+      if (!following) {
+        const onState = (heard) => change({ lostAtMs: heard ? null : (state.lostAtMs ?? Date.now()) });
+        follow({ path: streamPath, signal, onAnswer, onState });
+        following = true;
+      }
+    } catch (error) {
+      if (!signal.aborted) change({ trouble: error.message });
+    }
+    await pause(STATUS_EVERY_MS);
+  }
+}
+
+/**
+ * Keeps the state fresh while the tab is visible, and returns how to stop. A hidden tab lets go of
+ * its stream, since a browser has only six connections to a host for all its tabs.
+ */
+export function startLive() {
+  let running;
+  const restart = () => {
+    running?.abort();
+    running = new AbortController();
+    if (!document.hidden) run(running.signal);
+  };
+  // Also without news, so that an answer that does not come is seen to be overdue.
+  const ticker = setInterval(change, 1000);
+  document.addEventListener('visibilitychange', restart);
+  restart();
+  return () => {
+    running.abort();
+    clearInterval(ticker);
+    document.removeEventListener('visibilitychange', restart);
+    state = blank();
+    live.set({ ...state });
+  };
+}

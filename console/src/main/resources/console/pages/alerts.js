@@ -1,0 +1,109 @@
+// Alert rules, and where they may send.
+import { EPOCH_MS, duration, titleOf } from '../format.js';
+import { request } from '../link/api.js';
+import { useRead } from '../link/hooks.js';
+import { Badge, Card, Empty, Failure, Field, FormButton, Table, isAdministrator, mayChange } from '../parts/basics.js';
+import { href } from '../route.js';
+import { html } from '../view.js';
+
+const epochsIn = (seconds) => Math.ceil((1000 * seconds) / EPOCH_MS);
+const destinationPath = (name) => `/v1/alerts/destinations/${encodeURIComponent(name)}`;
+
+function AddRule({ queries, destinations, preferred, onDone }) {
+  const add = ({ query, destination, on, after, hold }) => {
+    const body = { query, destination, on_keys: on !== 'degraded', on_degraded: on !== 'keys', for_epochs: epochsIn(after), hold_down_epochs: epochsIn(hold) };
+    return request('POST', '/v1/alerts/rules', { body }).then(onDone);
+  };
+  const standing = [...queries.values()].filter((saved) => saved.state === 'standing' && (!preferred || saved.id === preferred));
+  return html`
+    <${FormButton} label="Add a rule" small onSubmit=${add}>
+      <${Field} label="Query"><select name="query" required>${standing.map((saved) => html`<option key=${saved.id} value=${saved.id}>${titleOf(saved)} (${saved.id})</option>`)}</select><//>
+      <${Field} label="Send to"><select name="destination" required>${destinations.map(({ name }) => html`<option key=${name}>${name}</option>`)}</select><//>
+      <${Field} label="When">
+        <select name="on">
+          <option value="both">a key is listed, or the query is degraded</option><option value="keys">a key is listed</option>
+          <option value="degraded">the query is degraded</option>
+        </select>
+      <//>
+      <${Field} label="Fire after, in seconds" hint="How long it must hold without a break."><input name="after" type="number" min="5" step="5" defaultValue="5" required /><//>
+      <${Field} label="Hold down, in seconds" hint="How long it must be gone before the alert is resolved."><input name="hold" type="number" min="5" step="5" defaultValue="60" required /><//>
+    <//>
+  `;
+}
+
+function AddDestination({ onDone }) {
+  const add = ({ name, kind, url, secret }) => request('PUT', destinationPath(name), { body: { kind, url, bearer_token: secret || undefined } }).then(onDone);
+  return html`
+    <${FormButton} label="Set a destination" small onSubmit=${add}>
+      <${Field} label="Name" hint="A destination of the same name is replaced."><input name="name" required autocomplete="off" /><//>
+      <${Field} label="Kind"><select name="kind"><option>webhook</option><option>alertmanager</option></select><//>
+      <${Field} label="URL" hint="Every voter must be able to reach it."><input name="url" type="url" required /><//>
+      <${Field} label="Bearer token, if it needs one"><input name="secret" type="password" autocomplete="new-password" /><//>
+    <//>
+  `;
+}
+
+const Rule = ({ rule, saved, me, onDone }) => html`
+  <tr class=${rule.trouble ? 'troubled' : ''}>
+    <td><a data-row href=${href(`queries/${rule.query}`)}>${saved ? titleOf(saved) : rule.query}</a> <small>${rule.id} · ${rule.owner}</small></td>
+    <td>
+      <div class="badges">
+        ${rule.firing ? html`<${Badge} tone="warn">${rule.firing} firing<//>` : !rule.trouble && html`<${Badge} tone="good">quiet<//>`}
+        ${rule.state === 'ending' && html`<${Badge}>ending<//>`} ${rule.trouble && html`<${Badge} tone="bad">not delivered<//>`}
+      </div>
+      <small>${rule.trouble}</small>
+    </td>
+    <td>${[rule.on_keys && 'keys', rule.on_degraded && 'degraded'].filter(Boolean).join(', ')}</td>
+    <td>${rule.destination}</td>
+    <td class="number">${duration(rule.for_epochs * EPOCH_MS)}</td>
+    <td class="number">${duration(rule.hold_down_epochs * EPOCH_MS)}</td>
+    <td class="actions">
+      ${rule.state === 'standing' && mayChange(me, rule.owner) && html`
+        <${FormButton} label="Remove" title="Remove ${rule.id}?" small danger onSubmit=${() => request('DELETE', `/v1/alerts/rules/${rule.id}`).then(onDone)}>
+          <p>Its firing alerts are resolved.</p>
+        <//>
+      `}
+    </td>
+  </tr>
+`;
+
+export function AlertsPage({ me, queries, params }) {
+  const rules = useRead('/v1/alerts/rules', EPOCH_MS);
+  const places = useRead('/v1/alerts/destinations', 6 * EPOCH_MS);
+  const destinations = places.data?.destinations ?? [];
+  const only = queries.get(params.query);
+  const shown = rules.data?.rules.filter((rule) => !only || rule.query === only.id);
+  const tools = html`
+    ${only && html`<a href="#/alerts">Show every query's</a>`}
+    ${me.role !== 'viewer' && destinations.length > 0 && html`<${AddRule} queries=${queries} destinations=${destinations} preferred=${only?.id} onDone=${rules.reload} />`}
+  `;
+  return html`
+    <h1>Alerts</h1>
+    <${Failure} error=${rules.error ?? places.error} />
+    <${Card} title=${only ? `Rules of ${titleOf(only)}` : 'Rules'} aside=${tools} flush>
+      ${shown?.length ? html`
+        <${Table} name="rules" columns=${['Query', 'State', 'Alerts on', 'Sends to', 'Fires after>', 'Holds down>', '']}>
+          ${shown.map((rule) => html`<${Rule} key=${rule.id} rule=${rule} saved=${queries.get(rule.query)} me=${me} onDone=${rules.reload} />`)}
+        <//>
+      ` : shown && html`<${Empty} title="No rules">A rule tells a destination when a key enters or leaves a query's answers, or the query is degraded.<//>`}
+    <//>
+    <${Card} title="Destinations" aside=${isAdministrator(me) && html`<${AddDestination} onDone=${places.reload} />`} flush>
+      ${destinations.length ? html`
+        <${Table} name="destinations" columns=${['Name', 'Kind', 'URL', '']}>
+          ${destinations.map(({ name, kind, url }) => html`
+            <tr key=${name}>
+              <td><b>${name}</b></td><td>${kind}</td><td class="mono muted">${url ?? 'shown to administrators'}</td>
+              <td class="actions">
+                ${isAdministrator(me) && html`
+                  <${FormButton} label="Remove" title="Remove ${name}?" small danger onSubmit=${() => request('DELETE', destinationPath(name)).then(places.reload)}>
+                    <p>This is refused while a rule sends there.</p>
+                  <//>
+                `}
+              </td>
+            </tr>
+          `)}
+        <//>
+      ` : places.data && html`<${Empty} title="No destinations">An administrator sets a webhook or an Alertmanager here before anyone can add a rule.<//>`}
+    <//>
+  `;
+}

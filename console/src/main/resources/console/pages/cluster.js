@@ -1,0 +1,50 @@
+// The coordinators, and how much room is left. It needs only the status, which a coordinator gives even without a majority.
+import { counted, duration, epochTime, whole } from '../format.js';
+import { Badge, Card, Figure, Notice, Table } from '../parts/basics.js';
+import { Capacity } from '../parts/budgets.js';
+import { html } from '../view.js';
+
+function Member({ member, asked }) {
+  const offset = member.clock_offset_ms;
+  return html`
+    <tr class=${member.reachable ? '' : 'troubled'}>
+      <td><b>${member.name}</b> ${member.name === asked && html`<small>serves this page's data</small>`}</td>
+      <td><${Badge} tone=${member.reachable ? 'good' : 'bad'}>${member.reachable ? 'reachable' : 'unreachable'}<//></td>
+      <td>${member.leader ? html`<${Badge} tone="info">leader<//>` : member.voter ? 'voter' : 'non-voter'}</td>
+      <td class="number">${whole(member.home_to_switches)}</td>
+      <td class="number ${Math.abs(offset) > 250 ? 'bad-text' : ''}">${member.reachable && offset != null ? `${whole(offset)} ms` : '–'}</td>
+      <td class="mono muted">${member.api}</td>
+    </tr>
+  `;
+}
+
+export function ClusterPage({ status, recent }) {
+  const voters = status.coordinators.filter((member) => member.voter);
+  const up = voters.filter((member) => member.reachable).length;
+  const spare = up - (Math.floor(voters.length / 2) + 1);
+  const firsts = [...recent.values()].flat().filter((answer) => answer.revision === 0);
+  const delays = Float64Array.from(firsts, (answer) => answer.delayMs).sort();
+  const behind = status.unpublished_epochs > 1;
+  return html`
+    <h1>Cluster</h1>
+    ${!status.ready && html`<${Notice} tone="bad" title="${status.name} is not ready">${status.waiting_for}<//>`}
+    <div class="figures">
+      <${Figure} label="Voters reachable" value="${up} of ${voters.length}" tone=${spare < 0 ? 'bad' : up < voters.length ? 'warn' : ''}>
+        ${spare < 0 ? 'no majority: nothing can be published' : spare ? `${spare} more may fail` : 'no more may fail'}
+      <//>
+      <${Figure} label="Newest answer" value=${status.newest_published_epoch ? epochTime(status.newest_published_epoch) : '–'} tone=${behind ? 'bad' : ''}>
+        ${behind ? `${counted(status.unpublished_epochs, 'epoch')} unpublished` : 'no epoch is waiting'}
+      <//>
+      <${Figure} label="Published after" value=${delays.length ? duration(delays[delays.length >> 1]) : '–'} tone=${delays.at(-1) > 3000 ? 'warn' : ''}>
+        ${delays.length ? `median of recent answers; slowest ${duration(delays.at(-1))}` : 'no answers yet'}
+      <//>
+      <${Figure} label="Standing queries" value=${whole(status.standing_queries)}>in ${counted(status.capacity.measurements, 'measurement')}<//>
+    </div>
+    <${Card} title="Coordinators" aside="as ${status.name} sees them" flush>
+      <${Table} name="coordinators" columns=${['Name', 'State', 'Role', 'Home to switches>', 'Clock offset>', 'API']}>
+        ${status.coordinators.map((member) => html`<${Member} key=${member.name} member=${member} asked=${status.name} />`)}
+      <//>
+    <//>
+    <${Card} title="Room for queries" aside="a query is refused when a budget would pass 100%"><div class="capacity"><${Capacity} capacity=${status.capacity} /></div><//>
+  `;
+}

@@ -1,0 +1,128 @@
+// Writing a query. The coordinator is asked about it at each pause in the typing.
+import { percent } from '../../format.js';
+import { newIdempotencyKey, request } from '../../link/api.js';
+import { useChange } from '../../link/hooks.js';
+import { noteQuery } from '../../link/live.js';
+import { Card, Empty, Facts, Failure, Notice } from '../../parts/basics.js';
+import { coloured, onLines } from '../../parts/query-text.js';
+import { go } from '../../route.js';
+import { html, useEffect, useLayoutEffect, useRef, useState } from '../../view.js';
+import { Editor, splitAt } from './editor.js';
+import { EXAMPLES, LANGUAGE } from './examples.js';
+import { Verdict } from './verdict.js';
+
+const TYPING_PAUSE_MS = 250;
+
+/** Outlives the page, so that a look at another does not lose it. */
+let lastDraft = { name: '', text: '' };
+
+/** By what is submitted: pressing Submit again after an unknown outcome cannot save it twice. */
+const idempotencyKeys = new Map();
+
+const bodyOf = ({ name, text }) => (name ? { name, text } : { text });
+
+function useAssessment(draft) {
+  const [assessment, setAssessment] = useState({});
+  useEffect(() => {
+    if (!draft.text.trim()) return setAssessment({});
+    const controller = new AbortController();
+    const { signal } = controller;
+    const timer = setTimeout(() => {
+      request('POST', '/v1/queries/explain', { body: bodyOf(draft), signal }).then(
+        (explained) => setAssessment({ draft, explained }),
+        (error) => signal.aborted || setAssessment({ draft, error }),
+      );
+    }, TYPING_PAUSE_MS);
+    return () => (clearTimeout(timer), controller.abort());
+  }, [draft]);
+  return [assessment, setAssessment];
+}
+
+function Mistake({ mistake, text, onMend }) {
+  if (!mistake.line) return html`<${Failure} error=${mistake} />`;
+  const word = /^Did you mean (\S+)\?$/.exec(mistake.suggestion)?.[1];
+  const [before, , after] = splitAt(text, mistake);
+  return html`
+    <${Notice} tone="bad" title="Line ${mistake.line}, column ${mistake.column}">
+      ${mistake.mistake}. ${mistake.suggestion}${' '}
+      ${word && html`<button type="button" class="small" onClick=${() => onMend(before + word + after)}>Use ${word}</button>`}
+    <//>
+  `;
+}
+
+export function ComposePage({ me, status, queries, params }) {
+  const source = queries.get(params.from);
+  const [draft, setDraft] = useState(source ? { name: source.name, text: onLines(source.text) } : lastDraft);
+  const [assessment, setAssessment] = useAssessment(draft);
+  const change = useChange();
+  const area = useRef();
+  useLayoutEffect(() => area.current.focus(), []);
+
+  const edit = (changes) => {
+    lastDraft = { ...draft, ...changes };
+    setDraft(lastDraft);
+    if (!change.busy) change.reset();
+  };
+  const submit = (body) =>
+    change.run(async () => {
+      const json = JSON.stringify(body);
+      if (!idempotencyKeys.has(json)) idempotencyKeys.set(json, newIdempotencyKey());
+      try {
+        const saved = await request('POST', '/v1/queries', { body, headers: { 'Idempotency-Key': idempotencyKeys.get(json) } });
+        idempotencyKeys.delete(json);
+        lastDraft = { name: '', text: '' };
+        noteQuery({ ...saved, state: 'standing' });
+        go(`queries/${saved.id}`);
+      } catch (error) {
+        if (error.status === 422) setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' } });
+        else if (error.status === 400) setAssessment({ draft, error });
+        else throw error;
+      }
+    });
+  const fresh = assessment.draft === draft;
+  const mistake = fresh && assessment.error?.status === 400 ? assessment.error : null;
+  const barred = change.busy || me.role === 'viewer';
+  const submitDraft = (event) => {
+    event.preventDefault();
+    if (!barred && draft.text.trim()) submit(bodyOf(draft));
+  };
+  const quota = me.unlimited ? '' : `You have ${me.usage.queries} of ${me.max_queries} queries, and ${percent(me.usage.share)} of your ${percent(me.max_share)} of the fleet.`;
+  return html`
+    <h1>New query</h1>
+    <div class="columns">
+      <div class="stack">
+        <form class="card padded stack" onSubmit=${submitDraft}
+          onKeyDown=${(event) => event.key === 'Enter' && (event.ctrlKey || event.metaKey) && submitDraft(event)}>
+          <${Editor} text=${draft.text} mistake=${mistake} area=${area} onInput=${(text) => edit({ text })} />
+          <div class="row">
+            <input class="grow" name="name" aria-label="Name" placeholder="A name, such as dns-victims" maxlength="200" autocomplete="off"
+              value=${draft.name} onInput=${(event) => edit({ name: event.target.value })} />
+            <button class="primary" disabled=${barred || !draft.text.trim()}>${change.busy ? 'Saving…' : 'Submit'} <kbd>Ctrl+Enter</kbd></button>
+          </div>
+          ${mistake && html`<${Mistake} mistake=${mistake} text=${draft.text} onMend=${(text) => (edit({ text }), area.current.focus())} />`}
+          ${change.error?.code === 'unavailable'
+            ? html`<${Notice} tone="warn" title="It may or may not be saved">${change.error.message}. Submit it again: it cannot be saved twice.<//>`
+            : html`<${Failure} error=${change.error} />`}
+          ${(me.role === 'viewer' || quota) && html`<small>${me.role === 'viewer' ? 'A viewer may see what a query would cost, but not submit it.' : quota}</small>`}
+        </form>
+        <${Card} title="Start from an example">
+          <div class="examples">
+            ${EXAMPLES.map(({ name, about, text }) => html`
+              <button data-row onClick=${() => (edit({ name, text }), area.current.focus())}><b>${name}</b><small>${about}</small></button>
+            `)}
+          </div>
+        <//>
+        <${Card} title="The language"><${Facts} rows=${LANGUAGE.map(([name, text]) => [name, html`<code>${coloured(text)}</code>`])} /><//>
+      </div>
+      <${Card} title="Verdict and cost" aside=${assessment.explained && 'grey: booked by other queries'}>
+        <div class="verdict stack" aria-live="polite" aria-busy=${!fresh && !!draft.text.trim()}>
+          ${assessment.explained
+            ? html`<${Verdict} explained=${assessment.explained} capacity=${status.capacity} disabled=${barred || !fresh} onAccept=${submit} />`
+            : assessment.error && assessment.error.status !== 400
+              ? html`<${Failure} error=${assessment.error} />`
+              : html`<${Empty} title=${mistake ? 'Not a query yet' : 'Write a query, or pick an example'}>Its cost and verdict appear here as you type.<//>`}
+        </div>
+      <//>
+    </div>
+  `;
+}

@@ -1,0 +1,58 @@
+// What the coordinator says of a query: what it means, whether it fits, and what would.
+import { exactPercent, scaled, unitsOf, whole } from '../../format.js';
+import { Notice } from '../../parts/basics.js';
+import { Cost, budgetName } from '../../parts/budgets.js';
+import { QueryText } from '../../parts/query-text.js';
+import { html } from '../../view.js';
+
+function amountOf({ measure, threshold }, factor = 1) {
+  if (threshold.share) return exactPercent(threshold.share * factor);
+  const units = unitsOf(measure);
+  const value = threshold.absolute * factor;
+  return units.rate ? `${units.amount(value)} (${units.rate(value)})` : whole(value);
+}
+
+function meaningOf(query) {
+  const { share, of } = query.threshold;
+  const name = unitsOf(query.measure).name;
+  const what = share ? ` of ${of === 'matched' ? 'the matching' : 'all'} ${name}` : query.measure.distinct ? ` ${name}` : '';
+  return html`
+    <p>
+      Every 5 seconds, lists each <b>${query.key.join(', ')}</b> above <b>${amountOf(query, 1 + query.epsilon)}</b>${what}, and none${' '}
+      below <b>${amountOf(query, 1 - query.epsilon)}</b>. Those between may go either way.
+    </p>
+  `;
+}
+
+function Offers({ offer, disabled, onAccept }) {
+  const offers = [
+    offer.with_epsilon && [offer.with_epsilon, `Submit within ${exactPercent(offer.epsilon)}`],
+    offer.with_threshold && [offer.with_threshold, `Submit above ${amountOf(offer.with_threshold.query)}`],
+  ].filter(Boolean);
+  if (!offers.length) return html`<p>No accuracy or threshold would fit. Narrow it with WHERE, or cancel another query.</p>`;
+  return offers.map(([forms, label]) => html`
+    <div class="offer">
+      <${QueryText} text=${forms.text} />
+      <button type="button" class="primary" disabled=${disabled} onClick=${() => onAccept(forms.query)}>${label}</button>
+    </div>
+  `);
+}
+
+export function Verdict({ explained, capacity, disabled, onAccept }) {
+  const { verdict, query, envelope, cost, detail, budget, offer } = explained;
+  const load = (value) => (envelope.unit === 'pairs' ? `${scaled(value)} pairs an epoch` : unitsOf(envelope.unit).rate(value));
+  return html`
+    ${verdict === 'fits' && html`
+      <${Notice} tone="good" title="Fits">
+        It is assured its accuracy up to ${load(envelope.total)} of matching traffic, and ${load(envelope.busiest_switch)} at one switch.
+      <//>
+    `}
+    ${verdict === 'over_quota' && html`<${Notice} tone="warn" title="Over your quota">${detail}<//>`}
+    ${verdict === 'does_not_fit' && html`
+      <${Notice} tone="bad" title="Does not fit"><b>${budgetName(budget)}:</b> ${detail}<//>
+      <${Offers} offer=${offer ?? {}} disabled=${disabled} onAccept=${onAccept} />
+    `}
+    ${meaningOf(query)}
+    <${Cost} cost=${cost} capacity=${capacity} short=${budget} />
+  `;
+}

@@ -1,0 +1,147 @@
+// Every switch at a glance: who is missing, and where counters and uplink go.
+import { EPOCH_MS, bitRate, epochTime, idsIn, percent, scaled, titleOf, whole } from '../../format.js';
+import { useRead } from '../../link/hooks.js';
+import { Badge, Card, Choice, Empty, Failure, Figure, Meter, Table } from '../../parts/basics.js';
+import { SwitchMap } from '../../parts/switch-map.js';
+import { adjust, href } from '../../route.js';
+import { html, useMemo, useState } from '../../view.js';
+import { COUNTERS, GAUGES, UPLINK_BITS, heatOf, troubleOf } from './gauges.js';
+import { SwitchCard } from './switch.js';
+
+const ROWS = 8;
+/** A switch is about 400 bytes of JSON, so a large fleet is read less often. */
+const LARGE_FLEET = 1000;
+
+const largest = (items, of) => [...items].sort((a, b) => of(b) - of(a)).slice(0, ROWS);
+const select = (id) => adjust({ switch: id });
+const switchLink = (device) => html`<button class="link" data-row onClick=${() => select(device.id)}>Switch ${device.id}</button>`;
+
+/** The switches that any query's answer lacks, in the newest epoch. */
+function useMissing(recent) {
+  const newest = [...recent.values()].map((answers) => answers.at(-1));
+  const epoch = Math.max(0, ...newest.map((answer) => answer.epoch));
+  const lists = [...new Set(newest.filter((answer) => answer.epoch === epoch && answer.missing).map((answer) => answer.missing))].join(',');
+  return [useMemo(() => new Set(idsIn(lists)), [lists]), epoch];
+}
+
+function Dearest({ queries, capacity }) {
+  const [budget, setBudget] = useState('counters');
+  const { limit } = capacity.budgets.find((each) => each.budget === budget);
+  const dearest = largest([...queries.values()].filter((saved) => saved.state === 'standing'), (saved) => saved.cost[budget]);
+  const choice = html`<${Choice} label="Budget" options=${[['counters', 'Counters'], ['uplink', 'Uplink']]} value=${budget} onChange=${setBudget} />`;
+  return html`
+    <${Card} title="Dearest queries" aside=${choice} flush>
+      <${Table} name="ranking" columns=${['Query', 'Booked at admission', 'Of a switch>']}>
+        ${dearest.map((saved) => html`
+          <tr>
+            <td class="clipped"><a href=${href(`queries/${saved.id}`)}>${titleOf(saved)}</a></td>
+            <td><${Meter} parts=${[['info', saved.cost[budget] / dearest[0].cost[budget]]]} /></td>
+            <td class="number">${percent(saved.cost[budget] / limit)}</td>
+          </tr>
+        `)}
+      <//>
+    <//>
+  `;
+}
+
+function Troubled({ troubled, missing }) {
+  const [most, setMost] = useState(ROWS);
+  return html`
+    <${Card} title="Needs a look" aside=${troubled.length > 0 && whole(troubled.length)} flush>
+      ${troubled.length ? html`
+        <${Table} name="troubled-switches" columns=${['Switch', 'Trouble']}>
+          ${troubled.slice(0, most).map((device) => {
+            const [tone, text] = troubleOf(device, missing);
+            return html`<tr key=${device.id}><td>${switchLink(device)}</td><td><${Badge} tone=${tone}>${text}<//></td></tr>`;
+          })}
+        <//>
+      ` : html`<${Empty} title="Nothing does">Every switch is connected, on time and within its budgets.<//>`}
+      ${troubled.length > most && html`<footer><button class="small" onClick=${() => setMost(8 * most)}>Show more</button></footer>`}
+    <//>
+  `;
+}
+
+function Fleet({ devices, status, queries, recent, params }) {
+  const gaugeName = Object.hasOwn(GAUGES, params.by) ? params.by : 'traffic';
+  const gauge = GAUGES[gaugeName];
+  const [missing, answeredEpoch] = useMissing(recent);
+  const fleet = useMemo(() => {
+    const connected = devices.filter((device) => device.connected);
+    const most = ({ of }) => connected.reduce((max, device) => Math.max(max, of(device)), 0);
+    const sum = ({ of }) => connected.reduce((total, device) => total + of(device), 0);
+    return {
+      ids: devices.map((device) => device.id),
+      connected: connected.length,
+      troubled: devices.filter((device) => troubleOf(device, missing)).sort((a, b) => a.connected - b.connected),
+      ranked: largest(connected, gauge.of),
+      full: gauge.limit ?? most(gauge),
+      traffic: sum(GAUGES.traffic),
+      reports: sum(GAUGES.reports),
+      counters: most(GAUGES.counters),
+      peak: most(GAUGES.peak),
+    };
+  }, [devices, missing, gauge]);
+  const chosen = devices.find((device) => String(device.id) === params.switch) ?? fleet.ranked[0] ?? devices[0];
+  const away = devices.length - fleet.connected;
+  const tell = (id, index) => `Switch ${id}: ${troubleOf(devices[index], missing)?.[1] ?? gauge.show(gauge.of(devices[index]))}`;
+  const choice = html`<${Choice} label="Colour by" options=${Object.entries(GAUGES).map(([name, { label }]) => [name, label])} value=${gaugeName} onChange=${(by) => adjust({ by })} />`;
+  return html`
+    <div class="figures">
+      <${Figure} label="Connected" value="${whole(fleet.connected)} of ${whole(devices.length)}" tone=${away ? 'bad' : ''}>${away ? `${whole(away)} away` : 'every switch'}<//>
+      <${Figure} label="Missing from answers" value=${answeredEpoch ? whole(missing.size) : '–'} tone=${missing.size ? 'warn' : ''}>
+        ${answeredEpoch ? `at ${epochTime(answeredEpoch)}` : 'no answers yet'}
+      <//>
+      <${Figure} label="Traffic" value=${bitRate(fleet.traffic)}>told in ${bitRate(fleet.reports)} of reports<//>
+      <${Figure} label="Most counters needed" value=${whole(fleet.counters)}>${percent(fleet.counters / COUNTERS)} of a switch's ${whole(COUNTERS)}<//>
+      <${Figure} label="Highest uplink peak" value=${scaled(fleet.peak, 'bit/s')}>${percent(fleet.peak / UPLINK_BITS)} of a switch's 2 Mbit/s<//>
+    </div>
+    <div class="columns wide">
+      <div class="stack">
+        <${Card} title="Switches" aside=${choice}>
+          <${SwitchMap} ids=${fleet.ids} version=${fleet} height=${460} selected=${chosen.id} onSelect=${select} tell=${tell}
+            label="Map of the switches. The arrow keys choose one; switch ${chosen.id} is chosen."
+            fill=${(id, index) => ({ bad: 'bad', warn: 'amber' })[troubleOf(devices[index], missing)?.[0]] ?? heatOf(gauge.of(devices[index]) / fleet.full)} />
+          <div class="legend">
+            <span>0<i class="ramp" />${gauge.show(fleet.full)}, ${gauge.about}</span>
+            <span><i class="swatch amber" />needs a look</span><span><i class="swatch bad" />not connected</span>
+          </div>
+        <//>
+        <div class="columns even">
+          <${Card} title="Highest by ${gauge.label.toLowerCase()}" flush>
+            <${Table} name="ranking" columns=${['Switch', '', `${gauge.label}>`]}>
+              ${fleet.ranked.map((device) => html`
+                <tr key=${device.id}>
+                  <td>${switchLink(device)}</td>
+                  <td><${Meter} parts=${[['info', gauge.of(device) / fleet.full]]} /></td>
+                  <td class="number">${gauge.show(gauge.of(device))}</td>
+                </tr>
+              `)}
+            <//>
+          <//>
+          <${Dearest} queries=${queries} capacity=${status.capacity} />
+        </div>
+      </div>
+      <div class="stack">
+        <${SwitchCard} device=${chosen} trouble=${troubleOf(chosen, missing)} />
+        <${Troubled} troubled=${fleet.troubled} missing=${missing} />
+      </div>
+    </div>
+  `;
+}
+
+export function FleetPage(props) {
+  const { data, error } = useRead('/v1/devices', props.status.switches.enrolled > LARGE_FLEET ? 2 * EPOCH_MS : EPOCH_MS);
+  const find = (event) => {
+    const known = data?.devices.some((device) => String(device.id) === event.target.value);
+    event.target.setAttribute('aria-invalid', !known && event.target.value !== '');
+    if (known) select(event.target.value);
+  };
+  return html`
+    <div class="row">
+      <h1 class="grow">Fleet</h1>
+      <input type="search" inputmode="numeric" aria-label="Find a switch" placeholder="Find a switch by its id" onInput=${find} />
+    </div>
+    <${Failure} error=${error} />
+    ${data?.devices.length ? html`<${Fleet} ...${props} devices=${data.devices} />` : !error && html`<${Empty} title=${data ? 'No switch is enrolled' : 'Reading…'} />`}
+  `;
+}

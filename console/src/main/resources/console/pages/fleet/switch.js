@@ -1,0 +1,34 @@
+// Everything about one switch.
+import { EPOCH_MS, bitRate, epochTime, scaled, whole, words } from '../../format.js';
+import { Badge, Card, Facts, Meter } from '../../parts/basics.js';
+import { html } from '../../view.js';
+import { COUNTERS, UPLINK_BITS } from './gauges.js';
+
+export function SwitchCard({ device, trouble }) {
+  const { census } = device;
+  const [tone, text] = trouble ?? ['good', 'healthy'];
+  const gauge = (name, value, limit, show) => html`
+    <div><b>${name}</b><span>${show(value)} <small>of ${show(limit)}</small></span><${Meter} parts=${[['info', value / limit]]} /></div>
+  `;
+  const rows = [
+    ['Reports to', device.home ?? 'nobody'],
+    ['Clock offset', `${whole(device.clock_offset_ms)} ms`],
+    census && ['Last sealed', epochTime(census.epoch)],
+    census && ['Traffic', `${bitRate(census.bytes)}, ${scaled((1000 * census.packets) / EPOCH_MS, 'pkt/s')}`],
+    census && ['Input', census.sampling_rate > 1 ? `sampled, 1 in ${whole(census.sampling_rate)}` : 'every packet'],
+    census && ['Reports', `${scaled(census.report_bytes, 'B')} an epoch`],
+    ...Object.entries(device.events ?? {}).map(([name, count]) => [words(name), whole(count)]),
+  ];
+  return html`
+    <${Card} title="Switch ${device.id}" aside=${html`<${Badge} tone=${tone}>${text}<//>`}>
+      <div class="stack" aria-live="off">
+        <div class="budgets">
+          ${census && gauge('Counters needed', census.counters_needed, COUNTERS, whole)}
+          ${gauge('Counters at peak', device.counters_peak, COUNTERS, whole)}
+          ${gauge('Uplink at peak', device.upstream_bits_per_second_peak, UPLINK_BITS, (bits) => scaled(bits, 'bit/s'))}
+        </div>
+        <${Facts} rows=${rows} />
+      </div>
+    <//>
+  `;
+}

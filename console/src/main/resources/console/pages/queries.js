@@ -1,0 +1,146 @@
+// Every query with its newest answer, and those that need a look counted above them.
+import { epochTime, keyLabel, keyText, titleOf, unitsOf, whole } from '../format.js';
+import { RECENT_EPOCHS, dueEpoch } from '../link/live.js';
+import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
+import { AnswerBadges, Legend, cellOf, describe, flawsOf } from '../parts/condition.js';
+import { QueryText } from '../parts/query-text.js';
+import { adjust, href } from '../route.js';
+import { Component, html } from '../view.js';
+
+const PAGE_ROWS = 50;
+const NOTHING = [];
+
+const VIEWS = {
+  all: { label: 'Standing', holds: () => true },
+  listing: { label: 'Above threshold', holds: (row) => row.answer?.key_count > 0 },
+  degraded: { label: 'Degraded', tone: 'bad', holds: (row) => row.answer && row.answer.status !== 'ok' },
+  late: { label: 'Late or overdue', tone: 'warn', holds: (row) => row.overdue || row.answer?.late },
+  missing: { label: 'Switches missing', tone: 'warn', holds: (row) => row.answer?.missingCount > 0 },
+  revised: { label: 'Recently revised', tone: 'revised', holds: (row) => row.recent.some((answer) => answer.revision > 0) },
+  cancelled: { label: 'Cancelled', holds: () => true },
+};
+
+const excess = ({ answer }) => (answer?.keys[0] ? answer.keys[0].estimate / answer.threshold : 0);
+const trouble = ({ overdue, answer }) => (overdue ? 100 : !answer ? 0 : (answer.status === 'ok' ? 0 : 10) + flawsOf(answer).length);
+
+/** Sorting is stable, and rows start newest first. */
+const ORDERS = {
+  trouble: ['Trouble first', (a, b) => trouble(b) - trouble(a)],
+  newest: ['Newest first', () => 0],
+  name: ['By name', (a, b) => titleOf(a.saved).localeCompare(titleOf(b.saved))],
+  excess: ['Furthest above threshold', (a, b) => excess(b) - excess(a)],
+  counters: ['Most counters', (a, b) => b.saved.cost.counters - a.saved.cost.counters],
+};
+
+function rowOf(saved, recent = NOTHING) {
+  const answer = recent.at(-1);
+  const overdue = saved.state === 'standing' && (answer?.epoch ?? saved.first_epoch - 1) < dueEpoch();
+  return { saved, recent, answer, overdue };
+}
+
+function matches({ saved, answer }, search) {
+  const text = `${saved.id} ${saved.owner} ${saved.text} ${answer?.keys[0]?.key ?? ''}`.toLowerCase();
+  return search.every((word) => text.includes(word));
+}
+
+/** Bars for the largest key, in the colour of each answer's condition. */
+function Strip({ recent }) {
+  const newest = recent.at(-1)?.epoch;
+  const tallest = Math.max(...recent.map((answer) => answer.keys[0]?.estimate ?? 0));
+  const bars = Array.from({ length: RECENT_EPOCHS }, (_, i) => {
+    const answer = recent.find((each) => each.epoch === newest - RECENT_EPOCHS + 1 + i);
+    const cell = cellOf(answer);
+    const share = answer?.keys[0] ? answer.keys[0].estimate / tallest || 0 : 0;
+    const height = cell === 'ok' || cell === 'none' ? 12 + 88 * share : 100;
+    return html`<i class="cell ${cell}" style=${{ height: `${height}%` }} title=${answer && `${epochTime(answer.epoch)}: ${describe(answer)}`} />`;
+  });
+  return html`<div class="strip" aria-hidden="true">${bars}</div>`;
+}
+
+class Row extends Component {
+  shouldComponentUpdate(next) {
+    return ['saved', 'recent', 'overdue'].some((name) => next[name] !== this.props[name]);
+  }
+
+  render({ saved, recent, answer, overdue }) {
+    const top = answer?.keys[0];
+    const cancelled = saved.state === 'cancelled';
+    return html`
+      <tr class=${overdue || (answer && answer.status !== 'ok') ? 'troubled' : ''}>
+        <td class="clipped">
+          <a data-row href=${href(`queries/${saved.id}`)}><bdi>${titleOf(saved)}</bdi></a> <small>${saved.id} · ${saved.owner}</small>
+          <div class="clipped" title=${saved.text}><${QueryText} text=${saved.text} /></div>
+        </td>
+        <td><div class="badges">
+          ${overdue && html`<${Badge} tone="bad">overdue<//>`}
+          ${cancelled ? html`<${Badge}>cancelled<//>` : !overdue && (answer ? html`<${AnswerBadges} answer=${answer} />` : html`<${Badge}>starting<//>`)}
+        </div></td>
+        <td><${Strip} recent=${recent} /></td>
+        <td class="number">${answer && whole(answer.key_count)}</td>
+        <td class="clipped mono">${top ? keyLabel(keyText(top.key)) : answer && html`<small>none</small>`}</td>
+        <td class="number">
+          ${top && html`${unitsOf(saved.query.measure).amount(top.estimate)}<br /><small>${(top.estimate / answer.threshold).toFixed(1)}× threshold</small>`}
+        </td>
+      </tr>
+    `;
+  }
+}
+
+export function QueriesPage({ me, queries, recent, params }) {
+  if (!queries.size) {
+    return html`
+      <h1>Queries</h1>
+      <${Card}><${Empty} title="Nobody has asked anything yet">
+        <p>A query watches every switch, and lists what crosses a threshold every 5 seconds.</p>
+        <a class="button primary" href="#/new">Write the first one</a>
+      <//><//>
+    `;
+  }
+  const view = Object.hasOwn(VIEWS, params.view) ? params.view : 'all';
+  const order = Object.hasOwn(ORDERS, params.order) ? params.order : 'trouble';
+  const search = (params.search ?? '').toLowerCase().split(/\s+/).filter(Boolean);
+  const found = [...queries.values()]
+    .reverse()
+    .map((saved) => rowOf(saved, recent.get(saved.id)))
+    .filter((row) => (!params.mine || row.saved.owner === me.owner) && matches(row, search));
+  const inView = (name) => found.filter((row) => (row.saved.state === 'cancelled') === (name === 'cancelled') && VIEWS[name].holds(row));
+  const rows = inView(view).sort(ORDERS[order][1]);
+  const first = PAGE_ROWS * Math.max(0, Math.min(Number(params.page) || 0, Math.ceil(rows.length / PAGE_ROWS) - 1));
+  const narrow = (changes) => adjust({ ...changes, page: null });
+  const turn = (step) => (adjust({ page: first / PAGE_ROWS + step }), scrollTo(0, 0));
+  return html`
+    <div class="row">
+      <h1 class="grow">Queries</h1>
+      <input type="search" aria-label="Search queries" placeholder="Search name, owner, text or largest key" size="36"
+        value=${params.search ?? ''} onInput=${(event) => narrow({ search: event.target.value })} />
+      <${Choice} label="Owner" options=${[['', "Everyone's"], ['1', 'Mine']]} value=${params.mine ?? ''} onChange=${(mine) => narrow({ mine })} />
+      <select aria-label="Order" value=${order} onChange=${(event) => narrow({ order: event.target.value })}>
+        ${Object.entries(ORDERS).map(([name, [label]]) => html`<option value=${name}>${label}</option>`)}
+      </select>
+    </div>
+    <div class="figures">
+      ${Object.entries(VIEWS).map(([name, { label, tone = '' }]) => {
+        const count = inView(name).length;
+        return html`
+          <button class="figure ${count ? tone : 'idle'}" aria-pressed=${name === view} onClick=${() => narrow({ view: name })}>
+            <span>${label}</span><strong>${whole(count)}</strong>
+          </button>
+        `;
+      })}
+    </div>
+    <${Card} flush>
+      <${Table} name="queries" columns=${['Query', 'Newest answer', 'Last 2 minutes', 'Keys>', 'Largest key', 'Its estimate>']}>
+        ${rows.slice(first, first + PAGE_ROWS).map((row) => html`<${Row} key=${row.saved.id} ...${row} />`)}
+      <//>
+      ${!rows.length && html`<${Empty} title="No query matches" />`}
+      <footer class="row">
+        <div class="grow"><${Legend} /></div>
+        ${rows.length > PAGE_ROWS && html`
+          <small>${first + 1} to ${Math.min(rows.length, first + PAGE_ROWS)} of ${whole(rows.length)}</small>
+          <button class="small" disabled=${!first} onClick=${() => turn(-1)}>Previous</button>
+          <button class="small" disabled=${first + PAGE_ROWS >= rows.length} onClick=${() => turn(1)}>Next</button>
+        `}
+      </footer>
+    <//>
+  `;
+}

@@ -1,0 +1,68 @@
+// How far one answer can be trusted.
+import { countIds, counted, duration, exactPercent, idsIn, isUnbounded, percent, someIds, whole } from '../../format.js';
+import { Card, Choice, Figure, Notice } from '../../parts/basics.js';
+import { SwitchMap } from '../../parts/switch-map.js';
+import { go } from '../../route.js';
+import { html, useMemo } from '../../view.js';
+
+/** @param latest the epoch's latest revision, which `answer` may be older than */
+export function Warnings({ answer, latest, query, onRevision }) {
+  const revisions = Array.from({ length: latest.revision + 1 }, (_, i) => [i, i ? `Revision ${i}` : 'First answer']);
+  const bound = isUnbounded(answer.epsilon) ? 'It has no bound' : `It is true only within ${percent(answer.epsilon)}`;
+  return html`
+    ${answer.status === 'no_data' && html`<${Notice} tone="bad" title="No data">No switch contributed. This does not mean that there was no traffic.<//>`}
+    ${answer.status === 'degraded' && html`
+      <${Notice} tone="bad" title="Degraded">${bound}, where ${exactPercent(query.epsilon)} was asked: ${answer.reason}<//>
+    `}
+    ${answer.status !== 'no_data' && answer.missingCount > 0 && html`
+      <${Notice} tone="warn" title="${counted(answer.missingCount, 'switch', 'switches')} missing">
+        Traffic that entered at ${someIds(answer.missing)} is not counted, so values may be too low and keys absent.
+      <//>
+    `}
+    ${(answer.late || latest.late) && html`<${Notice} tone="warn" title="Late">This epoch was first answered more than 3 s after it closed.<//>`}
+    ${latest.revision > 0 && html`
+      <${Notice} tone="revised" title="Revised">
+        <div class="row">
+          <span class="grow">Some switches reported after the first answer. Alerts follow the first answer only.</span>
+          <${Choice} label="Revision" options=${revisions} value=${answer.revision} onChange=${onRevision} />
+        </div>
+      <//>
+    `}
+  `;
+}
+
+export function AnswerFigures({ answer, query, units }) {
+  const contributors = countIds(answer.contributors);
+  const { share } = query.threshold;
+  const about = [units.rate?.(answer.threshold), share ? `${exactPercent(share)} of ${units.amount(answer.total ?? 0)}` : `${units.name} in 5 s`];
+  return html`
+    <div class="figures">
+      <${Figure} label="Threshold" value=${units.amount(answer.threshold)}>${about.filter(Boolean).join(' · ')}<//>
+      <${Figure} label="Accuracy achieved" tone=${answer.status === 'ok' ? '' : 'bad'}
+        value=${answer.status === 'no_data' || isUnbounded(answer.epsilon) ? 'none' : answer.epsilon ? `±${percent(answer.epsilon)}` : 'exact'}>
+        ±${exactPercent(query.epsilon)} asked · wrong with a chance under ${answer.delta.toExponential(0)}
+      <//>
+      <${Figure} label="Contributors" value="${whole(contributors)} of ${whole(contributors + answer.missingCount)}" tone=${answer.missingCount ? 'warn' : ''}>
+        ${answer.missingCount ? `${whole(answer.missingCount)} missing` : 'every switch'}
+      <//>
+      <${Figure} label="Published after" value=${duration(answer.delayMs)} tone=${answer.revision ? 'revised' : answer.late ? 'warn' : ''}>
+        epoch ${answer.epoch}, revision ${answer.revision}
+      <//>
+    </div>
+  `;
+}
+
+export function Contributors({ answer: { contributors, missing } }) {
+  const [ids, absent] = useMemo(
+    () => [[...idsIn(contributors), ...idsIn(missing)].sort((a, b) => a - b), new Set(idsIn(missing))],
+    [contributors, missing],
+  );
+  const legend = html`<span class="legend"><span><i class="swatch ok-cell" />contributed</span><span><i class="swatch bad" />missing</span></span>`;
+  return html`
+    <${Card} title="Contributors" aside=${legend}>
+      <${SwitchMap} ids=${ids} height=${230} label=${missing ? `Missing: ${someIds(missing)}` : 'Every switch contributed'}
+        fill=${(id) => (absent.has(id) ? 'bad' : 'ok-cell')} tell=${(id) => `Switch ${id} ${absent.has(id) ? 'is missing' : 'contributed'}`}
+        onSelect=${(id) => go('fleet', { switch: id })} />
+    <//>
+  `;
+}

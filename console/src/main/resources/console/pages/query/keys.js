@@ -1,0 +1,89 @@
+// An answer's keys, each with its interval drawn against the threshold's band.
+import { isUnbounded, keyLabel, keyText, whole } from '../../format.js';
+import { Card, Empty } from '../../parts/basics.js';
+import { html, useState } from '../../view.js';
+
+const ROWS = 50;
+
+/** Logarithmic: the keys that matter most are near the threshold, and the largest may be 100 times it. */
+function scaleOf({ threshold, epsilon, keys }) {
+  const largest = Math.max(2 * threshold, isUnbounded(keys[0].upper) ? keys[0].estimate : keys[0].upper);
+  const low = Math.log(threshold * Math.max(0.2, 1 - epsilon) * 0.7);
+  const high = Math.log(largest * 1.15);
+  return (value) => 100 * Math.max(0, Math.min(1, (Math.log(Math.max(value, 1e-9)) - low) / (high - low)));
+}
+
+const span = (at, low, high) => ({ left: `${at(low)}%`, width: `${at(high) - at(low)}%` });
+
+function Interval({ listed, answer: { threshold, epsilon }, at }) {
+  return html`
+    <div class="interval ${listed.lower > threshold ? '' : 'unsure'}" aria-hidden="true">
+      <i class="band" style=${span(at, (1 - epsilon) * threshold, (1 + epsilon) * threshold)} />
+      <i class="threshold" style=${{ left: `${at(threshold)}%` }} />
+      <i class="range" style=${span(at, listed.lower, listed.upper)} />
+      <i class="estimate" style=${{ left: `${at(listed.estimate)}%` }} />
+    </div>
+  `;
+}
+
+function download(answer, fields) {
+  const head = ['query', 'epoch', 'revision', 'status', ...fields, 'estimate', 'lower', 'upper'];
+  const rows = answer.keys.map((each) => [answer.query, answer.epoch, answer.revision, answer.status, ...each.key, each.estimate, each.lower, each.upper]);
+  const link = document.createElement('a');
+  link.href = URL.createObjectURL(new Blob([[head, ...rows].map((row) => `${row.join(',')}\r\n`).join('')], { type: 'text/csv' }));
+  link.download = `${answer.query}-${answer.epoch}-${answer.revision}.csv`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+export function Keys({ answer, query, units, chosen, onChoose }) {
+  const [search, setSearch] = useState('');
+  const [most, setMost] = useState(ROWS);
+  if (!answer.keys.length) {
+    const sure = (1 + answer.epsilon) * answer.threshold;
+    return html`
+      <${Card} title="Keys"><${Empty} title=${answer.status === 'no_data' ? 'Nothing is known of this epoch' : 'No key is listed'}>
+        ${answer.status !== 'no_data' && !isUnbounded(sure) && `None was above ${units.amount(sure)} at the contributing switches.`}
+      <//><//>
+    `;
+  }
+  const at = scaleOf(answer);
+  const found = answer.keys.filter((each) => keyText(each.key).includes(search.trim().toLowerCase()));
+  const tools = html`
+    <input type="search" aria-label="Search keys" placeholder="Search keys" value=${search} onInput=${(event) => setSearch(event.target.value)} />
+    <button class="small" onClick=${() => download(answer, query.key)}>CSV</button>
+  `;
+  return html`
+    <${Card} title="${whole(answer.keys.length)} listed" aside=${tools} flush>
+      <table class="keys">
+        <thead><tr>
+          <th>${query.key.join(' · ')}</th><th class="number">Estimate</th>${units.rate && html`<th class="number">Rate</th>`}
+          <th class="number">True value in</th><th>Against the threshold</th>
+        </tr></thead>
+        <tbody>
+          ${found.slice(0, most).map((listed) => {
+            const key = keyText(listed.key);
+            return html`
+              <tr key=${key} class=${key === chosen ? 'chosen' : ''} onClick=${() => onChoose(key)}>
+                <td><button class="link mono" data-row aria-pressed=${key === chosen}>${keyLabel(key)}</button></td>
+                <td class="number" title=${whole(listed.estimate)}><b>${units.amount(listed.estimate)}</b></td>
+                ${units.rate && html`<td class="number">${units.rate(listed.estimate)}</td>`}
+                <td class="number muted" title="${whole(listed.lower)} to ${whole(listed.upper)}">
+                  ${listed.lower === listed.upper ? 'exact' : `${units.amount(listed.lower)} – ${units.amount(listed.upper)}`}
+                </td>
+                <td><${Interval} listed=${listed} answer=${answer} at=${at} /></td>
+              </tr>
+            `;
+          })}
+        </tbody>
+      </table>
+      <footer class="row">
+        <span class="legend grow">
+          <span><i class="swatch band" />threshold ± accuracy</span><span><i class="swatch dot" />surely above it</span>
+          <span><i class="swatch dot hollow" />may be below it</span><span>log scale</span>
+        </span>
+        ${found.length > most && html`<button class="small" onClick=${() => setMost(4 * most)}>Show more of ${whole(found.length)}</button>`}
+      </footer>
+    <//>
+  `;
+}

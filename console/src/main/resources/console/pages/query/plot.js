@@ -1,0 +1,105 @@
+// One key over time: its estimate and interval, over the threshold's band.
+import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded } from '../../format.js';
+import { cellOf, describe } from '../../parts/condition.js';
+import { colour, theme } from '../../theme.js';
+import { html, useLayoutEffect, useRef, useState, useWidth } from '../../view.js';
+
+const HEIGHT_PX = 250;
+const SHADES = { 'no-data': 'bad-soft', degraded: 'bad-soft', missing: 'warn-soft' };
+
+/** An epoch that does not list the key is a gap, not a zero: its value is only known to be small. */
+function seriesOf(answers, from, to) {
+  const epochs = Array.from({ length: to - from + 1 }, (_, i) => from + i);
+  const series = (value) =>
+    epochs.map((epoch) => {
+      const answer = answers.get(epoch);
+      const result = answer && answer.status !== 'no_data' ? value(answer) : null;
+      return result == null || isUnbounded(result) ? null : result;
+    });
+  return [
+    epochs.map((epoch) => closeOf(epoch) / 1000),
+    series((answer) => answer.threshold * (1 + answer.epsilon)),
+    series((answer) => answer.threshold * Math.max(0, 1 - answer.epsilon)),
+    series((answer) => answer.threshold),
+    series((answer) => answer.keys[0]?.upper),
+    series((answer) => answer.keys[0]?.lower),
+    series((answer) => answer.keys[0]?.estimate),
+  ];
+}
+
+/** Behind the lines: epochs that are degraded or lack switches, so that a dip there is not taken for the traffic's. */
+function shade(plot, { answers, shown }) {
+  const { ctx, bbox } = plot;
+  const x = (epoch, step = 0) => Math.round(plot.valToPos((closeOf(epoch) + step * EPOCH_MS) / 1000, 'x', true));
+  ctx.save();
+  ctx.beginPath();
+  ctx.rect(bbox.left, bbox.top, bbox.width, bbox.height);
+  ctx.clip();
+  for (const answer of answers.values()) {
+    const name = SHADES[cellOf(answer)];
+    if (!name) continue;
+    ctx.fillStyle = colour(name);
+    ctx.fillRect(x(answer.epoch, -0.5), bbox.top, x(answer.epoch, 0.5) - x(answer.epoch, -0.5), bbox.height);
+  }
+  ctx.fillStyle = colour('muted');
+  ctx.fillRect(x(shown), bbox.top, devicePixelRatio, bbox.height);
+  ctx.restore();
+}
+
+function optionsFor(latest, onHover) {
+  const axis = { stroke: colour('muted'), font: '11px Inter, sans-serif', ticks: { show: false }, grid: { stroke: colour('line'), width: 1 } };
+  const edge = { stroke: 'transparent', points: { show: false } };
+  const alone = (plot, series) => {
+    const values = plot.data[series];
+    return [...values.keys()].filter((i) => values[i] != null && values[i - 1] == null && values[i + 1] == null);
+  };
+  return {
+    width: 300,
+    height: HEIGHT_PX,
+    padding: [8, 24, 0, 0],
+    legend: { show: false },
+    cursor: { y: false, points: { show: false }, drag: { x: false, y: false } },
+    scales: { y: { range: (plot, min, max) => [0, 1.1 * max || 1] } },
+    axes: [
+      { ...axis, size: 28, space: 90, values: (plot, times) => times.map((time) => clock(1000 * time)) },
+      { ...axis, size: 62, values: (plot, values) => values.map(latest.current.units.amount) },
+    ],
+    series: [
+      {}, edge, edge,
+      { stroke: colour('threshold'), width: 1.5, dash: [5, 4], points: { show: false } },
+      edge, edge,
+      { stroke: colour('info'), width: 2, points: { show: true, size: 5, fill: colour('info'), filter: alone } },
+    ],
+    bands: [{ series: [1, 2], fill: colour('band') }, { series: [4, 5], fill: colour('interval') }],
+    hooks: { drawClear: [(plot) => shade(plot, latest.current)], setCursor: [(plot) => onHover(plot.cursor.idx)] },
+  };
+}
+
+function reading(answer, units) {
+  const listed = answer.keys[0];
+  if (answer.status === 'no_data') return 'no data';
+  const value = listed
+    ? `${units.amount(listed.estimate)} (${units.amount(listed.lower)} to ${units.amount(listed.upper)})`
+    : `not listed, so at most ${units.amount((1 + answer.epsilon) * answer.threshold)}`;
+  return `${value} · threshold ${units.amount(answer.threshold)} · ${describe(answer)}`;
+}
+
+export function Plot(props) {
+  const { answers, loaded, version, from, to, shown, units, onPick } = props;
+  const [frame, plot, latest] = [useRef(), useRef(), useRef()];
+  const [hovered, setHovered] = useState(null);
+  const width = useWidth(frame);
+  const look = theme.use();
+  latest.current = props;
+  useLayoutEffect(() => {
+    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to), frame.current);
+    return () => plot.current.destroy();
+  }, [look]);
+  useLayoutEffect(() => plot.current.setSize({ width: width || 300, height: HEIGHT_PX }), [width, look]);
+  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to)), [answers, version, from, shown]);
+  const answer = answers.get(hovered == null ? shown : from + hovered);
+  return html`
+    <div class="plot" ref=${frame} role="img" aria-label="The key's history" onClickCapture=${() => answer && onPick(answer.epoch)} />
+    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, units)}` : loaded ? 'No answer' : 'Reading…'}</small>
+  `;
+}

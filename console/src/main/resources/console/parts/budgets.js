@@ -1,0 +1,46 @@
+// How full each budget is, and what a query would add.
+import { percent, scaled, whole, words } from '../format.js';
+import { href } from '../route.js';
+import { html } from '../view.js';
+import { Meter } from './basics.js';
+
+const NAMES = {
+  counters: 'Counters',
+  uplink: 'Uplink',
+  closing_burst: 'Closing burst',
+  merge: 'Merging',
+  answer_keys: 'Listed keys',
+  plan_entries: 'Plan entries',
+};
+
+export const budgetName = (budget) => NAMES[budget] ?? words(budget);
+const amount = (value) => (value < 1e5 ? whole(value) : scaled(value));
+
+/** @param short the budget that a refusal names */
+export const Cost = ({ cost, capacity, short }) => html`
+  <div class="budgets">
+    ${capacity.budgets.filter(({ budget }) => budget in cost).map(({ budget, unit, limit, reserved }) => html`
+      <div>
+        <span><b>${budgetName(budget)}</b> <small>${unit}</small></span>
+        <span class=${budget === short ? 'bad-text' : ''}>+${amount(cost[budget])} <small>of ${amount(Math.max(0, limit - reserved))} free</small></span>
+        <${Meter} parts=${[['plain', reserved / limit], [budget === short ? 'bad' : 'info', cost[budget] / limit]]} />
+      </div>
+    `)}
+  </div>
+`;
+
+export const Capacity = ({ capacity }) => html`
+  <div class="budgets">
+    ${capacity.budgets.map(({ budget, unit, limit, reserved, measured, device }) => html`
+      <div>
+        <span><b>${budgetName(budget)}</b> <small>${unit}</small></span>
+        <span>${percent(reserved / limit)} <small>booked of ${amount(limit)}</small></span>
+        <${Meter} parts=${[[reserved > 0.9 * limit ? 'warn' : 'info', reserved / limit]]} />
+        <small>
+          ${measured == null ? 'Not measured yet' : `${amount(measured)} in use`}
+          ${device != null && html` at <a href=${href('fleet', { switch: device })}>switch ${device}</a>, the fullest`}
+        </small>
+      </div>
+    `)}
+  </div>
+`;

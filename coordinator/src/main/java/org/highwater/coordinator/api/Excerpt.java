@@ -1,0 +1,78 @@
+package org.highwater.coordinator.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+
+/**
+ * The keys of an answer that a reader asked for, so that an overview or one key's plot need not
+ * fetch them all. An excerpt always has {@code key_count}, and so cannot pass for a whole answer.
+ *
+ * <p>It cuts the bytes that {@code AnswerJson} wrote instead of parsing them, since streams do it
+ * on their event loop. There the keys come last, and no listed key has a brace inside it.
+ */
+final class Excerpt {
+  /** Cannot occur inside a string, where a quote follows a backslash. */
+  private static final byte[] KEYS = ",\"keys\":[".getBytes(US_ASCII);
+
+  private static final long ALL = Long.MAX_VALUE;
+
+  private final long top;
+
+  /** How the wanted keys' objects begin. Empty for any key. */
+  private final byte[] opening;
+
+  private Excerpt(long top, byte[] opening) {
+    this.top = top;
+    this.opening = opening;
+  }
+
+  static Excerpt askedIn(Call call) {
+    String key = call.parameters().get("key");
+    return new Excerpt(call.number("top").orElse(ALL), key == null ? new byte[0] : opening(key));
+  }
+
+  /** The same array if nothing less than the whole was asked for. */
+  byte[] of(byte[] answer) {
+    if (top == ALL && opening.length == 0) {
+      return answer;
+    }
+    int head = 0;
+    while (!holds(answer, head, KEYS)) {
+      head++;
+    }
+    ByteArrayOutputStream excerpt = new ByteArrayOutputStream(head + 256);
+    excerpt.write(answer, 0, head + KEYS.length);
+    int count = 0;
+    int kept = 0;
+    int start = head + KEYS.length;
+    for (int end = start; end < answer.length - 1; end++) {
+      if (answer[end] == '}') {
+        count++;
+        if (kept < top && holds(answer, start, opening)) {
+          int from = kept++ == 0 ? start : start - 1;
+          excerpt.write(answer, from, end + 1 - from);
+        }
+        start = end + 2;
+      }
+    }
+    excerpt.writeBytes(("],\"key_count\":" + count + "}").getBytes(US_ASCII));
+    return excerpt.toByteArray();
+  }
+
+  private static byte[] opening(String key) {
+    if (!key.matches("[0-9a-f.:/,]{1,200}")) {
+      throw Problem.malformed("key", "must be a key's parts as answers give them, with commas");
+    }
+    return Arrays.stream(key.split(",", -1))
+        .map(part -> part.matches("[0-9]+") ? part : '"' + part + '"')
+        .collect(Collectors.joining(",", "{\"key\":[", "]"))
+        .getBytes(US_ASCII);
+  }
+
+  private static boolean holds(byte[] bytes, int at, byte[] part) {
+    return Arrays.equals(bytes, at, Math.min(bytes.length, at + part.length), part, 0, part.length);
+  }
+}
