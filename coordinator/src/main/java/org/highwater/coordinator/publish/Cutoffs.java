@@ -13,7 +13,15 @@ final class Cutoffs {
 
   private static final int INCOMPLETE_MS = 1_650;
   private static final int INCOMPLETE_PER_RANK_MS = 100;
-  private static final int INCOMPLETE_MOST_EXTRA_MS = 550;
+  private static final int INCOMPLETE_MOST_EXTRA_MS = 200;
+
+  /**
+   * A full uplink whose home fails at the close must send a second's worth again. That is waited
+   * for if the answer would otherwise lack more than this share of the switches.
+   */
+  private static final double NEGLIGIBLE_SHARE = 0.01;
+
+  private static final int RESEND_MS = 500;
 
   /** Past the deadline a good answer matters more than a quick one, and merges may be queued. */
   private static final int OVERDUE_PER_RANK_MS = 1_200;
@@ -40,6 +48,7 @@ final class Cutoffs {
   static long whenIncompleteMs(int rank, double lackingShare) {
     return INCOMPLETE_MS
         + (long) INCOMPLETE_PER_RANK_MS * Math.min(rank, 2)
+        + (lackingShare > NEGLIGIBLE_SHARE ? RESEND_MS : 0)
         + (long) (INCOMPLETE_MOST_EXTRA_MS * Math.sqrt(lackingShare));
   }
 

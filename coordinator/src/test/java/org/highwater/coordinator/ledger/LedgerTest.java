@@ -88,6 +88,19 @@ class LedgerTest {
   }
 
   @Test
+  void ofAnAttemptAndARefusalWithOneKeyTheFirstIsFinal() {
+    PlannedQuery saved =
+        StoredQuery.load(replica.request(replica.submission("a", 99)).getQuery()).planned();
+    assertThat(replica.request(Bookings.refuse(saved.query(), "a")).getNumber())
+        .isEqualTo(saved.number());
+
+    assertThat(replica.request(Bookings.refuse(saved.query(), "b")).getCode())
+        .isEqualTo(Outcome.Code.REFUSED);
+    assertThat(replica.request(replica.submission("b", 99)).getCode())
+        .isEqualTo(Outcome.Code.REFUSED);
+  }
+
+  @Test
   void keepsTheFirstAnswerAndOnlyRevisionsThatAddContributors() {
     long epoch = replica.submit().firstEpoch();
     long start = ledger.answers().lastPosition();
