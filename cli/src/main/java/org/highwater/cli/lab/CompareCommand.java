@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.highwater.lab.compare.BytesComparison;
 import org.highwater.lab.compare.Rivals;
@@ -49,13 +50,21 @@ final class CompareCommand implements Callable<Integer> {
       description = "The most that pmacct is sent, so that it keeps up.")
   int samplesPerSecond = 150_000;
 
+  @Option(
+      names = "--sets",
+      split = ",",
+      paramLabel = "SET",
+      description = "For bytes: which of the mix's sums to measure, one set after another.")
+  List<String> sets = List.of("none", "heavy-prefixes", "unfiltered", "all");
+
   @Option(names = "--dir", paramLabel = "DIR", description = "Default: a new temporary one.")
   Path directory;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (generated.profile == null) {
-      generated.profile = "wide,switches=200,spread-proportional,spread-scan";
+      generated.profile =
+          subject == Subject.BYTES ? "wide" : "wide,switches=200,spread-proportional,spread-scan";
     }
     if (directory == null) {
       directory = Files.createTempDirectory("highwater-compare-");
@@ -68,7 +77,7 @@ final class CompareCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     System.err.println("starting " + workload + " in " + directory);
     if (subject == Subject.BYTES) {
-      BytesComparison comparison = new BytesComparison(workload);
+      BytesComparison comparison = new BytesComparison(workload, sets);
       BorrowedCluster.use(lab, directory, cluster -> comparison.run(cluster, epochs, out));
     } else {
       Rivals rivals = new Rivals(workload, epochs, samplesPerSecond);

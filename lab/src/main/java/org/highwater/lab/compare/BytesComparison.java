@@ -24,21 +24,28 @@ public final class BytesComparison {
   private final TunedSampling sampling;
   private final Workload workload;
 
-  /** Counts an epoch on all cores, so is best made before the cluster starts. */
-  public BytesComparison(Workload workload) {
+  /**
+   * Counts an epoch on all cores, so is best made before the cluster starts.
+   *
+   * @param wanted of the sets {@code none}, {@code heavy-prefixes}, {@code unfiltered} and {@code
+   *     all}
+   */
+  public BytesComparison(Workload workload, List<String> wanted) {
     this.workload = workload;
     sampling =
         new TunedSampling(
             workload, Pace.epoch(), StandardMix.queries(workload, StandardMix.QUERIES));
     List<Query> answerable = sampling.answerable();
-    sets.put("no query", List.of());
+    sets.put("none", List.of());
     sets.put(
-        "heavy-prefixes alone",
-        answerable.stream().filter(Examples.HEAVY_PREFIXES::equals).toList());
-    sets.put(
-        "the unfiltered sums",
-        answerable.stream().filter(q -> q.filter().equals(Filter.ALL)).toList());
-    sets.put("all sums", answerable);
+        "heavy-prefixes", answerable.stream().filter(Examples.HEAVY_PREFIXES::equals).toList());
+    sets.put("unfiltered", answerable.stream().filter(q -> q.filter().equals(Filter.ALL)).toList());
+    sets.put("all", answerable);
+    if (!sets.keySet().containsAll(wanted)) {
+      throw new IllegalArgumentException("the sets are " + String.join(", ", sets.keySet()));
+    }
+    sets.keySet().retainAll(wanted);
+    sets.entrySet().removeIf(set -> set.getValue().isEmpty() && !set.getKey().equals("none"));
   }
 
   public void run(Cluster cluster, int epochs, PrintWriter out) throws InterruptedException {
