@@ -96,6 +96,7 @@ public final class Meter {
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
     pairs.open(next, previousPairs, epochSecret, handicap, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums);
+    pairs.suspendHandicaps(previousPairs);
   }
 
   private boolean isCoarsened(int index) {
@@ -144,6 +145,7 @@ public final class Meter {
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
     reporter.observe(elapsedMs, backlogBytes);
+    pairs.observe(elapsedMs);
   }
 
   /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */
@@ -173,6 +175,7 @@ public final class Meter {
   /** Reports what is left and ends the epoch. */
   public void seal(Fidelity fidelity) {
     pairs.close();
+    pairs.noteRecords();
     sums.close();
     frames.seal(
         overflowed || !fidelity.complete()

@@ -26,6 +26,7 @@ final class PairSampler {
 
   private final PairBatch waiting = new PairBatch();
   private final BlockBuilder block = new BlockBuilder();
+  private final Probation probation = new Probation();
   private final CounterBudget budget;
   private final Totals totals;
   private final Reporter reporter;
@@ -205,6 +206,30 @@ final class PairSampler {
         report(slot, new Summary(records, 0, 0, 0, startLevels[slot]));
       }
     }
+  }
+
+  /**
+   * Takes back the handicaps that {@link #open} gave, until {@link #observe} sees them deserved.
+   */
+  void suspendHandicaps(int[] previousSlot) {
+    probation.open(levels, previousSlot);
+    for (int slot = 0; slot < slots.length; slot++) {
+      setLevel(slot, slots[slot].level());
+    }
+    startLevels = levels.clone();
+  }
+
+  void observe(int elapsedMs) {
+    if (probation.ends(elapsedMs)) {
+      for (int slot = 0; slot < slots.length; slot++) {
+        long records = totals.matchedRecords(slots[slot].filter());
+        setLevel(slot, Math.max(levels[slot], probation.levelFor(slot, records, elapsedMs)));
+      }
+    }
+  }
+
+  void noteRecords() {
+    probation.close(slot -> totals.matchedRecords(slots[slot].filter()));
   }
 
   boolean isCoarsened(int slot) {
