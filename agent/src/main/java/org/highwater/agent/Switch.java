@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.report.Events;
+import org.highwater.agent.report.IdealLink;
 import org.highwater.agent.report.Uplink;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Plan;
@@ -58,6 +59,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final SocketMeter sockets;
   private final Events events = new Events();
   private final RecordBatch batch = new RecordBatch();
+  private final IdealLink idealLink = new IdealLink();
   private final Uplink uplink;
   private final Meter meter;
   private final long incarnation;
@@ -97,7 +99,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     incarnation = random.nextLong();
     jitterMs = random.nextInt(200);
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, events);
-    meter = new Meter(uplink::enqueue, random.split(), source.maySample());
+    meter = new Meter(this::enqueue, random.split(), source.maySample());
     skipTo(Epochs.at(clock.unixMs()) + 1);
   }
 
@@ -117,7 +119,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       meter.tune(tuning);
       tuning = null;
     }
-    meter.observe(elapsedMs(), uplink.backlogBytes());
+    meter.observe(elapsedMs(), backlogBytes());
     if (!readUntil(Math.min(now + 1, closeMs), now)) {
       return 0;
     }
@@ -127,6 +129,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     reportProgress();
     return pauseUntilNextRead(closeMs - now);
+  }
+
+  private void enqueue(long ofEpoch, byte[] frame, boolean sealed) {
+    idealLink.add(frame.length, measuredUntilMs);
+    uplink.enqueue(ofEpoch, frame, sealed);
+  }
+
+  private long backlogBytes() {
+    return Math.min(uplink.backlogBytes(), idealLink.backlogBytes(measuredUntilMs));
   }
 
   private long opensAtMs() {
@@ -257,7 +268,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void seal() {
     Fidelity fidelity = source.fidelity(epoch);
-    meter.observe(Epochs.LENGTH_MS, uplink.backlogBytes());
+    meter.observe(Epochs.LENGTH_MS, backlogBytes());
     meter.seal(fidelity);
     uplink.poll();
     events.count("epochs_incomplete", fidelity.complete() ? 0 : 1);

@@ -17,6 +17,7 @@ public interface Invariant {
         new WithinBudgets(),
         new HealthySwitchesContribute(),
         new LateReportsRevised(),
+        new LateNotLost(),
         new NothingDamaged());
   }
 }
