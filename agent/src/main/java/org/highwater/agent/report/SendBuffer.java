@@ -20,7 +20,7 @@ final class SendBuffer {
   private static final int MAX_EPOCHS = 720;
 
   /** An epoch that answers lack is sent again in full, this often and this far apart. */
-  private static final int MAX_REPEATS = 3;
+  private static final int MAX_REPEATS = 6;
 
   private static final int REPEAT_AFTER_MS = 4_000;
 
@@ -31,7 +31,7 @@ final class SendBuffer {
     int acknowledged;
     private int bytes;
     private int repeats;
-    private long quietSinceMs;
+    private long quietSinceMs = Long.MAX_VALUE;
     private boolean sealed;
 
     /** Some were acknowledged by a home that then failed, perhaps with both mergers of a shard. */
@@ -105,6 +105,7 @@ final class SendBuffer {
     for (Iterator<Map.Entry<Long, Held>> all = epochs.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Long, Held> entry = all.next();
       Held held = entry.getValue();
+      held.quietSinceMs = Math.min(held.quietSinceMs, nowMs);
       long offset = entry.getKey() - news.getWindowStart();
       long bit = offset >= 0 && offset < Long.SIZE ? 1L << offset : 0;
       if (held.sealed && (offset < 0 || (news.getSettled() & bit) != 0)) {
@@ -117,6 +118,7 @@ final class SendBuffer {
       } else if ((held.orphaned || nowMs - held.quietSinceMs > REPEAT_AFTER_MS)
           && held.repeats++ < MAX_REPEATS) {
         held.orphaned = false;
+        held.quietSinceMs = nowMs;
         events.count("frames_resent", held.frames.size());
         held.sent = 0;
         held.acknowledged = 0;

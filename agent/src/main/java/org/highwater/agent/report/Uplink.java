@@ -61,6 +61,7 @@ public final class Uplink implements Connection.Listener {
   private final SendBuffer buffer;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private final List<String> configured;
+  private final long startedMs;
   private List<Route> routes = List.of();
   private Route home;
   private long homeHeardMs;
@@ -84,7 +85,8 @@ public final class Uplink implements Connection.Listener {
     buffer = new SendBuffer(events);
     configured = coordinators;
     setCoordinators(coordinators);
-    polledMs = clock.monotonicMs();
+    startedMs = clock.monotonicMs();
+    polledMs = startedMs;
     homeHeardMs = polledMs;
     excusedUntilMs = polledMs;
   }
@@ -168,10 +170,16 @@ public final class Uplink implements Connection.Listener {
     } else if (best != null
         && routes.indexOf(best) < routes.indexOf(home)
         && inFlight.isEmpty()
-        && (now - best.servingSinceMs > RETURN_AFTER_MS || home.framesSent <= 1)
-        && Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS) / 1_000 == 2) {
+        && mayReturnTo(best, now)) {
       moveTo(best, now);
     }
+  }
+
+  /** At once while the switch is starting; later only in mid-epoch, when little is at stake. */
+  private boolean mayReturnTo(Route preferred, long now) {
+    return now - startedMs < RETURN_AFTER_MS
+        || (now - preferred.servingSinceMs > RETURN_AFTER_MS
+            && Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS) / 1_000 == 2);
   }
 
   private void moveTo(Route route, long now) {

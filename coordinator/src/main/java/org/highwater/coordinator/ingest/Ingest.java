@@ -253,7 +253,7 @@ public final class Ingest implements Connection.Listener {
       throw new BadFrameException("a frame before any status");
     }
     Frame frame = Frame.fromSwitch(message, session.device, session.status.getIncarnation());
-    session.unacknowledged.add(mesh.forward(frame));
+    session.unacknowledged.add(mesh.forward(frame, frame.epoch() < settlement.firstOpenEpoch()));
   }
 
   private void takeControl(Session session, Upstream message) {
@@ -278,8 +278,11 @@ public final class Ingest implements Connection.Listener {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
-    if (news || status.getPlanBaseVersion() == session.planBaseVersion) {
-      session.planVersion = Math.max(news ? 0 : session.planVersion, status.getPlanVersion());
+    // A status may be older than the plan that was last sent, and must not undo that.
+    if (!news && status.getPlanBaseVersion() == session.planBaseVersion) {
+      session.planVersion = Math.max(session.planVersion, status.getPlanVersion());
+    } else if (news || status.getPlanBaseVersion() == catalog.plan().baseVersion()) {
+      session.planVersion = status.getPlanVersion();
       session.planBaseVersion = status.getPlanBaseVersion();
     }
     // An answer may carry the whole plan, so a switch cannot have one for every status it sends.

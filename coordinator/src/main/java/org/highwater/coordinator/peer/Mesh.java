@@ -59,6 +59,7 @@ public final class Mesh implements Connection.Listener {
   private final Counter stalls;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Map<Connection, Identity> inbound = new LinkedHashMap<>();
+  private final Acknowledgements acknowledgements = new Acknowledgements();
   private final ByteSink scratch = new ByteSink();
   private final int[] ranks = new int[Measurement.SHARDS];
 
@@ -233,14 +234,18 @@ public final class Mesh implements Connection.Listener {
     }
   }
 
-  /** Holds a frame from one of this node's switches and passes it on. Returns its number. */
-  public long forward(Frame frame) {
+  /**
+   * Holds a frame from one of this node's switches and passes it on. Returns its number.
+   *
+   * @param late if so everyone gets all of it: only whoever made an answer is sure to hold enough
+   *     to revise it, and that may have been a stand-in
+   */
+  public long forward(Frame frame, boolean late) {
     if (store.add(frame, true)) {
       frames++;
       for (Peer peer : peers.values()) {
         if (peer.reachable) {
-          long shards =
-              peer.shards | (frame.epoch() <= peer.lingerThroughEpoch ? peer.lingering : 0);
+          long shards = late ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
           forwardedBytes.increment(peer.sendFrame(frame, shards, frames, scratch));
         }
       }
@@ -248,13 +253,9 @@ public final class Mesh implements Connection.Listener {
     return frames;
   }
 
-  /** Every reachable merger holds the frames up to this number. */
+  /** Switches need not send the frames up to this number again. */
   public long acknowledged() {
-    long least = frames;
-    for (Peer peer : peers.values()) {
-      least = peer.reachable ? Math.min(least, peer.acknowledged) : least;
-    }
-    return least;
+    return acknowledgements.upTo(frames, peers.values(), clock.monotonicMs());
   }
 
   /** Whether this node is a member, and reaches a majority of the voters. */

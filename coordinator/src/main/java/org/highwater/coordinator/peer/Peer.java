@@ -131,6 +131,10 @@ final class Peer implements Connection.Listener {
     }
   }
 
+  long shardsFor(long epoch) {
+    return shards | (epoch <= lingerThroughEpoch ? lingering : 0);
+  }
+
   void sendControl(byte[] message) {
     if (open) {
       outbound.send(message);

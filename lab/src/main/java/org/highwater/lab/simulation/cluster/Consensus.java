@@ -18,6 +18,10 @@ import org.highwater.lab.simulation.world.Timeline;
  */
 public final class Consensus {
   private static final int WATCH_MS = 25;
+
+  /** A node whose round trips take longer can neither keep the lead nor win it. */
+  private static final int ELECTION_TIMEOUT_MS = 300;
+
   private static final int SHORTEST_ELECTION_MS = 250;
   private static final int LONGEST_ELECTION_MS = 800;
   private static final int LOST_REPLIES_ONE_IN = 40;
@@ -84,7 +88,8 @@ public final class Consensus {
   private boolean canLead(Host host) {
     int votes = 0;
     for (Host voter : voters) {
-      votes += talk(host, voter) ? 1 : 0;
+      int delayMs = network.way(host, voter).delayMs + network.way(voter, host).delayMs;
+      votes += talk(host, voter) && delayMs < ELECTION_TIMEOUT_MS ? 1 : 0;
     }
     return votes > voters.size() / 2;
   }

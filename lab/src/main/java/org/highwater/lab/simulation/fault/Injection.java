@@ -110,10 +110,7 @@ final class Injection {
   }
 
   private Fault pause(List<Host> hosts) {
-    for (Host host : hosts) {
-      host.pause();
-      cluster.timeline.after(lastingMs, host::resume);
-    }
+    hosts.forEach(host -> host.pause(lastingMs));
     return impairing(hosts);
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.fault.Fault;
+import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 
@@ -37,9 +38,11 @@ final class LateNotLost implements Invariant {
     long startMs = Epochs.startMs(owed.epoch());
     List<Fault> faults = run.faults.during(startMs, owed.closeMs() + Epochs.LATE_REPORT_MS);
     List<Fault> kills = faults.stream().filter(fault -> fault.kind().kills()).toList();
-    boolean keptAway = faults.stream().anyMatch(fault -> fault.endMs() > owed.closeMs() + BACK_WITHIN_MS);
+    boolean keptAway =
+        faults.stream().anyMatch(fault -> fault.endMs() > owed.closeMs() + BACK_WITHIN_MS);
     boolean alone = faults.size() == 1 && !Faults.impair(faults, device);
-    boolean overflows = run.cluster.traffic.isBusy(device.identity().switchId()) && !faults.isEmpty();
+    boolean overflows =
+        run.cluster.traffic.isBusy(device.identity().switchId()) && !faults.isEmpty();
     // It measures by the plan that it has, and cannot go back for a query that it hears of later.
     boolean uninformed =
         !run.faults.during(owed.asked().acknowledgedMs(), startMs).isEmpty()
@@ -49,7 +52,13 @@ final class LateNotLost implements Invariant {
                         arrival.from() == device
                             && arrival.epoch() == owed.epoch()
                             && arrival.planVersion() < owed.asked().planned().addedVersion());
+    // With a wrong clock, the epochs that a restart costs it are others than the true time says.
+    boolean restartedElsewhen =
+        faults.stream().anyMatch(fault -> fault.kind() == FaultKind.SKEW_SWITCH)
+            && run.faults.during(startMs - 10_000, startMs).stream()
+                .anyMatch(fault -> fault.kind().kills() && fault.impaired().contains(device));
     return overflows
+        || restartedElsewhen
         || uninformed
         || Faults.impair(kills, device)
         || (!alone && (keptAway || Faults.failures(kills) > 1));

@@ -59,19 +59,28 @@ public final class Host implements Clock, Executor {
     up = false;
     powered = !powerLoss;
     life++;
+    pauses = 0;
     heldTasks.clear();
     heldLoop = null;
   }
 
-  public void pause() {
-    pauses++;
+  /** The pause ends with the process, if that is sooner. */
+  public void pause(long forMs) {
+    int pausedIn = life;
+    if (up) {
+      pauses++;
+      timeline.after(
+          forMs,
+          () -> {
+            if (pausedIn == life && --pauses == 0) {
+              resume();
+            }
+          });
+    }
   }
 
   /** A process that wakes may look at its timers first, or at its sockets. */
-  public void resume() {
-    if (--pauses > 0) {
-      return;
-    }
+  private void resume() {
     List<Runnable> tasks = new ArrayList<>(heldTasks);
     if (heldLoop != null) {
       tasks.add(random.nextBoolean() ? 0 : tasks.size(), heldLoop);
