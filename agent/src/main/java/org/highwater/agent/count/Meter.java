@@ -75,7 +75,7 @@ public final class Meter {
       previous[next.sums.length + slot] =
           previousPairs[slot] < 0 ? -1 : lastSums + previousPairs[slot];
     }
-    int handicap = pairs.handicap();
+    int[] handicaps = pairs.handicaps();
     reporter.uplink.open(previous, this::isCoarsened, Budgets.REPORT_BYTES_PER_EPOCH);
     reporter.observe(0, 0);
 
@@ -94,7 +94,7 @@ public final class Meter {
     outlook.open(epoch, next, previousSums, plan.switches());
     totals.open(next.filters);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
-    pairs.open(next, previousPairs, epochSecret, handicap, sums.sweeps() > 0 ? sums.needed() : 0);
+    pairs.open(next, previousPairs, epochSecret, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums);
     pairs.suspendHandicaps(previousPairs);
   }

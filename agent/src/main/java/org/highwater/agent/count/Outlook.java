@@ -20,6 +20,8 @@ final class Outlook {
   /** Progress has gone round the coordinators and come back within this. */
   private static final int ROUND_TRIP_MS = 250;
 
+  final Loan loan;
+
   private final Totals own;
   private Program program;
   private long epoch;
@@ -39,6 +41,7 @@ final class Outlook {
 
   Outlook(Totals own) {
     this.own = own;
+    loan = new Loan(own);
   }
 
   /** Call before the totals are reset, as it keeps their size from the last epoch. */
@@ -53,6 +56,7 @@ final class Outlook {
         lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(program.sums[before]));
       }
     }
+    loan.open();
     guessCodes = guesses;
     atLeastCodes = new byte[slots];
     told = new long[slots];
@@ -68,6 +72,7 @@ final class Outlook {
   }
 
   void hear(Tuning tuning) {
+    loan.hear(tuning);
     heardBack |= tuning.getElapsedMs() >= firstToldMs + ROUND_TRIP_MS;
     bytesAtLeast = Math.max(bytesAtLeast, tuning.getBytesAtLeast());
     packetsAtLeast = Math.max(packetsAtLeast, tuning.getPacketsAtLeast());
@@ -99,19 +104,19 @@ final class Outlook {
         list.add(sum.id(), code, Math.min(LogScale.MAX_CODE, LogScale.floor(told[slot]) + 1));
       }
     }
-    Progress progress =
+    Progress.Builder progress =
         Progress.newBuilder()
             .setEpoch(epoch)
             .setBytes(own.bytes - toldBytes)
             .setPackets(own.packets - toldPackets)
             .setBytesSoFar(own.bytes)
             .setPacketsSoFar(own.packets)
-            .setMeasurements(list.build())
-            .build();
+            .setMeasurements(list.build());
+    loan.tell(elapsedMs, progress);
     toldBytes = own.bytes;
     toldPackets = own.packets;
     firstToldMs = Math.min(firstToldMs, elapsedMs);
-    return progress;
+    return progress.build();
   }
 
   /** The error that this switch may add to the measurement, for its strictest query. */
@@ -124,7 +129,8 @@ final class Outlook {
         Math.max(GUESS_HEADROOM * value(guessCodes[slot]), (matched - reckoned) * switches);
     double least = Double.POSITIVE_INFINITY;
     for (SumAllowance allowance : sum.allowances()) {
-      least = Math.min(least, allowance.credit(matched, own.whole(sum), expected, switches));
+      double earned = allowance.credit(matched, own.whole(sum), expected, switches);
+      least = Math.min(least, allowance.takesLoans() ? earned * loan.factor() : earned);
     }
     return least;
   }

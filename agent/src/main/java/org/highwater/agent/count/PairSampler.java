@@ -1,7 +1,9 @@
 package org.highwater.agent.count;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.plan.Program;
 import org.highwater.core.bound.PairSampling;
@@ -19,8 +21,16 @@ final class PairSampler {
   private static final int LEAST_FILTER = 256;
   private static final int FILTER_GROWTH = 4;
 
+  /** Kept from the filters for each sum, as a start from idle shows no need in advance. */
+  private static final int COUNTERS_A_SUM = 100;
+
   /** Over budget, some measurement's probability is halved for every so many more bytes. */
   private static final int BYTES_PER_HALVING = 20_000;
+
+  /** Handicaps aim at this much of the uplink, and leave the handicapped this part of their wish. */
+  private static final double HANDICAPPED_FILL = 0.85;
+
+  private static final double LEAST_PART = 0.1;
 
   final PairPicker picker = new PairPicker(this::sampled);
 
@@ -59,31 +69,45 @@ final class PairSampler {
   }
 
   /**
-   * How many levels above their plan the measurements that overran should start the next epoch, so
-   * that they fit from the start instead of being halved over and over.
+   * How many levels above its plan each measurement should start the next epoch, so that an
+   * overload fits from the start instead of being halved over and over. Of those that overran, as
+   * many as fit go back to their plan, smallest first: a coarser one is degraded by however little.
    */
-  int handicap() {
+  int[] handicaps() {
+    int[] overran =
+        IntStream.range(0, slots.length)
+            .filter(this::isCoarsened)
+            .boxed()
+            .sorted(Comparator.comparingDouble(slot -> demand[slot]))
+            .mapToInt(slot -> slot)
+            .toArray();
     double wanted = 0;
-    double others = reporter.uplink.total();
-    for (int slot = 0; slot < slots.length; slot++) {
-      if (isCoarsened(slot)) {
-        wanted += demand[slot];
-        others -= reporter.uplink.used(program.sums.length + slot);
+    double room = HANDICAPPED_FILL * Budgets.REPORT_BYTES_PER_EPOCH - reporter.uplink.total();
+    for (int slot : overran) {
+      wanted += demand[slot];
+      room += reporter.uplink.used(program.sums.length + slot);
+    }
+    int[] handicaps = new int[slots.length];
+    for (int slot : overran) {
+      if (demand[slot] <= room - LEAST_PART * (wanted - demand[slot])) {
+        room -= demand[slot];
+        wanted -= demand[slot];
+      } else {
+        double halvings = Math.log(wanted / Math.max(BYTES_PER_HALVING, room)) / Math.log(2);
+        handicaps[slot] = (int) Math.max(0, Math.ceil(halvings * PairSampling.LEVELS_PER_HALVING));
       }
     }
-    double room = Math.max(20_000, 0.9 * Budgets.REPORT_BYTES_PER_EPOCH - 1.25 * others);
-    double halvings = wanted <= room ? 0 : Math.log(wanted / room) / Math.log(2);
-    return (int) Math.ceil(halvings * PairSampling.LEVELS_PER_HALVING);
+    return handicaps;
   }
 
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  void open(Program next, int[] previousSlot, long epochSecret, int handicap, int sumsNeed) {
+  void open(Program next, int[] previousSlot, long epochSecret, int[] handicaps, int sumsNeed) {
     short[] nextLevels = new short[next.pairs.length];
     for (int slot = 0; slot < nextLevels.length; slot++) {
-      boolean overran = previousSlot[slot] >= 0 && isCoarsened(previousSlot[slot]);
-      int level = next.pairs[slot].level() + (overran ? handicap : 0);
+      int before = previousSlot[slot];
+      int level = next.pairs[slot].level() + (before >= 0 ? handicaps[before] : 0);
       nextLevels[slot] = (short) Math.min(PairSampling.MAX_LEVEL, level);
     }
     program = next;
@@ -108,7 +132,7 @@ final class PairSampler {
 
   private void sizeFilters(int sumsNeed) {
     int pool = budget.pool();
-    int forSums = Math.min(pool * 7 / 10, sumsNeed * 3 / 2);
+    int forSums = Math.min(pool * 7 / 10, Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
     filterLimit = pool - Math.max(pool / 5, forSums);
     int[] sizes = new int[filters.length];
     for (PairSlot slot : slots) {
@@ -172,12 +196,14 @@ final class PairSampler {
       return;
     }
     int worst = -1;
-    long most = late ? Long.MIN_VALUE : 0;
+    // Halving a measurement that sends little would spoil its answer and save nothing.
+    long most = BYTES_PER_HALVING / 20;
     for (int slot = 0; slot < slots.length; slot++) {
       int index = program.sums.length + slot;
       long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
-      // Of those over their claim, the one that is sending now; else the one nearest to its claim.
-      long blame = over > 0 ? Math.min(over, recentBytes[slot]) : over;
+      // Whichever is sending most now; sooner if it is over its claim, or degraded already.
+      long blame = Math.max(Math.min(over, recentBytes[slot]), late ? recentBytes[slot] / 4 : 0);
+      blame = isCoarsened(slot) ? 4L * recentBytes[slot] : blame;
       if (recentBytes[slot] > 0 && blame > most && levels[slot] < PairSampling.MAX_LEVEL) {
         most = blame;
         worst = slot;

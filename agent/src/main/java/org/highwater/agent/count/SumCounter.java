@@ -21,19 +21,23 @@ import org.highwater.wire.frame.Summary;
  *
  * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
  * spends each measurement's credit on a local threshold that is taken off all its counts (Misra and
- * Gries), so counters end up wherever keys survive that. If too many do, the largest measurements
- * are reported early, which costs uplink instead. Only when both are gone is a measurement
- * coarsened beyond its credit. At the close every count is rounded to a quantum and reported.
+ * Gries), so counters end up wherever keys survive that. If too many do, the measurements slowest
+ * to refill are reported early, which costs uplink instead. Only when both are gone is a
+ * measurement coarsened beyond its credit. At the close every count is rounded to a quantum and
+ * reported.
  */
 final class SumCounter {
   /** Sweeps leave the rest of the credit for rounding at the close. */
-  private static final double SWEEP_CREDIT = 0.75;
+  private static final double SWEEP_CREDIT = 0.9;
 
   /** A sweep must leave the table at most this full. */
   private static final double FULL_AFTER_SWEEP = 0.8;
 
   /** Credit is not wasted on a measurement that holds this few counters. */
   private static final int FEW_ENTRIES = 8;
+
+  /** Keeps measurements with a handful of entries from being reported early for no gain. */
+  private static final int SPILL_PRIOR = 200;
 
   private static final int LEAST_CLOSING_BYTES = 120_000;
   private static final long ALL = Long.MAX_VALUE / 2;
@@ -60,6 +64,9 @@ final class SumCounter {
   private long[] slack;
   private double[] variance;
   private int[] held;
+
+  /** How many of its entries sweeps have removed in this epoch. */
+  private int[] removed;
 
   /** How often the measurement's credit was doubled to keep a budget. */
   private byte[] coarsened = {};
@@ -91,6 +98,7 @@ final class SumCounter {
     slack = new long[slots.length];
     variance = new double[slots.length];
     held = new int[slots.length];
+    removed = new int[slots.length];
     coarsened = new byte[slots.length];
     steps = new long[slots.length];
 
@@ -174,10 +182,13 @@ final class SumCounter {
     int target = (int) (FULL_AFTER_SWEEP * newLimit);
     int left = Arrays.stream(survivors).sum();
     needed = Math.max(needed, left);
+    if (left > target / 2) {
+      outlook.loan.noteShortOfCounters();
+    }
     long room = Math.min(reporter.unclaimed(), reporter.timely() - LEAST_CLOSING_BYTES);
     BitSet early = new BitSet();
     while (left > target) {
-      int slot = largest(survivors, room > 0 ? unused -> 0 : counters::claim);
+      int slot = room > 0 ? slowestToRefill(survivors) : largest(survivors, counters::claim);
       if (room > 0) {
         early.set(slot);
         room -= (long) held[slot] * (slots[slot].key().bytes(false) + 2) / 2;
@@ -198,6 +209,7 @@ final class SumCounter {
     }
     for (int slot = 0; slot < slots.length; slot++) {
       slack[slot] += early.get(slot) ? 0 : steps[slot];
+      removed[slot] += held[slot] - survivors[slot];
       counters.raiseTo(slot, survivors[slot]);
     }
     held = survivors;
@@ -216,6 +228,20 @@ final class SumCounter {
     v4.countAbove(steps, survivors);
     v6.countAbove(steps, survivors);
     return survivors;
+  }
+
+  /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
+  private int slowestToRefill(int[] survivors) {
+    int best = -1;
+    double most = 0;
+    for (int slot = 0; slot < survivors.length; slot++) {
+      double staying = survivors[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
+      if (staying > most) {
+        most = staying;
+        best = slot;
+      }
+    }
+    return best;
   }
 
   /** The slot with some amount that is furthest above its claim. */
@@ -269,9 +295,7 @@ final class SumCounter {
       steps[slot] = held[slot] > 0 ? quantum(slot, 1) : 0;
     }
     fitClosingReports(Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
-    if (sweeps == 0) {
-      needed = Math.min(size(), (int) (FULL_AFTER_SWEEP * limit));
-    }
+
     roundAndReport(steps, true);
     budget.holdEntries(0);
   }

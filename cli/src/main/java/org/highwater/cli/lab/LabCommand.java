@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       ChaosCommand.class,
       CheckCommand.class,
       SimCommand.class,
+      SimulateCommand.class,
       BenchCommand.class,
       CompareCommand.class,
     })

@@ -15,7 +15,7 @@ import org.highwater.core.query.Query;
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
 public final class Assessor {
   /** An offer leaves some room, so that it still fits after the next epoch's sample. */
-  private static final double OFFERED_PART = 0.8;
+  private static final double OFFERED_PART = 0.9;
 
   private final AdmissionSettings settings;
   private final CostModel model = new CostModel();

@@ -27,7 +27,7 @@ final class BlindEnvelope {
   private static final int VALUE_BYTES = 9;
 
   /** The part of a measurement's credit that is sure to go to its local threshold. */
-  private static final double SWEEP_PART = 0.75;
+  private static final double SWEEP_PART = 0.9;
 
   private BlindEnvelope() {}
 

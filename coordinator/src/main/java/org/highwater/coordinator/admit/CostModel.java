@@ -3,6 +3,7 @@ package org.highwater.coordinator.admit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.Lending;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
 import org.highwater.core.plan.Budgets;
@@ -24,10 +25,20 @@ final class CostModel {
   static final int SUMMARY_BYTES = 10;
 
   /** A sweep spends this much of a measurement's credit, and the close the rest. */
-  private static final double SWEEP_PART = 0.75;
+  private static final double SWEEP_PART = 0.9;
 
-  /** The part of the keys below the local threshold that a sweep finds still above it. */
-  private static final double TAIL_PART = 0.15;
+  /**
+   * With a local threshold of one {@code n}th of the traffic, a table that is swept all the time
+   * holds the keys of {@code n} draws, light ones included. Sweeping only when full leaves fewer,
+   * and one switch sees fewer keys than a sample of all. Fitted to the lab's traffic.
+   */
+  private static final double HELD_PART = 0.5;
+
+  /** Of the light keys in the table, this part outlasts the rounding at the close. */
+  private static final double TAIL_PART = 0.1;
+
+  /** What is left of sampled pairs' bytes after sorting and packing, with some resends. */
+  private static final double PACKED_PART = 0.75;
 
   private static final double COUNT_BYTES = 1.3;
   private static final double FILTER_BITS_A_PAIR = 10.5;
@@ -87,6 +98,8 @@ final class CostModel {
     double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
     double price = allowance.variancePrice(allowance.thresholdAtLeast(total, wholeTotal));
     double reportBytes = matching.keyBytes + COUNT_BYTES;
+    Survey survey = matching.survey;
+    Lending lending = allowance.takesLoans() ? survey.lending(wholeGrowth) : Lending.NONE;
     for (int at = 0; at < matching.mass.length; at++) {
       double mass = matching.mass[at] * growth;
       if (mass <= 0) {
@@ -94,17 +107,18 @@ final class CostModel {
       }
       double records = matching.draws[at] * growth;
       double whole = Math.max(mass, matching.whole[at] * wholeGrowth);
-      double credit = allowance.credit(mass, whole, total, enrolled);
-      double present = matching.keys.keysIn(records);
-      double swept = SumAllowance.slackFor(SWEEP_PART * credit) / mass;
-      double survivors =
-          matching.keys.keysAbove(swept) + TAIL_PART * matching.keys.keysIn(1 / swept);
-      double rest = (1 - SWEEP_PART) * credit;
+      double earned = allowance.credit(mass, whole, total, enrolled);
+      double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
+      // A lender may fill its table too, but reporting early costs its idle uplink little.
+      double swept = SumAllowance.slackFor(SWEEP_PART * earned * lending.borrowerGets());
+      load.counters[at] = Math.min(present, HELD_PART * matching.keys.keysIn(mass / swept));
+      boolean lends = survey.records[at] * wholeGrowth < Lending.LIGHT_RECORDS;
       double quantum =
-          Math.max(SumAllowance.slackFor(rest), SumAllowance.randomQuantum(rest, price));
-      load.counters[at] = Math.min(present, survivors);
-      double reports =
-          Math.min(present, matching.keys.keysIn(mass / Math.max(quantum, swept * mass)));
+          SumAllowance.randomQuantum(earned * (lends ? lending.lenderKeeps() : 1), price);
+      double rounded = Math.min(present, matching.keys.keysIn(mass / quantum));
+      // A busy switch has swept away its light keys by the close.
+      double heavy = matching.keys.keysAbove(swept / mass) + TAIL_PART * load.counters[at];
+      double reports = lends ? rounded : Math.min(rounded, heavy);
       load.closingBytes[at] = reports * reportBytes + SUMMARY_BYTES * Math.min(1, records);
       load.uplinkBytes[at] = load.closingBytes[at];
       load.mergeReports += reports + Math.min(1, records);
@@ -115,7 +129,7 @@ final class CostModel {
     PairSampling sampling = PairSampling.neededBy(query);
     int level = level(query, sampling);
     double sampled = sampling.probability(level) * growth;
-    double reportBytes = matching.keyBytes + sampling.couponBytes(level);
+    double reportBytes = PACKED_PART * (matching.keyBytes + sampling.couponBytes(level));
     double countersEach = sampling == PairSampling.EXACT ? 1 : FILTER_BITS_A_PAIR / Long.SIZE;
     for (int at = 0; at < matching.mass.length; at++) {
       double reports = matching.mass[at] * sampled;

@@ -63,7 +63,7 @@ final class Fit {
     for (Budget budget : Budget.COSTED) {
       for (int place = 0; place < added.places(budget); place++) {
         double needed = added.at(budget, place);
-        double free = Math.max(0, limits.of(budget) - standing.held.at(budget, place));
+        double free = free(budget, place);
         // Less than one counter, byte or key is rounding, or a shared measurement's nothing.
         if (needed >= 1 && needed > worstRatio * usable * Math.max(free, 0.5)) {
           worstRatio = needed / (usable * Math.max(free, 0.5));
@@ -76,12 +76,29 @@ final class Fit {
 
   /** The least room at any place once this query is in. */
   Cost roomLeft() {
-    Load after = standing.held.copy().add(added, 1);
-    long[] room = after.highest().toArray();
+    long[] room = new long[Budget.COSTED.size()];
     for (Budget budget : Budget.COSTED) {
-      room[budget.ordinal()] = Math.max(0, limits.of(budget) - room[budget.ordinal()]);
+      double least = Double.POSITIVE_INFINITY;
+      for (int place = 0; place < added.places(budget); place++) {
+        least = Math.min(least, free(budget, place) - added.at(budget, place));
+      }
+      room[budget.ordinal()] = (long) Math.max(0, least);
     }
     return Cost.of(room);
+  }
+
+  /**
+   * If traffic has taken distinct counts past their part, a switch coarsens the largest of them and
+   * not the sums, so the excess is not held against a new sum.
+   */
+  private double free(Budget budget, int place) {
+    double free = limits.of(budget) - standing.held.at(budget, place);
+    double freeForPairs = limits.ofDistinct(budget) - standing.pairs.at(budget, place);
+    return Math.max(
+        0,
+        query.measure().isDistinct()
+            ? Math.min(free, freeForPairs)
+            : free - Math.min(0, freeForPairs));
   }
 
   /** What would rule the query out even if it were the only one. */
@@ -141,7 +158,8 @@ final class Fit {
         "It needs %,.0f "
             + bare.budget.unit()
             + bare.sentence
-            + String.format(Locale.ROOT, ", and %%,.0f of %,d are free.", limits.of(bare.budget)));
+            + String.format(
+                Locale.ROOT, ", and %%,.0f of %,d are free for it.", limits.of(bare.budget)));
   }
 
   @SuppressWarnings("AnnotateFormatMethod")

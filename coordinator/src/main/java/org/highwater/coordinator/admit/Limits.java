@@ -5,8 +5,8 @@ import org.highwater.core.time.Epochs;
 
 /** How much of each budget may be reserved. */
 record Limits(long mergeReportsPerSecond, int coordinators) {
-  /** A switch's counters less those of its census. */
-  static final int COUNTERS = Budgets.COUNTERS - 1_600;
+  /** A switch's counters less those of its census, and of pairs that wait to be packed. */
+  static final int COUNTERS = Budgets.COUNTERS - 3_700;
 
   /** What is left of them when the plan is as large as it may be. */
   static final int SPARE_COUNTERS = COUNTERS / 2;
@@ -32,6 +32,14 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
       case PLAN_ENTRIES -> PLAN_ENTRIES;
       case ACCURACY -> 0;
     };
+  }
+
+  /**
+   * How much distinct counts may hold together. A few of them could take everything, and lock out
+   * hundreds of sums that cost next to nothing.
+   */
+  double ofDistinct(Budget budget) {
+    return of(budget) * (budget == Budget.UPLINK ? 0.85 : budget == Budget.COUNTERS ? 0.45 : 1);
   }
 
   /** With one coordinator down, the others must still merge every shard twice. */

@@ -11,6 +11,8 @@ import org.highwater.core.query.Measure;
 
 /** The surveyed traffic as one measurement would see it. Arrays are indexed as the survey's. */
 final class Matching {
+  final Survey survey;
+
   /** Whether any sampled row passes the filter. */
   final boolean seen;
 
@@ -33,7 +35,11 @@ final class Matching {
   final Diversity keys;
   final double keyBytes;
 
+  /** What a switch's keys cannot outnumber: its address pairs or its flows. */
+  private final double[] distinctAt;
+
   Matching(Survey survey, Measurement measurement) {
+    this.survey = survey;
     boolean distinct = measurement.measure().isDistinct();
     boolean unfiltered = measurement.filter().equals(Filter.ALL);
     Sample sample = distinct ? survey.flowSample : survey.recordSample;
@@ -45,6 +51,7 @@ final class Matching {
     KeyShape key = new KeyShape(measurement.key());
     keys = new Diversity(sample, rows, key, v6Share);
     keyBytes = key.bytes(v6Share);
+    distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
     if (distinct) {
       whole = null;
       KeyShape pair =
@@ -71,6 +78,14 @@ final class Matching {
     wholeTotal = wholeSum;
     busiest = most;
     flows = flowSum;
+  }
+
+  /**
+   * A flow's records repeat its key, which a few rows a switch cannot show. The floor is for
+   * filters that pick short flows out of long ones.
+   */
+  double keysARecord(int at) {
+    return Math.max(0.2, distinctAt[at] / Math.max(1, survey.records[at]));
   }
 
   Envelope times(double growth) {

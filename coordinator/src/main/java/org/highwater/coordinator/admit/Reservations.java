@@ -27,6 +27,9 @@ final class Reservations {
   /** With the model's known error taken out. */
   final Load held;
 
+  /** The part of it that distinct counts hold. */
+  final Load pairs;
+
   private final CostModel model;
   private final Matchings matchings;
   private final Map<Long, List<PlannedQuery>> byMeasurement;
@@ -41,7 +44,9 @@ final class Reservations {
       Plan plan,
       Map<Long, List<PlannedQuery>> byMeasurement,
       Load modelled,
+      Load pairs,
       Load error) {
+    this.pairs = pairs;
     this.model = model;
     this.matchings = matchings;
     this.survey = matchings.survey;
@@ -58,31 +63,38 @@ final class Reservations {
   static Reservations of(CostModel model, Survey survey, Plan plan) {
     Matchings matchings = new Matchings(survey);
     Load none = new Load(survey.switches());
-    Reservations empty = new Reservations(model, matchings, plan, Map.of(), none, none);
+    Reservations empty = new Reservations(model, matchings, plan, Map.of(), none, none, none);
     Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
     Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(survey.epoch));
     Load modelled = none.copy();
+    Load pairs = none.copy();
     Load expected = none.copy();
     for (long id : union(standing, ran)) {
-      modelled.add(empty.load(standing.getOrDefault(id, List.of()), true), 1);
+      List<PlannedQuery> sharing = standing.getOrDefault(id, List.of());
+      Load load = empty.load(sharing, true);
+      modelled.add(load, 1);
+      pairs.add(load, isDistinct(sharing) ? 1 : 0);
       expected.add(empty.load(ran.getOrDefault(id, List.of()), false), 1);
     }
-    return new Reservations(model, matchings, plan, standing, modelled, error(survey, expected));
+    return new Reservations(
+        model, matchings, plan, standing, modelled, pairs, error(survey, expected));
   }
 
   /** The same survey with another plan. Costs only the measurements that differ. */
   Reservations with(Plan other) {
     Map<Long, List<PlannedQuery>> standing = group(other, Reservations::isStanding);
     Load changed = modelled.copy();
+    Load changedPairs = pairs.copy();
     for (long id : union(standing, byMeasurement)) {
       List<PlannedQuery> before = byMeasurement.getOrDefault(id, List.of());
       List<PlannedQuery> after = standing.getOrDefault(id, List.of());
       if (!before.equals(after) || other.switches() != plan.switches()) {
-        changed.add(load(before, true), -1);
-        changed.add(load(after, true, other.switches()), 1);
+        Load change = load(after, true, other.switches()).add(load(before, true), -1);
+        changed.add(change, 1);
+        changedPairs.add(change, isDistinct(before) || isDistinct(after) ? 1 : 0);
       }
     }
-    return new Reservations(model, matchings, other, standing, changed, error);
+    return new Reservations(model, matchings, other, standing, changed, changedPairs, error);
   }
 
   int queries() {
@@ -124,8 +136,9 @@ final class Reservations {
       if (census == null || census.epoch() < survey.epoch - 1) {
         continue;
       }
-      // Counters that were lent save uplink and hide need, so they only ever prove the model low.
-      error.counters[at] = Math.max(0, census.countersNeeded() - expected.at(Budget.COUNTERS, at));
+      // A table fills whatever it is lent, so only a switch that had to coarsen proves a need.
+      double counters = census.countersNeeded() - expected.at(Budget.COUNTERS, at);
+      error.counters[at] = census.throttled() > 0 ? Math.max(0, counters) : 0;
       double uplink = census.reportBytes() - expected.uplinkBytes[at];
       boolean typical = census.throttled() == 0 && census.records() > 0.8 * survey.records[at];
       error.uplinkBytes[at] = uplink > 0 ? uplink * survey.growth : typical ? uplink : 0;
@@ -137,6 +150,10 @@ final class Reservations {
     for (int at = 0; at < amounts.length; at++) {
       amounts[at] = Math.max(LEAST_PART * amounts[at], amounts[at] + errors[at]);
     }
+  }
+
+  private static boolean isDistinct(List<PlannedQuery> sharing) {
+    return !sharing.isEmpty() && sharing.get(0).query().measure().isDistinct();
   }
 
   private static boolean isStanding(PlannedQuery query) {

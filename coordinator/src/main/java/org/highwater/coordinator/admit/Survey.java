@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.highwater.coordinator.admit.AdmissionSettings.ExpectedLoad;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.Lending;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.time.Epochs;
@@ -82,6 +83,18 @@ final class Survey {
 
   boolean isIdle() {
     return switches() == 0;
+  }
+
+  /** The terms that switches would come to, if every busy one were short of counters. */
+  Lending lending(double times) {
+    double light = 0;
+    double busy = 0;
+    for (int at = 0; at < switches(); at++) {
+      boolean lends = records[at] * times < Lending.LIGHT_RECORDS;
+      light += lends ? bytes[at] : 0;
+      busy += lends ? 0 : bytes[at];
+    }
+    return Lending.between(light, busy);
   }
 
   /** The id of a switch; -1 if it stands for expected traffic. */

@@ -66,7 +66,10 @@ final class Roster implements Fleet {
       List<Heard> kept =
           new ArrayList<>(
               earlier.subList(Math.max(0, earlier.size() - CENSUS_EPOCHS + 1), earlier.size()));
-      kept.add(new Heard(census.toBuilder().clearSample().build(), CensusCodec.decode(census)));
+      kept.add(
+          new Heard(
+              census.toBuilder().clearSample().clearFlowSample().build(),
+              CensusCodec.decode(census)));
       censuses.put(census.getDevice(), kept);
     }
   }

@@ -27,6 +27,9 @@ public final class Tuner {
   /** Early in an epoch, traffic is scaled up to a guess as if this much of it had passed. */
   private static final int LEAST_ELAPSED_MS = 250;
 
+  /** By then even light switches have told their first progress. */
+  private static final int ALL_TOLD_MS = 900;
+
   /** One quantity: its sum over some switches, and the largest switch's part. */
   private static final class Volume {
     long sum;
@@ -48,7 +51,12 @@ public final class Tuner {
     final Volume packets = new Volume();
     final Long2ObjectAVLTreeMap<Volume> measurements = new Long2ObjectAVLTreeMap<>();
 
+    long lightBytes;
+    long shortBytes;
+
     void add(Progress progress) {
+      lightBytes += progress.getLightBytes();
+      shortBytes += progress.getShortBytes();
       bytes.add(progress.getBytes(), progress.getBytesSoFar());
       packets.add(progress.getPackets(), progress.getPacketsSoFar());
       VolumeList.read(
@@ -102,6 +110,8 @@ public final class Tuner {
         .setPackets(volumes.packets.sum)
         .setBytesSoFar(volumes.bytes.largest)
         .setPacketsSoFar(volumes.packets.largest)
+        .setLightBytes(volumes.lightBytes)
+        .setShortBytes(volumes.shortBytes)
         .setMeasurements(list.build())
         .build();
   }
@@ -132,9 +142,12 @@ public final class Tuner {
           long guess = Math.max(volume.guess, last == null ? 0 : last.sum);
           list.add(id, LogScale.floor(volume.atLeast()), LogScale.floor(guess) + 1);
         });
+    Volumes lending = elapsedMs < ALL_TOLD_MS ? lastEpoch : network;
     return Tuning.newBuilder()
         .setEpoch(epoch)
         .setElapsedMs(elapsedMs)
+        .setLightBytes(lending.lightBytes)
+        .setShortBytes(lending.shortBytes)
         .setBytesAtLeast(network.bytes.atLeast())
         .setPacketsAtLeast(network.packets.atLeast())
         .setMeasurements(list.build())

@@ -13,12 +13,14 @@ import org.highwater.core.query.Threshold;
  * which adds up to the whole wherever the traffic enters, and spends it on slack or on random
  * rounding, whichever buys more. Only the price of rounding and the gate depend on the network's
  * traffic, and only through a lower bound on this epoch's threshold, so no forecast can be wrong.
+ *
+ * <p>Not final, so that the lab can run switches on other ways of dealing out the error.
  */
-public final class SumAllowance {
-  /** Parts of the allowed error. With the tail's part they leave 6% spare. */
-  private static final double CREDIT_PART = 0.55;
+public class SumAllowance {
+  /** Parts of the allowed error. With the tail's part they leave 5% spare. */
+  private static final double CREDIT_PART = 0.67;
 
-  private static final double GATE_PART = 0.09;
+  private static final double GATE_PART = 0.08;
 
   /** Of an absolute threshold's credit, this much is dealt evenly and the rest by traffic. */
   private static final double EVEN_PART = 0.15;
@@ -66,6 +68,11 @@ public final class SumAllowance {
       ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
     }
     return CREDIT_PART * epsilon * ownPart;
+  }
+
+  /** Whether {@link Lending} applies to its credit. */
+  public boolean takesLoans() {
+    return threshold.basis() != Threshold.Basis.MATCHED;
   }
 
   /** The credit that one unit of variance costs. Infinite while the threshold may be 0. */

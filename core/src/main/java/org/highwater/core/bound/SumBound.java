@@ -12,7 +12,7 @@ package org.highwater.core.bound;
  */
 public final class SumBound implements Bound {
   /** The central tilt spends this much of the allowed error on {@code L/θ}. */
-  static final double TAIL_PART = 0.30;
+  static final double TAIL_PART = 0.20;
 
   /** Looser requests are served at this, which keeps the lower end of the band away from 0. */
   static final double LOOSEST_EPSILON = 0.5;

@@ -1,0 +1,84 @@
+package org.highwater.agent.count;
+
+import org.highwater.core.bound.Lending;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/** This switch's side of {@link Lending}: whether it lends or borrows, and how much so far. */
+final class Loan {
+  /** A forecast from less of the epoch than this would be mostly noise. */
+  private static final int LEAST_ELAPSED_MS = 50;
+
+  private final Totals own;
+  private Lending terms = Lending.NONE;
+  private boolean light;
+  private boolean wasShort;
+  private boolean isShort;
+  private long toldLight;
+  private long toldShort;
+
+  /** Its bytes up to {@link #settledBytes}, each times the factor that held when it came. */
+  private double weightedBytes;
+
+  private long settledBytes;
+
+  Loan(Totals own) {
+    this.own = own;
+  }
+
+  /** Call before the totals are reset. */
+  void open() {
+    light = own.records < Lending.LIGHT_RECORDS;
+    wasShort = isShort;
+    isShort = false;
+    toldLight = 0;
+    toldShort = 0;
+    weightedBytes = 0;
+    settledBytes = 0;
+  }
+
+  void noteShortOfCounters() {
+    settle();
+    isShort = true;
+  }
+
+  void hear(Tuning tuning) {
+    settle();
+    terms = Lending.between(tuning.getLightBytes(), tuning.getShortBytes());
+  }
+
+  /** Adds how its forecast for the epoch has changed since it last told. */
+  void tell(int elapsedMs, Progress.Builder progress) {
+    settle();
+    double scale = (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
+    light = own.records * scale < Lending.LIGHT_RECORDS;
+    long forecast = (long) (own.bytes * scale);
+    long asLight = light ? forecast : 0;
+    long asShort = borrows() ? forecast : 0;
+    progress.setLightBytes(asLight - toldLight).setShortBytes(asShort - toldShort);
+    toldLight = asLight;
+    toldShort = asShort;
+  }
+
+  /**
+   * What its credit is multiplied by. A borrower's is the mean over its traffic so far, since
+   * credit that fell back would stall the sweeps.
+   */
+  double factor() {
+    if (light) {
+      return terms.lenderKeeps();
+    }
+    settle();
+    return own.bytes > 0 ? weightedBytes / own.bytes : 1;
+  }
+
+  private boolean borrows() {
+    return !light && (isShort || wasShort);
+  }
+
+  private void settle() {
+    weightedBytes += (own.bytes - settledBytes) * (borrows() ? terms.borrowerGets() : 1);
+    settledBytes = own.bytes;
+  }
+}

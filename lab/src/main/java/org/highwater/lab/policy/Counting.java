@@ -1,0 +1,28 @@
+package org.highwater.lab.policy;
+
+import org.highwater.agent.plan.Program;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Plan;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/** What turns one switch's records into frames: the product's meter, or a rival to it. */
+interface Counting {
+  void open(long epoch, Plan plan, Program program);
+
+  void measure(RecordBatch batch, int from, int to);
+
+  default void observe(int elapsedMs, long backlogBytes) {}
+
+  default void tune(Tuning tuning) {}
+
+  /** Null if there is nothing to tell. */
+  default Progress progress(int elapsedMs) {
+    return null;
+  }
+
+  default void flush() {}
+
+  Census.Builder seal();
+}

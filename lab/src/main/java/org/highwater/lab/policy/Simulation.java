@@ -1,0 +1,273 @@
+package org.highwater.lab.policy;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.coordinator.admit.AdmissionSettings;
+import org.highwater.coordinator.admit.Assessor;
+import org.highwater.coordinator.admit.Capacity;
+import org.highwater.coordinator.admit.Verdict;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.catalog.Member;
+import org.highwater.coordinator.merge.Answers;
+import org.highwater.coordinator.merge.EpochReports;
+import org.highwater.coordinator.merge.ShardMerge;
+import org.highwater.coordinator.tune.Tuner;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.oracle.Oracle.Claim;
+import org.highwater.lab.traffic.Profile;
+import org.highwater.lab.traffic.Workload;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * A whole network in virtual time, under one policy: the product's admission, meters, tuner and
+ * mergers, with no sockets, log or failures between them. Works on all threads of the common pool,
+ * and gives the same result for the same seed.
+ */
+public final class Simulation {
+  private static final int CENSUS_EPOCHS = 3;
+
+  private final Workload workload;
+  private final Policy policy;
+  private final Assessor assessor;
+  private final Tuner tuner = new Tuner();
+  private final List<VirtualSwitch> switches = new ArrayList<>();
+  private final List<PlannedQuery> queries = new ArrayList<>();
+  private final Deque<List<SwitchCensus>> census = new ArrayDeque<>();
+  private final Map<Long, Double> lastThresholds = new HashMap<>();
+  private final Map<Long, Integer> levels = new HashMap<>();
+  private final DeviceSet enrolled;
+  private final List<Member> members;
+  private final long secret;
+  private long version = 1;
+  private long epoch;
+  private boolean studied;
+  private double localPart;
+
+  public Simulation(Workload workload, Policy policy, double headroom) {
+    this.workload = workload;
+    this.policy = policy;
+    assessor = new Assessor(AdmissionSettings.withHeadroom(headroom));
+    SplittableRandom random = new SplittableRandom(~workload.seed());
+    secret = random.nextLong();
+    for (int id = 0; id < workload.switches(); id++) {
+      switches.add(new VirtualSwitch(id, policy, random.split()));
+    }
+    enrolled = DeviceSet.parse("0-" + (workload.switches() - 1));
+    members =
+        IntStream.range(0, workload.profile() == Profile.KESTREL ? 5 : 3)
+            .mapToObj(index -> new Member("coordinator-" + index, "", "", "", "", true))
+            .toList();
+  }
+
+  /** The epoch that runs next. */
+  public long epoch() {
+    return epoch;
+  }
+
+  public Verdict assess(Query query) {
+    return studied().assess(query, catalog());
+  }
+
+  /** Assesses the query, and adds it to the plan if it fits. */
+  public Verdict submit(Query query) {
+    Verdict verdict = assess(query);
+    if (verdict instanceof Verdict.Admitted) {
+      install(query, verdict.envelope());
+    }
+    return verdict;
+  }
+
+  /** Adds a query whether it fits or not. */
+  public void install(Query query, Envelope envelope) {
+    Plan sharedWith = policy == Policy.NO_SHARING ? Plan.NONE : catalog().plan();
+    long number = version++;
+    Measurement measurement = Planner.measurementFor(query, number, sharedWith);
+    queries.add(
+        new PlannedQuery(
+            number, query, measurement, envelope, epoch, PlannedQuery.STANDING, version, version));
+  }
+
+  /** Takes effect from the next epoch. */
+  public void cancel(Query query) {
+    version++;
+    queries.replaceAll(
+        was ->
+            was.query().equals(query) && was.lastEpoch() == PlannedQuery.STANDING
+                ? new PlannedQuery(
+                    was.number(),
+                    query,
+                    was.measurement(),
+                    was.envelope(),
+                    was.firstEpoch(),
+                    epoch - 1,
+                    was.addedVersion(),
+                    version)
+                : was);
+  }
+
+  /**
+   * For fixed thresholds: sets each to this part of the query's, whatever that does to the bound.
+   */
+  void fixLocalThresholdsAt(double part) {
+    localPart = part;
+  }
+
+  public Capacity capacity() {
+    return studied().capacity(catalog());
+  }
+
+  public Outcome run() {
+    Plan plan = catalog().plan();
+    List<PlannedQuery> active = plan.activeIn(epoch);
+    Program program = compile(active);
+    atEverySwitch(each -> each.open(workload, epoch, plan, program));
+    tuner.setPlan(plan);
+    Tuning heard = null;
+    Tuning sent = tuner.tuning(Epochs.startMs(epoch));
+    for (int ms = VirtualSwitch.STEP_MS; ms <= Epochs.LENGTH_MS; ms += VirtualSwitch.STEP_MS) {
+      int elapsedMs = ms;
+      Tuning tuning = policy.heard(heard);
+      atEverySwitch(each -> each.step(elapsedMs, tuning));
+      switches.stream()
+          .filter(each -> each.progress != null)
+          .forEach(each -> tuner.hearSwitch(each.progress));
+      // A step goes by between a switch's telling and the fleet's hearing.
+      heard = sent;
+      sent = tuner.tuning(Epochs.startMs(epoch) + Math.min(ms, Epochs.LENGTH_MS - 1));
+    }
+    Outcome outcome = merge(active);
+    outcome
+        .claims()
+        .forEach(claim -> lastThresholds.put(claim.answer().query(), claim.answer().threshold()));
+    census.addLast(outcome.census());
+    if (census.size() > CENSUS_EPOCHS) {
+      census.removeFirst();
+    }
+    studied = false;
+    epoch++;
+    queries.removeIf(query -> query.lastEpoch() < epoch - CENSUS_EPOCHS);
+    return outcome;
+  }
+
+  private Assessor studied() {
+    if (!studied) {
+      studied = true;
+      assessor.study(census.stream().flatMap(List::stream).toList(), catalog());
+    }
+    return assessor;
+  }
+
+  private Catalog catalog() {
+    Plan plan = new Plan(version, 1, 0, secret, switches.size(), queries);
+    return new Catalog(plan, enrolled, members, Set.of());
+  }
+
+  private Program compile(List<PlannedQuery> active) {
+    Program program = new Program(active, this::level);
+    if (policy != Policy.OURS) {
+      for (SumSlot slot : program.sums) {
+        int index = 0;
+        for (PlannedQuery planned : active) {
+          if (planned.measurement().id() == slot.id()) {
+            double fixed =
+                planned.query().threshold().isShare() ? 0 : planned.query().threshold().value();
+            double last = lastThresholds.getOrDefault(planned.number(), fixed);
+            slot.allowances()[index++] = new RivalAllowance(policy, planned, last, localPart);
+          }
+        }
+      }
+    }
+    return program;
+  }
+
+  private int level(PlannedQuery planned) {
+    PairSampling sampling = PairSampling.of(planned.measurement().exactPairs());
+    return policy == Policy.EXACT
+        ? 0
+        : levels.computeIfAbsent(
+            planned.number(), unused -> DistinctBound.levelFor(planned.query(), sampling));
+  }
+
+  /** Switches differ a hundredfold in work, so threads take them one at a time. */
+  private void atEverySwitch(Consumer<VirtualSwitch> action) {
+    AtomicInteger next = new AtomicInteger();
+    IntStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(
+            unused -> {
+              for (int id; (id = next.getAndIncrement()) < switches.size(); ) {
+                action.accept(switches.get(id));
+              }
+            });
+  }
+
+  private Outcome merge(List<PlannedQuery> active) {
+    EpochReports reports = new EpochReports();
+    switches.forEach(each -> each.frames.forEach(frame -> reports.add(frame, true)));
+    Answers answers = new Answers(epoch, catalog(), () -> 0);
+    LongAdder read = new LongAdder();
+    List<Claim> claims =
+        IntStream.range(0, Measurement.SHARDS)
+            .parallel()
+            .mapToObj(shard -> merge(shard, active, reports, answers, read))
+            .flatMap(List::stream)
+            .toList();
+    List<SwitchCensus> all = switches.stream().map(each -> each.census).toList();
+    if (policy == Policy.POLLING) {
+      return Polling.outcome(switches, active, claims, all);
+    }
+    long busiest =
+        switches.stream()
+            .mapToLong(each -> each.frames.stream().mapToLong(frame -> frame.size()).sum())
+            .max()
+            .orElse(0);
+    long backlog = switches.stream().mapToLong(each -> each.backlog).max().orElse(0);
+    long drainMs = backlog / VirtualSwitch.DRAIN_BYTES_PER_MS;
+    return new Outcome(claims, all, reports.bytes(), busiest, drainMs, read.sum(), 0);
+  }
+
+  private List<Claim> merge(
+      int shard, List<PlannedQuery> active, EpochReports reports, Answers answers, LongAdder read) {
+    Map<Long, Measurement> measurements = new HashMap<>();
+    Map<Long, Query> byNumber = new HashMap<>();
+    List<Answers.Wanted> wanted = new ArrayList<>();
+    for (PlannedQuery planned : active) {
+      if (planned.measurement().shard() == shard) {
+        measurements.put(planned.measurement().id(), planned.measurement());
+        byNumber.put(planned.number(), planned.query());
+        wanted.add(new Answers.Wanted(planned, 0, null));
+      }
+    }
+    ShardMerge merge = new ShardMerge(shard, measurements, Map.of(), 1, secret);
+    List<Claim> claims =
+        answers
+            .make(wanted, merge, reports.pieces(), reports.contributions(shard, enrolled))
+            .stream()
+            .map(answer -> new Claim(byNumber.get(answer.query()), answer))
+            .toList();
+    read.add(merge.reports());
+    return claims;
+  }
+}

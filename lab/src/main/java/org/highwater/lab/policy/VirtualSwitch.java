@@ -1,0 +1,124 @@
+package org.highwater.lab.policy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.plan.Program;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.traffic.Workload;
+import org.highwater.traffic.RecordSource;
+import org.highwater.wire.codec.CensusCodec;
+import org.highwater.wire.frame.Frame;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * One switch in virtual time. Its uplink loses nothing and drains at the budget's rate, and it
+ * talks to coordinators about as often as the real one does.
+ */
+final class VirtualSwitch {
+  static final int STEP_MS = 125;
+  static final int DRAIN_BYTES_PER_MS = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
+
+  private static final int BUSY_RECORDS = 40_000;
+  private static final int[] PROGRESS_MS = {625, 2_500, 4_375};
+  private static final int[] BUSY_PROGRESS_MS = {125, 375, 750, 1_375, 2_125, 3_125, 4_375};
+  private static final int[] FLUSH_MS = {2_375, 4_500};
+  private static final int TUNING_MS = 250;
+  private static final int QUIET_TUNING_MS = 750;
+
+  /** The open epoch's. */
+  final List<Frame> frames = new ArrayList<>();
+
+  /** Of the last step; null if it told nothing. */
+  Progress progress;
+
+  SwitchCensus census;
+
+  /** Bytes that have yet to leave. */
+  long backlog;
+
+  private final int id;
+  private final Counting counting;
+  private final RecordBatch batch = new RecordBatch();
+  private RecordSource source;
+  private long epoch;
+  private long records;
+  private int row;
+
+  VirtualSwitch(int id, Policy policy, SplittableRandom random) {
+    this.id = id;
+    counting =
+        policy.splitsMemoryEvenly()
+            ? new EvenSplitCounting(this::send)
+            : new OurCounting(new Meter(this::send, random, false));
+  }
+
+  private void send(long unusedEpoch, byte[] message, boolean unusedSealed) {
+    frames.add(Frame.fromSwitch(message, id, 1));
+    backlog += message.length;
+  }
+
+  void open(Workload workload, long newEpoch, Plan plan, Program program) {
+    epoch = newEpoch;
+    frames.clear();
+    source = workload.source(id, epoch, epoch);
+    batch.size = 0;
+    row = 0;
+    records = 0;
+    counting.open(epoch, plan, program);
+  }
+
+  /**
+   * Runs the step that ends at {@code elapsedMs}.
+   *
+   * @param tuning from the progress of earlier steps; null for none
+   */
+  void step(int elapsedMs, Tuning tuning) {
+    int startMs = elapsedMs - STEP_MS;
+    boolean closing = elapsedMs == Epochs.LENGTH_MS;
+    if (tuning != null && (closing || startMs % (isBusy() ? TUNING_MS : QUIET_TUNING_MS) == 0)) {
+      counting.tune(tuning);
+    }
+    counting.observe(startMs, backlog);
+    measureUntil(Epochs.startMs(epoch) + elapsedMs);
+    boolean tells = Arrays.binarySearch(isBusy() ? BUSY_PROGRESS_MS : PROGRESS_MS, elapsedMs) >= 0;
+    progress = tells ? counting.progress(elapsedMs) : null;
+    if (Arrays.binarySearch(FLUSH_MS, elapsedMs) >= 0) {
+      counting.flush();
+    }
+    backlog = Math.max(0, backlog - DRAIN_BYTES_PER_MS * STEP_MS);
+    if (closing) {
+      counting.observe(elapsedMs, backlog);
+      census = CensusCodec.decode(counting.seal().setDevice(id).setSamplingRate(1).build());
+    }
+  }
+
+  private boolean isBusy() {
+    return Math.max(records, census == null ? 0 : census.records()) >= BUSY_RECORDS;
+  }
+
+  private void measureUntil(long limitMs) {
+    while (true) {
+      if (row == batch.size) {
+        source.read(batch);
+        row = 0;
+      }
+      int from = row;
+      while (row < batch.size && batch.timeMs[row] < limitMs) {
+        row++;
+      }
+      if (row == from) {
+        return;
+      }
+      counting.measure(batch, from, row);
+      records += row - from;
+    }
+  }
+}

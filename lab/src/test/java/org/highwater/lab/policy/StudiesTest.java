@@ -1,0 +1,46 @@
+package org.highwater.lab.policy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.List;
+import java.util.Map;
+import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Test;
+
+/** Small forms of the studies. The oracle recounts every epoch, and a wrong answer throws. */
+class StudiesTest {
+  private final StringWriter tables = new StringWriter();
+
+  private Study study(String workload, int queries) {
+    return new Study(Workload.parse(workload), queries, 1, 2, true, new PrintWriter(tables));
+  }
+
+  @Test
+  void greedyQueriesAreRefusedBeforeAnyAnswerDegrades() {
+    AdmissionStudy.Result result =
+        new AdmissionStudy(study("kestrel,switches=4,load=0.2", 50)).run();
+    assertThat(result.refused()).as("%s", tables).isZero();
+    assertThat(result.notOk()).as("%s", tables).isZero();
+    assertThat(result.greedy()).isBetween(5, 1_000);
+    assertThat(result.greedyAgain()).isGreaterThan(result.greedy() * 2 / 3);
+  }
+
+  @Test
+  void everyPolicyIsTrueToItsBoundAndOursAnswersMost() {
+    Map<Policy, Outcome> outcomes =
+        Comparison.run(study("demo,switches=8,load=0.5", 200), List.of(Policy.values()));
+    Outcome ours = outcomes.get(Policy.OURS);
+    assertThat(ours.notOk()).as("%s", tables).isEmpty();
+    assertThat(outcomes.get(Policy.FIXED_EVEN_MEMORY).ok()).isLessThan(ours.ok());
+    assertThat(outcomes.get(Policy.EXACT).frameBytes()).isGreaterThan(2 * ours.frameBytes());
+  }
+
+  @Test
+  void spreadAttacksAreListedInTheirFirstEpoch() {
+    assertThat(new AttackStudy(study("demo,switches=40,load=0.2", 0)).run())
+        .as("%s", tables)
+        .isTrue();
+  }
+}
