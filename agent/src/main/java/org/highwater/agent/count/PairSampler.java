@@ -19,7 +19,10 @@ import org.highwater.wire.frame.Summary;
  */
 final class PairSampler {
   private static final int LEAST_FILTER = 256;
-  private static final int FILTER_GROWTH = 4;
+  private static final int FILTER_GROWTH = 16;
+
+  /** With a new measurement, a filter starts at a counter for so many of last epoch's records. */
+  private static final int RECORDS_A_COUNTER = 30;
 
   /** Kept from the filters for each sum, as a start from idle shows no need in advance. */
   private static final int COUNTERS_A_SUM = 100;
@@ -27,7 +30,9 @@ final class PairSampler {
   /** Over budget, some measurement's probability is halved for every so many more bytes. */
   private static final int BYTES_PER_HALVING = 20_000;
 
-  /** Handicaps aim at this much of the uplink, and leave the handicapped this part of their wish. */
+  /**
+   * Handicaps aim at this much of the uplink, and leave the handicapped this part of their wish.
+   */
   private static final double HANDICAPPED_FILL = 0.85;
 
   private static final double LEAST_PART = 0.1;
@@ -103,7 +108,13 @@ final class PairSampler {
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  void open(Program next, int[] previousSlot, long epochSecret, int[] handicaps, int sumsNeed) {
+  void open(
+      Program next,
+      int[] previousSlot,
+      long epochSecret,
+      int[] handicaps,
+      int sumsNeed,
+      long recordsLastEpoch) {
     short[] nextLevels = new short[next.pairs.length];
     for (int slot = 0; slot < nextLevels.length; slot++) {
       int before = previousSlot[slot];
@@ -127,17 +138,23 @@ final class PairSampler {
     salt = random.nextLong();
     reported = 0;
     sinceHalving = BYTES_PER_HALVING;
-    sizeFilters(sumsNeed);
+    sizeFilters(sumsNeed, previousSlot, recordsLastEpoch);
   }
 
-  private void sizeFilters(int sumsNeed) {
+  private void sizeFilters(int sumsNeed, int[] previousSlot, long recordsLastEpoch) {
     int pool = budget.pool();
-    int forSums = Math.min(pool * 7 / 10, Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
+    int forSums =
+        Math.min(pool * 7 / 10, Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
     filterLimit = pool - Math.max(pool / 5, forSums);
     int[] sizes = new int[filters.length];
-    for (PairSlot slot : slots) {
-      int kind = slot.sampling().ordinal();
-      sizes[kind] = LEAST_FILTER + Math.min(pool, filters[kind].countersWanted() * 3 / 2);
+    for (int slot = 0; slot < slots.length; slot++) {
+      int kind = slots[slot].sampling().ordinal();
+      // Growing later would forget everything, and resend it.
+      boolean unknown = previousSlot[slot] < 0 && slots[slot].sampling() == PairSampling.COMPACT;
+      long wanted =
+          filters[kind].countersWanted() * 3L / 2
+              + (unknown ? recordsLastEpoch / RECORDS_A_COUNTER : 0);
+      sizes[kind] = Math.max(sizes[kind], LEAST_FILTER + (int) Math.min(pool, wanted));
     }
     double scale = Math.min(1, (double) filterLimit / (sizes[0] + sizes[1] + 8));
     for (int kind = 0; kind < filters.length; kind++) {
