@@ -48,7 +48,12 @@ public final class Pacer {
   void written(long nowMs) {
     slices[Math.floorMod(slice, SLICES)] -= lastTaken;
     inWindow -= lastTaken;
-    take(lastTaken, Integer.MAX_VALUE, nowMs);
+    takeAnyway(lastTaken, nowMs);
+  }
+
+  /** For bytes that have left already. */
+  void takeAnyway(int wireBytes, long nowMs) {
+    take(wireBytes, Integer.MAX_VALUE, nowMs);
   }
 
   private boolean take(int bytes, int limit, long nowMs) {

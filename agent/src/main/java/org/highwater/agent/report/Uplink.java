@@ -65,6 +65,10 @@ public final class Uplink implements Connection.Listener {
   private List<Route> routes = List.of();
   private Route home;
   private long homeHeardMs;
+
+  /** A frame that a full socket has not taken. More behind it would all leave at once, unpaced. */
+  private int waitingBytes;
+
   private long polledMs;
   private long excusedUntilMs;
 
@@ -250,15 +254,20 @@ public final class Uplink implements Connection.Listener {
     if (home == null || !home.serving) {
       return false;
     }
+    if (waitingBytes > 0 && !home.connection.isBackedUp()) {
+      pacer.takeAnyway(waitingBytes, now);
+      waitingBytes = 0;
+    }
     long firstTimely = firstTimelyEpoch();
     boolean timelyOnly = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
     for (SendBuffer.Held held; (held = buffer.next(firstTimely, timelyOnly)) != null; ) {
       byte[] frame = held.frames.get(held.sent);
       boolean stuck = !inFlight.isEmpty() && now - inFlight.peek().sentMs() > SHUN_MS;
-      if (stuck || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
+      if (stuck || waitingBytes > 0 || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
         return true;
       }
       write(home, frame);
+      waitingBytes = home.connection.isBackedUp() ? Pacer.wireBytes(frame.length) : 0;
       inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
     }
     return false;

@@ -39,6 +39,9 @@ public record Chaos(
   private static final int STORM_EPOCHS = 4;
   private static final int EPOCHS_PER_FAULT = 6;
 
+  /** Below this many an epoch, compiling each restarted process costs more than the traffic. */
+  private static final int LIGHT_RECORDS = 1_000_000;
+
   public Chaos {
     if (coordinators < 3) {
       throw new IllegalArgumentException("faults need at least 3 coordinators");
@@ -60,6 +63,9 @@ public record Chaos(
             .switchesPerProcess(switchesPerProcess)
             .isolate(isolate)
             .progress(progress);
+    if (traffic.nominalRecords() < LIGHT_RECORDS) {
+      spec.lightLoad();
+    }
     try (Cluster cluster = Cluster.up(spec);
         Disks disks = new Disks(cluster);
         Clients clients =

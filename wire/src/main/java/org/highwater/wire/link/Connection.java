@@ -31,6 +31,11 @@ public interface Connection {
     send(message);
   }
 
+  /** Whether the socket has yet to take some of what was sent at once. */
+  default boolean isBackedUp() {
+    return false;
+  }
+
   /** Drops whatever has not been sent yet. */
   void close();
 }

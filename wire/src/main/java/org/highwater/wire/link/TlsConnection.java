@@ -44,6 +44,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private volatile Channel channel;
+  private volatile ChannelFuture lastWrite;
   private volatile boolean closed;
 
   /**
@@ -125,16 +126,23 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
+  @Override
+  public boolean isBackedUp() {
+    ChannelFuture write = lastWrite;
+    return write != null && !write.isDone();
+  }
+
   /** Messages that were sent close together share TLS records and system calls. */
   private void flush() {
     flushScheduled.set(false);
     for (byte[] message; (message = outbox.poll()) != null; ) {
-      channel.write(
-          channel
-              .alloc()
-              .heapBuffer(LENGTH_BYTES + message.length)
-              .writeInt(message.length)
-              .writeBytes(message));
+      lastWrite =
+          channel.write(
+              channel
+                  .alloc()
+                  .heapBuffer(LENGTH_BYTES + message.length)
+                  .writeInt(message.length)
+                  .writeBytes(message));
     }
     channel.flush();
     // A server cannot keep everything for a client that talks but never reads.
@@ -149,7 +157,12 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void close() {
     closed = true;
-    channel.close();
+    if (isBackedUp() && channel.eventLoop().inEventLoop() && channel.pipeline().first() != null) {
+      // From below TLS, which would first write all that it is holding back.
+      channel.pipeline().firstContext().close();
+    } else {
+      channel.close();
+    }
   }
 
   @Override
