@@ -23,6 +23,7 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
 import org.highwater.coordinator.log.link.Kind;
 
 /**
@@ -204,6 +205,16 @@ final class Appender extends LogAppenderBase {
   private CompletableFuture<byte[]> call(Kind kind, byte[] body) {
     return node.call(getFollowerId().toString(), kind, body)
         .orTimeout(REPLY_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /**
+   * A leader that steps down waits 5 s for this while it holds the server's lock, which this thread
+   * may need before it can end. Ending late is harmless: it can build no request in another term.
+   */
+  @Override
+  public CompletableFuture<LifeCycle.State> stopAsync() {
+    super.stopAsync();
+    return CompletableFuture.completedFuture(LifeCycle.State.CLOSED);
   }
 
   @Override

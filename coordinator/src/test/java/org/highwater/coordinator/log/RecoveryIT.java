@@ -42,6 +42,7 @@ class RecoveryIT {
       frozen.thaw();
       assertThat(readWhileDeposed.join().split(",")).hasSizeGreaterThanOrEqualTo(60);
       cluster.assertNothingLost();
+      assertThat(frozen.output()).doesNotContain("Failed to step down");
     }
   }
 
