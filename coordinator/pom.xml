@@ -79,6 +79,11 @@
       <version>2.0.8</version>
       <scope>test</scope>
     </dependency>
+    <!-- Native TLS where it loads; Netty falls back to the JDK's. -->
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+    </dependency>
   </dependencies>
 
   <build>
