@@ -38,17 +38,24 @@ final class AddressIndex {
     Point[] v4 = starts(constraints, false);
     v4Starts = Arrays.stream(v4).mapToLong(point -> point.low ^ Long.MIN_VALUE).toArray();
     v4Rows = table.offsetsOf(rows(constraints, false, v4));
-    for (int bucket = 0, at = 0; bucket < v4Buckets.length; bucket++) {
-      while (at + 1 < v4.length && v4Starts[at + 1] <= (long) bucket << V4_BUCKET_SHIFT) {
-        at++;
+    for (int at = 0; at < v4.length; at++) {
+      // The buckets that begin inside this interval; the last of them may run past its end.
+      long end = at + 1 < v4.length ? v4Starts[at + 1] : 1L << 32;
+      int first = bucketFrom(v4Starts[at]);
+      Arrays.fill(v4Buckets, first, bucketFrom(end), v4Rows[at]);
+      if (first < bucketFrom(end) && end % (1 << V4_BUCKET_SHIFT) != 0) {
+        v4Buckets[bucketFrom(end) - 1] = ~at;
       }
-      boolean split = at + 1 < v4.length && v4Starts[at + 1] >>> V4_BUCKET_SHIFT == bucket;
-      v4Buckets[bucket] = split ? ~at : v4Rows[at];
     }
     Point[] v6 = starts(constraints, true);
     v6Highs = Arrays.stream(v6).mapToLong(Point::high).toArray();
     v6Lows = Arrays.stream(v6).mapToLong(Point::low).toArray();
     v6Rows = table.offsetsOf(rows(constraints, true, v6));
+  }
+
+  /** The first bucket that begins at the address or after it. */
+  private static int bucketFrom(long address) {
+    return (int) (address + (1 << V4_BUCKET_SHIFT) - 1 >>> V4_BUCKET_SHIFT);
   }
 
   private static Point[] starts(List<List<Prefix>> constraints, boolean v6) {

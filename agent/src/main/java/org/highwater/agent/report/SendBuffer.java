@@ -26,7 +26,8 @@ final class SendBuffer {
 
   /** One epoch's frames. They are sent and acknowledged in order. */
   static final class Held {
-    final List<byte[]> frames = new ArrayList<>();
+    final long epoch;
+ final List<byte[]> frames = new ArrayList<>();
     int sent;
     int acknowledged;
     private int bytes;
@@ -36,6 +37,8 @@ final class SendBuffer {
 
     /** Some were acknowledged by a home that then failed, perhaps with both mergers of a shard. */
     private boolean orphaned;
+
+ Held(long epoch) { this.epoch = epoch; }
   }
 
   private final NavigableMap<Long, Held> epochs = new TreeMap<>();
@@ -57,7 +60,7 @@ final class SendBuffer {
       }
     }
     if (epoch != droppedEpoch) {
-      Held held = epochs.computeIfAbsent(epoch, unused -> new Held());
+      Held held = epochs.computeIfAbsent(epoch, Held::new);
       held.frames.add(frame);
       held.bytes += frame.length;
       held.sealed = sealed;

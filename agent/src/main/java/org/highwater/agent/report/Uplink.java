@@ -41,6 +41,17 @@ public final class Uplink implements Connection.Listener {
   /** A backlog rests this long before a close, or it would leave the pacer nothing for it. */
   private static final int SAVE_FOR_CLOSE_MS = 1_100;
 
+  /** A connection is kept this long after it was last needed, as a handshake is dear. */
+  private static final int KEEP_SPARE_MS = 30_000;
+
+  /**
+   * Each failover adds this much unrest, which wears off with time. A switch that keeps moving is not
+   * escaping a failure but an overload, which its resends would only make worse.
+   */
+  private static final int UNREST_MS = 5_000;
+
+  private static final int MOST_UNREST_MS = 2 * UNREST_MS;
+
   /** What the uplink needs from the rest of the switch. */
   public interface Owner {
     SwitchStatus.Builder status();
@@ -70,6 +81,8 @@ public final class Uplink implements Connection.Listener {
   private int waitingBytes;
 
   private long polledMs;
+ private long calmAtMs;
+ private long lateCredit;
   private long excusedUntilMs;
 
   public Uplink(
@@ -93,6 +106,7 @@ public final class Uplink implements Connection.Listener {
     polledMs = startedMs;
     homeHeardMs = polledMs;
     excusedUntilMs = polledMs;
+ calmAtMs = polledMs;
   }
 
   /** Orders them so that homes, and each home's standbys, are spread evenly over the fleet. */
@@ -141,18 +155,22 @@ public final class Uplink implements Connection.Listener {
   /** Does what is due, and says whether frames are waiting for the pacer. */
   public boolean poll() {
     long now = clock.monotonicMs();
-    if (now - polledMs > STALL_MS) {
-      events.count("stalls");
-      excusedUntilMs = now + STALL_MS;
-    }
-    polledMs = now;
+    noticeStall(now);
     chooseHome(now);
     keepConnections(now);
     return sendFrames(now);
   }
 
+  private void noticeStall(long now) {
+    if (now - polledMs > STALL_MS) {
+      events.count("stalls");
+      excusedUntilMs = now + STALL_MS;
+    }
+    polledMs = now;
+  }
+
   private void chooseHome(long now) {
-    boolean judged = now >= excusedUntilMs;
+    boolean judged = now >= excusedUntilMs && calmAtMs - now <= MOST_UNREST_MS;
     boolean unacknowledged =
         !inFlight.isEmpty() && now - inFlight.peek().sentMs() > ACKNOWLEDGE_WITHIN_MS;
     Route best = null;
@@ -165,8 +183,10 @@ public final class Uplink implements Connection.Listener {
       moveTo(best, now);
     } else if (best != null && judged && (unacknowledged || !home.isUsable(true, now))) {
       events.count("failovers");
+      calmAtMs = Math.max(calmAtMs, now) + UNREST_MS;
+      boolean blocked = !inFlight.isEmpty() && !home.isUsable(true, now);
       home.shunnedUntilMs = now + SHUN_MS;
-      if (!inFlight.isEmpty()) {
+      if (blocked) {
         // Bytes stuck in its socket must not leave later, on top of the resends.
         home.hangUp();
       }
@@ -207,7 +227,9 @@ public final class Uplink implements Connection.Listener {
   private void keepConnections(long now) {
     int working = 0;
     for (Route route : routes) {
-      if (route != home && working >= 2) {
+      if (route == home || working < 2) {
+        route.neededMs = now;
+      } else if (!route.open || now - route.neededMs > KEEP_SPARE_MS) {
         route.hangUp();
         continue;
       }
@@ -240,7 +262,8 @@ public final class Uplink implements Connection.Listener {
   }
 
   private void sendStatus(Route route, long now) {
-    SwitchStatus.Builder status = owner.status().setHome(route == home);
+    long lateBytes = buffer.unsentBytes(Long.MIN_VALUE) - backlogBytes();
+    SwitchStatus.Builder status = owner.status().setHome(route == home).setLateBytes(lateBytes);
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       write(route, bytes);
@@ -259,8 +282,8 @@ public final class Uplink implements Connection.Listener {
       waitingBytes = 0;
     }
     long firstTimely = firstTimelyEpoch();
-    boolean timelyOnly = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
-    for (SendBuffer.Held held; (held = buffer.next(firstTimely, timelyOnly)) != null; ) {
+    boolean nearClose = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
+    for (SendBuffer.Held held; (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
       byte[] frame = held.frames.get(held.sent);
       boolean stuck = !inFlight.isEmpty() && now - inFlight.peek().sentMs() > SHUN_MS;
       if (stuck || waitingBytes > 0 || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
@@ -268,6 +291,7 @@ public final class Uplink implements Connection.Listener {
       }
       write(home, frame);
       waitingBytes = home.connection.isBackedUp() ? Pacer.wireBytes(frame.length) : 0;
+ lateCredit -= held.epoch < firstTimely ? frame.length : 0;
       inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
     }
     return false;
@@ -296,7 +320,8 @@ public final class Uplink implements Connection.Listener {
       return;
     }
     long now = clock.monotonicMs();
-    Downstream news = Messages.parseControl(message, Downstream.parser());
+    noticeStall(now);
+ Downstream news = Messages.parseControl(message, Downstream.parser());
     route.servingSinceMs = route.serving ? route.servingSinceMs : now;
     route.serving = news.getServing();
     route.heard = true;
@@ -322,7 +347,8 @@ public final class Uplink implements Connection.Listener {
       InFlight done = inFlight.poll();
       done.held().acknowledged = Math.max(done.held().acknowledged, done.index() + 1);
     }
-    if (news.getWindowStart() > 0) {
+    lateCredit = Math.max(lateCredit, news.getLateCredit());
+ if (news.getWindowStart() > 0) {
       buffer.settle(news, now);
     }
     if (now - homeHeardMs > OUTAGE_MS && now >= excusedUntilMs) {

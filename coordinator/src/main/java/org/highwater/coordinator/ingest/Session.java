@@ -31,6 +31,9 @@ final class Session {
 
   long acknowledged;
 
+  /** Of its late backlog, what it has not been given credit for. */
+  long lateBytes;
+
   /** Its bytes in the current second, so that a rogue switch cannot flood the mergers. */
   long secondStartMs;
 

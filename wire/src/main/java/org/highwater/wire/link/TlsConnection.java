@@ -196,7 +196,8 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!closed && !(cause instanceof IOException)) {
+    // A reset in the middle of a record reaches us as a decoding error, and is no news.
+    if (!closed && !(cause instanceof IOException) && channel.isActive()) {
       LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), firstLine(cause));
     }
     close();
