@@ -23,7 +23,7 @@ final class Route {
   long heardMs;
   long servingSinceMs;
   long statusSentMs;
- long neededMs;
+  long neededMs;
   long retryAtMs = Long.MIN_VALUE;
   long shunnedUntilMs = Long.MIN_VALUE;
   int failures;

@@ -27,7 +27,7 @@ final class SendBuffer {
   /** One epoch's frames. They are sent and acknowledged in order. */
   static final class Held {
     final long epoch;
- final List<byte[]> frames = new ArrayList<>();
+    final List<byte[]> frames = new ArrayList<>();
     int sent;
     int acknowledged;
     private int bytes;
@@ -38,7 +38,9 @@ final class SendBuffer {
     /** Some were acknowledged by a home that then failed, perhaps with both mergers of a shard. */
     private boolean orphaned;
 
- Held(long epoch) { this.epoch = epoch; }
+    Held(long epoch) {
+      this.epoch = epoch;
+    }
   }
 
   private final NavigableMap<Long, Held> epochs = new TreeMap<>();

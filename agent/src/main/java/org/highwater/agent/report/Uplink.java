@@ -45,8 +45,8 @@ public final class Uplink implements Connection.Listener {
   private static final int KEEP_SPARE_MS = 30_000;
 
   /**
-   * Each failover adds this much unrest, which wears off with time. A switch that keeps moving is not
-   * escaping a failure but an overload, which its resends would only make worse.
+   * Each failover adds this much unrest, which wears off with time. A switch that keeps moving is
+   * not escaping a failure but an overload, which its resends would only make worse.
    */
   private static final int UNREST_MS = 5_000;
 
@@ -81,8 +81,8 @@ public final class Uplink implements Connection.Listener {
   private int waitingBytes;
 
   private long polledMs;
- private long calmAtMs;
- private long lateCredit;
+  private long calmAtMs;
+  private long lateCredit;
   private long excusedUntilMs;
 
   public Uplink(
@@ -106,7 +106,7 @@ public final class Uplink implements Connection.Listener {
     polledMs = startedMs;
     homeHeardMs = polledMs;
     excusedUntilMs = polledMs;
- calmAtMs = polledMs;
+    calmAtMs = polledMs;
   }
 
   /** Orders them so that homes, and each home's standbys, are spread evenly over the fleet. */
@@ -283,7 +283,8 @@ public final class Uplink implements Connection.Listener {
     }
     long firstTimely = firstTimelyEpoch();
     boolean nearClose = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
-    for (SendBuffer.Held held; (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
+    for (SendBuffer.Held held;
+        (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
       byte[] frame = held.frames.get(held.sent);
       boolean stuck = !inFlight.isEmpty() && now - inFlight.peek().sentMs() > SHUN_MS;
       if (stuck || waitingBytes > 0 || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
@@ -291,7 +292,7 @@ public final class Uplink implements Connection.Listener {
       }
       write(home, frame);
       waitingBytes = home.connection.isBackedUp() ? Pacer.wireBytes(frame.length) : 0;
- lateCredit -= held.epoch < firstTimely ? frame.length : 0;
+      lateCredit -= held.epoch < firstTimely ? frame.length : 0;
       inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
     }
     return false;
@@ -321,7 +322,7 @@ public final class Uplink implements Connection.Listener {
     }
     long now = clock.monotonicMs();
     noticeStall(now);
- Downstream news = Messages.parseControl(message, Downstream.parser());
+    Downstream news = Messages.parseControl(message, Downstream.parser());
     route.servingSinceMs = route.serving ? route.servingSinceMs : now;
     route.serving = news.getServing();
     route.heard = true;
@@ -348,7 +349,7 @@ public final class Uplink implements Connection.Listener {
       done.held().acknowledged = Math.max(done.held().acknowledged, done.index() + 1);
     }
     lateCredit = Math.max(lateCredit, news.getLateCredit());
- if (news.getWindowStart() > 0) {
+    if (news.getWindowStart() > 0) {
       buffer.settle(news, now);
     }
     if (now - homeHeardMs > OUTAGE_MS && now >= excusedUntilMs) {

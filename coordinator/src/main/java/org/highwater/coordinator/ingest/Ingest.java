@@ -59,7 +59,7 @@ public final class Ingest implements Connection.Listener {
   private final Tuner tuner;
   private final Consumer<Census> censuses;
   private final Clock clock;
- private final LateCredit lateCredit;
+  private final LateCredit lateCredit;
   private final MeterRegistry metrics;
   private final Counter receivedBytes;
   private final Map<Connection, Session> sessions = new LinkedHashMap<>();
@@ -84,7 +84,7 @@ public final class Ingest implements Connection.Listener {
     this.tuner = tuner;
     this.censuses = censuses;
     this.clock = clock;
- lateCredit = new LateCredit(clock.monotonicMs());
+    lateCredit = new LateCredit(clock.monotonicMs());
     this.metrics = metrics;
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
@@ -281,7 +281,7 @@ public final class Ingest implements Connection.Listener {
   private void takeStatus(Session session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
- session.lateBytes = status.getLateBytes();
+    session.lateBytes = status.getLateBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
     // A status may be older than the plan that was last sent, and must not undo that.
     if (!news && status.getPlanBaseVersion() == session.planBaseVersion) {
