@@ -85,6 +85,11 @@ final class FlowSample {
     }
   }
 
+  /** About how many address pairs the epoch has had. */
+  long pairs() {
+    return estimate(pairs);
+  }
+
   void addTo(Census.Builder census) {
     census.setFlows(estimate(flows)).setAddressPairs(estimate(pairs));
     for (int place = 0; place < least.length; place++) {

@@ -77,6 +77,7 @@ public final class Meter {
     }
     int[] handicaps = pairs.handicaps();
     long recordsLastEpoch = totals.records;
+    pairs.expectRepeats((double) recordsLastEpoch / Math.max(1, flows.pairs()));
     reporter.uplink.open(previous, this::isCoarsened, Budgets.REPORT_BYTES_PER_EPOCH);
     reporter.observe(0, 0);
 

@@ -19,13 +19,14 @@ import org.highwater.wire.frame.Summary;
  */
 final class PairSampler {
   private static final int LEAST_FILTER = 256;
+  private static final int MANY_REPEATS = 15;
   private static final int FILTER_GROWTH = 16;
 
   /** With a new measurement, a filter starts at a counter for so many of last epoch's records. */
   private static final int RECORDS_A_COUNTER = 30;
 
   /** Kept from the filters for each sum, as a start from idle shows no need in advance. */
-  private static final int COUNTERS_A_SUM = 100;
+  private static final int COUNTERS_A_SUM = 500;
 
   /** Over budget, some measurement's probability is halved for every so many more bytes. */
   private static final int BYTES_PER_HALVING = 20_000;
@@ -55,6 +56,7 @@ final class PairSampler {
   private long slotSalt;
   private long salt;
   private int filterLimit;
+  private double filterPart;
   private int reported;
   private int sinceHalving;
 
@@ -87,7 +89,14 @@ final class PairSampler {
             .mapToInt(slot -> slot)
             .toArray();
     double wanted = 0;
-    double room = HANDICAPPED_FILL * Budgets.REPORT_BYTES_PER_EPOCH - reporter.uplink.total();
+    double room = HANDICAPPED_FILL * Budgets.REPORT_BYTES_PER_EPOCH;
+    long sums = reporter.uplink.total();
+    for (int slot = 0; slot < slots.length; slot++) {
+      room -= reporter.uplink.used(program.sums.length + slot);
+      sums -= reporter.uplink.used(program.sums.length + slot);
+    }
+    // An epoch in which sums overflowed is no reason to degrade distinct counts in the next.
+    room -= Math.min(sums, Budgets.REPORT_BYTES_PER_EPOCH / 5);
     for (int slot : overran) {
       wanted += demand[slot];
       room += reporter.uplink.used(program.sums.length + slot);
@@ -141,19 +150,26 @@ final class PairSampler {
     sizeFilters(sumsNeed, previousSlot, recordsLastEpoch);
   }
 
+  /** Sets how much of the pool the filters keep against the sums, from the records of a pair. */
+  void expectRepeats(double recordsAPair) {
+    // A pair that a full filter forgets is resent with its next record, and again after that.
+    filterPart = recordsAPair > MANY_REPEATS ? 0.5 : 0.3;
+  }
+
   private void sizeFilters(int sumsNeed, int[] previousSlot, long recordsLastEpoch) {
     int pool = budget.pool();
     int forSums =
-        Math.min(pool * 7 / 10, Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
+        Math.min(
+            (int) (pool * (1 - filterPart)),
+            Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
     filterLimit = pool - Math.max(pool / 5, forSums);
+    long guess = Math.min((long) (filterPart * pool), recordsLastEpoch / RECORDS_A_COUNTER);
     int[] sizes = new int[filters.length];
     for (int slot = 0; slot < slots.length; slot++) {
       int kind = slots[slot].sampling().ordinal();
       // Growing later would forget everything, and resend it.
       boolean unknown = previousSlot[slot] < 0 && slots[slot].sampling() == PairSampling.COMPACT;
-      long wanted =
-          filters[kind].countersWanted() * 3L / 2
-              + (unknown ? recordsLastEpoch / RECORDS_A_COUNTER : 0);
+      long wanted = filters[kind].countersWanted() * 3L / 2 + (unknown ? guess : 0);
       sizes[kind] = Math.max(sizes[kind], LEAST_FILTER + (int) Math.min(pool, wanted));
     }
     double scale = Math.min(1, (double) filterLimit / (sizes[0] + sizes[1] + 8));
@@ -167,7 +183,8 @@ final class PairSampler {
   void growFilters(SumCounter sums) {
     for (PairFilter filter : filters) {
       int others = budget.filters() - filter.counters();
-      int size = Math.min(FILTER_GROWTH * filter.counters(), filterLimit - others);
+      int spare = Math.max((int) (filterPart * budget.pool()), budget.pool() - 2 * sums.needed());
+      int size = Math.min(FILTER_GROWTH * filter.counters(), Math.min(filterLimit, spare) - others);
       // Growing forgets everything, which a small gain would not repay.
       if (filter.isCrowded() && size > filter.counters() * 3 / 2) {
         sums.shrinkTo(budget.pool() - others - size);

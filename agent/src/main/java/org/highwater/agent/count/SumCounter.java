@@ -42,6 +42,12 @@ final class SumCounter {
   private static final int LEAST_CLOSING_BYTES = 120_000;
   private static final long ALL = Long.MAX_VALUE / 2;
 
+  /** More than any count can be. A slack that wrapped around would be reported as none. */
+  private static final long MOST_SLACK = 1L << 60;
+
+  /** Enough to make any credit the largest there is. */
+  private static final int MOST_DOUBLINGS = 100;
+
   final Gate gate;
 
   private final CounterBudget budget;
@@ -196,7 +202,7 @@ final class SumCounter {
         counters.raiseTo(slot, survivors[slot]);
         survivors[slot] = 0;
       } else {
-        coarsened[slot]++;
+        coarsen(slot);
         survivors = chooseThresholds();
         for (int other = early.nextSetBit(0); other >= 0; other = early.nextSetBit(other + 1)) {
           survivors[other] = 0;
@@ -208,7 +214,7 @@ final class SumCounter {
       reportEarly(early);
     }
     for (int slot = 0; slot < slots.length; slot++) {
-      slack[slot] += early.get(slot) ? 0 : steps[slot];
+      slack[slot] = Math.min(MOST_SLACK, slack[slot] + (early.get(slot) ? 0 : steps[slot]));
       removed[slot] += held[slot] - survivors[slot];
       counters.raiseTo(slot, survivors[slot]);
     }
@@ -242,6 +248,10 @@ final class SumCounter {
       }
     }
     return best;
+  }
+
+  private void coarsen(int slot) {
+    coarsened[slot] = (byte) Math.min(MOST_DOUBLINGS, coarsened[slot] + 1);
   }
 
   /** The slot with some amount that is furthest above its claim. */
@@ -309,7 +319,7 @@ final class SumCounter {
       }
       // Coarsening roughly halves a measurement's reports.
       for (int slot; over > 0 && (slot = largest(bytes, this::unusedClaim)) >= 0; ) {
-        coarsened[slot]++;
+        coarsen(slot);
         steps[slot] = quantum(slot, 1);
         over -= bytes[slot] / 2;
         bytes[slot] = bytes[slot] > unusedClaim(slot) ? bytes[slot] / 2 : 0;

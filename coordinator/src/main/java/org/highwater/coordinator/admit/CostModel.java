@@ -32,7 +32,12 @@ final class CostModel {
    * holds the keys of {@code n} draws, light ones included. Sweeping only when full leaves fewer,
    * and one switch sees fewer keys than a sample of all. Fitted to the lab's traffic.
    */
-  private static final double HELD_PART = 0.5;
+  private static final double HELD_PART = 0.85;
+
+  /** A few rows seldom repeat a key, and so pass for flatter traffic than they were drawn from. */
+  private static final double DOUBT_PART = 0.45;
+
+  private static final int ENOUGH_ROWS = 1_000;
 
   /** Of the light keys in the table, this part outlasts the rounding at the close. */
   private static final double TAIL_PART = 0.1;
@@ -99,6 +104,7 @@ final class CostModel {
     double price = allowance.variancePrice(allowance.thresholdAtLeast(total, wholeTotal));
     double reportBytes = matching.keyBytes + COUNT_BYTES;
     Survey survey = matching.survey;
+    double held = HELD_PART - DOUBT_PART * (1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS));
     Lending lending = allowance.takesLoans() ? survey.lending(wholeGrowth) : Lending.NONE;
     for (int at = 0; at < matching.mass.length; at++) {
       double mass = matching.mass[at] * growth;
@@ -111,7 +117,7 @@ final class CostModel {
       double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
       // A lender may fill its table too, but reporting early costs its idle uplink little.
       double swept = SumAllowance.slackFor(SWEEP_PART * earned * lending.borrowerGets());
-      load.counters[at] = Math.min(present, HELD_PART * matching.keys.keysIn(mass / swept));
+      load.counters[at] = Math.min(present, held * matching.keys.keysIn(mass / swept));
       boolean lends = survey.records[at] * wholeGrowth < Lending.LIGHT_RECORDS;
       double quantum =
           SumAllowance.randomQuantum(earned * (lends ? lending.lenderKeeps() : 1), price);

@@ -16,6 +16,9 @@ final class Matching {
   /** Whether any sampled row passes the filter. */
   final boolean seen;
 
+  /** How many do. */
+  final int rows;
+
   /** Records for a sum, flows for a distinct count. */
   final double[] draws;
 
@@ -45,6 +48,7 @@ final class Matching {
     Sample sample = distinct ? survey.flowSample : survey.recordSample;
     double[] population = distinct ? survey.flows : survey.records;
     int[] rows = sample.select(measurement.filter());
+    this.rows = rows.length;
     seen = rows.length > 0 || (unfiltered && !survey.isIdle());
     draws = unfiltered ? population : Spread.of(sample, rows, population);
     double v6Share = v6Share(sample, rows);
