@@ -1,5 +1,7 @@
 package org.highwater.coordinator;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
@@ -8,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -97,6 +100,16 @@ public final class Coordinator implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(metrics);
     owned(new JvmGcMetrics()).bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
+    Gauge.builder("highwater.cores", Runtime.getRuntime()::availableProcessors)
+        .description("Processor cores that this coordinator may use")
+        .register(metrics);
+    FunctionCounter.builder(
+            "highwater.cpu",
+            ProcessHandle.current(),
+            process -> process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3)
+        .baseUnit("seconds")
+        .description("Processor time that this coordinator has used")
+        .register(metrics);
     ScheduledExecutorService timer =
         Executors.newScheduledThreadPool(2, new DefaultThreadFactory("ledger", true));
     parts.push(timer::shutdownNow);

@@ -5,6 +5,7 @@ import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.planner.Planner;
@@ -17,6 +18,15 @@ final class Fit {
 
   /** A filter's prefixes and ranges. */
   private static final int MOST_ENTRIES_A_QUERY = 4096;
+
+  /**
+   * A switch that is short of counters reports sums early instead, so spare uplink stands in for
+   * them, at about this many bytes an epoch for each.
+   */
+  private static final double BYTES_A_COUNTER = 12;
+
+  /** With no traffic to go by, a share that needs more counters than this is refused. */
+  private static final double MOST_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
 
   final Envelope envelope;
   final Load added;
@@ -92,13 +102,28 @@ final class Fit {
    * not the sums, so the excess is not held against a new sum.
    */
   private double free(Budget budget, int place) {
-    double free = limits.of(budget) - standing.held.at(budget, place);
+    double free = unreserved(budget, place) + exchanged(budget, place);
     double freeForPairs = limits.ofDistinct(budget) - standing.pairs.at(budget, place);
     return Math.max(
         0,
         query.measure().isDistinct()
             ? Math.min(free, freeForPairs)
             : free - Math.min(0, freeForPairs));
+  }
+
+  private double unreserved(Budget budget, int place) {
+    return limits.of(budget) - standing.held.at(budget, place);
+  }
+
+  /** Counters that spare uplink can stand in for, and the uplink that is doing so already. */
+  private double exchanged(Budget budget, int place) {
+    return switch (budget) {
+      case COUNTERS ->
+          Math.max(0, unreserved(Budget.UPLINK, place) - added.at(Budget.UPLINK, place))
+              / BYTES_A_COUNTER;
+      case UPLINK -> Math.min(0, unreserved(Budget.COUNTERS, place)) * BYTES_A_COUNTER;
+      default -> 0;
+    };
   }
 
   /** What would rule the query out even if it were the only one. */
@@ -131,6 +156,16 @@ final class Fit {
             best,
             "It asks for an epsilon of %.3g, and reporting every pair would give %.3g.");
       }
+    }
+    double counters = 1 / (query.epsilon() * query.threshold().value());
+    if (standing.survey.isIdle()
+        && query.threshold().isShare()
+        && counters > usable * MOST_COUNTERS_UNSEEN) {
+      return shortage(
+          Budget.COUNTERS,
+          counters,
+          Limits.COUNTERS,
+          "So small a share needs about %,.0f counters on any busy switch, and there are %,.0f.");
     }
     if (added.answerKeys > usable * Listing.MAX_KEYS) {
       return shortage(

@@ -36,6 +36,9 @@ public final class Publisher {
   /** Working ahead is not worth a task for less, except just before the close. */
   private static final int WORK_AHEAD_BYTES = 200_000;
 
+  /** The next epoch's merges wait for this one's answers, but no longer than this. */
+  private static final int LEAVE_TO_CLOSE_MS = 1_000;
+
   private final AnswerLog log;
   private final ReportStore store;
   private final Mesh mesh;
@@ -91,7 +94,9 @@ public final class Publisher {
     if (now - slowTickMs >= SLOW_TICK_MS) {
       slowTickMs = now;
       epochs.headMap(settlement.windowStart()).clear();
-      workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
+      if (first == current || clusterTime - Epochs.startMs(current) > LEAVE_TO_CLOSE_MS) {
+        workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
+      }
       for (long epoch : List.copyOf(store.epochs().headMap(current).keySet())) {
         if (settlement.isFinal(epoch, catalog.enrolled())) {
           store.forget(epoch);

@@ -80,8 +80,8 @@ public final class Gauges implements AutoCloseable {
     return new Reading.Coordinator(
         local
             ? cluster.cpuTime(process.name()).toMillis()
-            : metrics.getOrDefault("process_cpu_time_ns_total", Double.NaN) / 1e6,
-        metrics.getOrDefault("system_cpu_count", Double.NaN),
+            : metrics.getOrDefault("highwater_cpu_seconds_total", Double.NaN) * 1e3,
+        metrics.getOrDefault("highwater_cores", Double.NaN),
         local
             ? cluster.residentBytes(process.name())
             : metrics.getOrDefault("jvm_memory_committed_bytes", Double.NaN),
