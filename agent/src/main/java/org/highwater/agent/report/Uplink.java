@@ -349,6 +349,8 @@ public final class Uplink implements Connection.Listener {
       done.held().acknowledged = Math.max(done.held().acknowledged, done.index() + 1);
     }
     lateCredit = Math.max(lateCredit, news.getLateCredit());
+    // If it ever counts a frame twice, that must not acknowledge each later one before its time.
+    home.framesSent = Math.max(home.framesSent, news.getAcknowledged());
     if (news.getWindowStart() > 0) {
       buffer.settle(news, now);
     }

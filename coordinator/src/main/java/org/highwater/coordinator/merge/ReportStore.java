@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import org.highwater.wire.frame.Frame;
 
 /** The frames that a coordinator holds, in memory only, and within a limit. */
@@ -17,7 +18,7 @@ public final class ReportStore {
   private final Counter outOfWindow;
   private final Counter evicted;
   private long firstEpoch = Long.MAX_VALUE;
-  private long lastEpoch;
+  private LongSupplier lastEpoch = () -> 0;
   private volatile long bytes;
 
   public ReportStore(long byteLimit, MeterRegistry metrics) {
@@ -35,8 +36,12 @@ public final class ReportStore {
         .register(metrics);
   }
 
-  /** Forgets epochs before the first, and from now on takes only those in this range. */
-  public void setWindow(long first, long last) {
+  /**
+   * Forgets epochs before the first, and from now on takes only those in this range.
+   *
+   * @param last asked for each frame, as after a long pause frames come before anything else
+   */
+  public void setWindow(long first, LongSupplier last) {
     firstEpoch = first;
     lastEpoch = last;
     while (!epochs.isEmpty() && epochs.firstKey() < first) {
@@ -51,7 +56,7 @@ public final class ReportStore {
 
   /** Whether the frame is of an epoch that can still use it. */
   public boolean add(Frame frame, boolean own) {
-    if (frame.epoch() < firstEpoch || frame.epoch() > lastEpoch) {
+    if (frame.epoch() < firstEpoch || frame.epoch() > lastEpoch.getAsLong()) {
       outOfWindow.increment();
       return false;
     }

@@ -70,7 +70,9 @@ public final class Mesh implements Connection.Listener {
   private long steadySinceMs;
   private long tickedMs;
   private long frames;
-  private volatile long clockCorrectionMs;
+
+  /** Less the monotonic time, so that a step of this node's clock cannot close an epoch. */
+  private volatile long clusterOffsetMs;
 
   /**
    * @param incarnation new for each start, and not 0
@@ -100,6 +102,7 @@ public final class Mesh implements Connection.Listener {
             .description("Times that this process was held up, as by a pause or a busy machine")
             .register(metrics);
     tickedMs = clock.monotonicMs();
+    clusterOffsetMs = clock.unixMs() - tickedMs;
   }
 
   public void setCatalog(Catalog next) {
@@ -196,7 +199,7 @@ public final class Mesh implements Connection.Listener {
 
   /** Also sets the cluster's time: the latest that a majority of the voters has reached. */
   private void countVoters(long now) {
-    long own = clock.unixMs() - now;
+    long own = clock.unixMs() - clock.monotonicMs();
     List<Long> offsets = new ArrayList<>(self != null && self.voter() ? List.of(own) : List.of());
     int reachable = offsets.size();
     int voters = reachable;
@@ -215,7 +218,7 @@ public final class Mesh implements Connection.Listener {
     steadySinceMs = majority && had ? steadySinceMs : now;
     if (majority) {
       offsets.sort(Comparator.reverseOrder());
-      clockCorrectionMs = offsets.get(voters / 2) - own;
+      clusterOffsetMs = offsets.get(voters / 2);
     }
   }
 
@@ -275,7 +278,7 @@ public final class Mesh implements Connection.Listener {
 
   /** Safe for any thread. */
   public long clusterTimeMs() {
-    return clock.unixMs() + clockCorrectionMs;
+    return clock.monotonicMs() + clusterOffsetMs;
   }
 
   public boolean reaches(String member) {
@@ -286,7 +289,7 @@ public final class Mesh implements Connection.Listener {
   public long clockOffsetMs(String member) {
     Peer peer = peers.get(member);
     if (peer == null) {
-      return -clockCorrectionMs;
+      return clock.unixMs() - clusterTimeMs();
     }
     return peer.offset.isKnown() ? peer.offset.get() + clock.monotonicMs() - clusterTimeMs() : 0;
   }

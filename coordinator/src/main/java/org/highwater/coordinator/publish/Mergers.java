@@ -145,7 +145,9 @@ public final class Mergers {
           damaged.increment(merge.damaged());
           Map<Long, ShardMerge.Size> grownTo = merge.sizes();
           owner.execute(() -> merged(work.shard, grownTo));
-          proposal.whenCompleteAsync((unused, failure) -> decided(work, available, failure), owner);
+          // Answers that lose to poorer ones must be made again, as a revision.
+          int fruitless = answers.isEmpty() ? available : -1;
+          proposal.whenCompleteAsync((unused, failure) -> decided(work, fruitless, failure), owner);
         });
   }
 
@@ -166,11 +168,11 @@ public final class Mergers {
     }
   }
 
-  private void decided(ShardWork work, int available, Throwable failure) {
+  private void decided(ShardWork work, int fruitlessWith, Throwable failure) {
     work.busy = false;
     work.restUntilMs = clock.monotonicMs() + (failure == null ? REST_MS : 0);
     if (failure == null) {
-      work.proposedWith = available;
+      work.fruitlessWith = fruitlessWith;
       work.revisableSinceMs = ShardWork.NEVER;
     } else {
       failedProposals.increment();

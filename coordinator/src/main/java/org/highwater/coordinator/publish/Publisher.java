@@ -208,7 +208,7 @@ public final class Publisher {
     EpochReports held = store.of(epoch);
     for (ShardWork work : workOn(epoch, catalog.plan()).shards) {
       BitSet complete = held.complete(work.shard);
-      if (work.busy || now < work.restUntilMs || complete.cardinality() <= work.proposedWith) {
+      if (work.busy || now < work.restUntilMs || complete.cardinality() <= work.fruitlessWith) {
         continue;
       }
       List<Answers.Wanted> wanted =

@@ -23,8 +23,8 @@ final class ShardWork {
   long overdueSinceMs = NEVER;
   long revisableSinceMs = NEVER;
 
-  /** How many switches the last proposal could draw on. */
-  int proposedWith = -1;
+  /** How many switches the last merge could draw on, if it found nothing to propose. */
+  int fruitlessWith = -1;
 
   /** What has been merged ahead of the close, and how many of the shard's bytes that covers. */
   ShardMerge ahead;

@@ -160,7 +160,7 @@ public final class ReportNode {
   private void settle() {
     long current = Epochs.at(mesh.clusterTimeMs());
     settlement.refresh(catalog, current);
-    store.setWindow(settlement.windowStart(), current + EPOCHS_AHEAD);
+    store.setWindow(settlement.windowStart(), () -> Epochs.at(mesh.clusterTimeMs()) + EPOCHS_AHEAD);
     roster.refresh(catalog, mesh);
   }
 

@@ -3,8 +3,8 @@ package org.highwater.lab.simulation.invariant;
 import java.util.List;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.fault.Fault;
-import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 
@@ -37,30 +37,43 @@ final class LateNotLost implements Invariant {
   private static boolean isExcused(Evidence run, Evidence.Owed owed, Host device) {
     long startMs = Epochs.startMs(owed.epoch());
     List<Fault> faults = run.faults.during(startMs, owed.closeMs() + Epochs.LATE_REPORT_MS);
-    List<Fault> kills = faults.stream().filter(fault -> fault.kind().kills()).toList();
-    boolean keptAway =
-        faults.stream().anyMatch(fault -> fault.endMs() > owed.closeMs() + BACK_WITHIN_MS);
-    boolean alone = faults.size() == 1 && !Faults.impair(faults, device);
-    boolean overflows =
-        run.cluster.traffic.isBusy(device.identity().switchId()) && !faults.isEmpty();
-    // It measures by the plan that it has, and cannot go back for a query that it hears of later.
-    boolean uninformed =
-        !run.faults.during(owed.asked().acknowledgedMs(), startMs).isEmpty()
-            && run.seen.uplinks.arrivals.stream()
-                .anyMatch(
-                    arrival ->
-                        arrival.from() == device
-                            && arrival.epoch() == owed.epoch()
-                            && arrival.planVersion() < owed.asked().planned().addedVersion());
-    // With a wrong clock, the epochs that a restart costs it are others than the true time says.
-    boolean restartedElsewhen =
-        faults.stream().anyMatch(fault -> fault.kind() == FaultKind.SKEW_SWITCH)
-            && run.faults.during(startMs - 10_000, startMs).stream()
-                .anyMatch(fault -> fault.kind().kills() && fault.impaired().contains(device));
-    return overflows
-        || restartedElsewhen
-        || uninformed
-        || Faults.impair(kills, device)
-        || (!alone && (keptAway || Faults.failures(kills) > 1));
+    if (wasKilled(run, device, startMs, faults) || wasUninformed(run, owed, device)) {
+      return true;
+    }
+    if (run.cluster.traffic.isBusy(device.identity().switchId())) {
+      // Its send buffer holds only a few epochs.
+      return !faults.isEmpty();
+    }
+    if (faults.size() == 1 && !Faults.impair(faults, device)) {
+      return false;
+    }
+    boolean memoryLost =
+        faults.stream().anyMatch(each -> each.kind().kills() && each.failures() > 0);
+    return (memoryLost && Faults.failures(faults) > 1)
+        || faults.stream().anyMatch(fault -> fault.endMs() > owed.closeMs() + BACK_WITHIN_MS);
+  }
+
+  /** A restart costs more epochs if it then cannot get a plan, or if its clock is wrong. */
+  private static boolean wasKilled(Evidence run, Host device, long startMs, List<Fault> faults) {
+    for (Fault kill : run.faults.all()) {
+      if (kill.kind().kills() && kill.impaired().contains(device) && kill.startMs() < startMs) {
+        if (faults.stream().anyMatch(other -> other.overlaps(kill.endMs(), kill.endMs() + 2_000))) {
+          return true;
+        }
+      }
+    }
+    return Faults.impair(faults.stream().filter(fault -> fault.kind().kills()).toList(), device);
+  }
+
+  /** It measures by the plan that it has, and cannot go back for a query that it hears of later. */
+  private static boolean wasUninformed(Evidence run, Evidence.Owed owed, Host device) {
+    Observations.Asked asked = owed.asked();
+    return !run.faults.during(asked.acknowledgedMs(), Epochs.startMs(owed.epoch())).isEmpty()
+        && run.seen.uplinks.arrivals.stream()
+            .anyMatch(
+                arrival ->
+                    arrival.from() == device
+                        && arrival.epoch() == owed.epoch()
+                        && arrival.planVersion() < asked.planned().addedVersion());
   }
 }
