@@ -2,6 +2,9 @@
 
 export const EPOCH_MS = 5000;
 const PREFIXES = ['', 'k', 'M', 'G', 'T', 'P', 'E'];
+const PROTOCOLS = new Map(
+  Object.entries({ 1: 'icmp', 2: 'igmp', 6: 'tcp', 17: 'udp', 47: 'gre', 50: 'esp', 51: 'ah', 58: 'icmpv6', 89: 'ospf', 132: 'sctp' }),
+);
 const WHOLE = new Intl.NumberFormat('en-US', { maximumFractionDigits: 0 });
 const CLOCK = new Intl.DateTimeFormat('en-GB', { timeStyle: 'medium' });
 const DATE = new Intl.DateTimeFormat('sv-SE', { dateStyle: 'short', timeStyle: 'medium' });
@@ -60,5 +63,6 @@ export function someIds(list, most = 12) {
 
 export const titleOf = (saved) => saved.name || saved.id;
 export const keyText = (key) => key.join(',');
-export const keyLabel = (text) => text.replaceAll(',', ' · ');
+export const keyLabel = (text, fields) =>
+  text.split(',').map((part, i) => (fields[i] === 'proto' && PROTOCOLS.get(part)) || part).join(' · ');
 export const words = (name) => name.replaceAll('_', ' ');

@@ -8,16 +8,20 @@ import { follow } from './stream.js';
 export const RECENT_EPOCHS = 24;
 const BACKFILL_ANSWERS = 1500;
 const STATUS_EVERY_MS = 2000;
-const QUERIES_EVERY_MS = 30_000;
+/** A query is about 600 bytes of the list, so a long list is read less often. */
+const LIST_AGAIN_MS_PER_QUERY = 40;
 const REDRAW_AFTER_MS = 60;
+/** How long a new stream has to bring the recent answers, before their absence means anything. */
+const CATCH_UP_MS = 2000;
 /** An answer is due 3 s after the close. The rest allows for the way to the browser. */
 const OVERDUE_MS = 4000;
 
-const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, trouble: null });
+const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, trouble: null, catchingUp: true });
 let state = blank();
 let clockOffsetMs = 0;
 let redraw = null;
 let listedAtMs = 0;
+let listedPlan = null;
 
 /** `queries` and `recent` are maps by id. A query's recent answers are an array, oldest first, replaced on change. */
 export const live = observable(state);
@@ -51,19 +55,21 @@ function onAnswer(answer) {
   if (earlier?.revision >= answer.revision) return;
   const merged = [...recent.filter((each) => each !== earlier), digest(answer, earlier)];
   state.recent.set(answer.query, merged.sort((a, b) => a.epoch - b.epoch).slice(-RECENT_EPOCHS));
-  if (!state.queries.has(answer.query)) listedAtMs = Math.min(listedAtMs, Date.now() - QUERIES_EVERY_MS + 2 * STATUS_EVERY_MS);
   change();
 }
 
-export async function refreshQueries(signal) {
+async function refreshQueries(signal) {
+  const [before, plan] = [state.queries, state.status.plan_version];
   const [me, list] = await Promise.all([get('/v1/me', signal), get('/v1/queries', signal)]);
+  // This list may be older than a change that the page has made meanwhile.
+  if (state.queries !== before) return;
   const queries = new Map(list.queries.map((saved) => [saved.id, saved]));
-  for (const id of state.recent.keys()) if (!queries.has(id)) state.recent.delete(id);
-  listedAtMs = Date.now();
+  for (const id of before?.keys() ?? []) if (!queries.has(id)) state.recent.delete(id);
+  [listedAtMs, listedPlan] = [Date.now(), plan];
   change({ me, queries });
 }
 
-/** Shows a change that this page made, without waiting for the next list. */
+/** Shows a query that this page has changed or looked up, without waiting for the next list. */
 export function noteQuery(saved) {
   state.queries = new Map(state.queries).set(saved.id, saved);
   live.set({ ...state });
@@ -77,8 +83,8 @@ async function refreshStatus(signal) {
 }
 
 function listIsStale() {
-  const standing = [...state.queries.values()].filter((saved) => saved.state === 'standing').length;
-  return standing !== state.status.standing_queries || Date.now() - listedAtMs > QUERIES_EVERY_MS;
+  const planChanged = listedPlan !== state.status.plan_version;
+  return planChanged && Date.now() - listedAtMs > LIST_AGAIN_MS_PER_QUERY * state.queries.size;
 }
 
 function streamPath() {
@@ -88,6 +94,7 @@ function streamPath() {
 
 async function run(signal) {
   let following = false;
+  change({ catchingUp: true });
   while (!signal.aborted) {
     try {
       await refreshStatus(signal);
@@ -96,6 +103,7 @@ async function run(signal) {
         const onState = (heard) => change({ lostAtMs: heard ? null : (state.lostAtMs ?? Date.now()) });
         follow({ path: streamPath, signal, onAnswer, onState });
         following = true;
+        pause(CATCH_UP_MS).then(() => signal.aborted || change({ catchingUp: false }));
       }
     } catch (error) {
       if (!signal.aborted) change({ trouble: error.message });

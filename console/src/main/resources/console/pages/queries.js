@@ -12,7 +12,7 @@ const NOTHING = [];
 
 const VIEWS = {
   all: { label: 'Standing', holds: () => true },
-  listing: { label: 'Above threshold', holds: (row) => row.answer?.key_count > 0 },
+  listing: { label: 'Listing keys', holds: (row) => row.answer?.key_count > 0 },
   degraded: { label: 'Degraded', tone: 'bad', holds: (row) => row.answer && row.answer.status !== 'ok' },
   late: { label: 'Late or overdue', tone: 'warn', holds: (row) => row.overdue || row.answer?.late },
   missing: { label: 'Switches missing', tone: 'warn', holds: (row) => row.answer?.missingCount > 0 },
@@ -32,9 +32,9 @@ const ORDERS = {
   counters: ['Most counters', (a, b) => b.saved.cost.counters - a.saved.cost.counters],
 };
 
-function rowOf(saved, recent = NOTHING) {
+function rowOf(saved, catchingUp, recent = NOTHING) {
   const answer = recent.at(-1);
-  const overdue = saved.state === 'standing' && (answer?.epoch ?? saved.first_epoch - 1) < dueEpoch();
+  const overdue = !catchingUp && saved.state === 'standing' && (answer?.epoch ?? saved.first_epoch - 1) < dueEpoch();
   return { saved, recent, answer, overdue };
 }
 
@@ -73,11 +73,11 @@ class Row extends Component {
         </td>
         <td><div class="badges">
           ${overdue && html`<${Badge} tone="bad">overdue<//>`}
-          ${cancelled ? html`<${Badge}>cancelled<//>` : !overdue && (answer ? html`<${AnswerBadges} answer=${answer} />` : html`<${Badge}>starting<//>`)}
+          ${cancelled ? html`<${Badge}>cancelled<//>` : !overdue && (answer ? html`<${AnswerBadges} answer=${answer} />` : html`<${Badge}>waiting<//>`)}
         </div></td>
         <td><${Strip} recent=${recent} /></td>
         <td class="number">${answer && whole(answer.key_count)}</td>
-        <td class="clipped mono">${top ? keyLabel(keyText(top.key)) : answer && html`<small>none</small>`}</td>
+        <td class="clipped mono">${top ? keyLabel(keyText(top.key), saved.query.key) : answer && html`<small>none</small>`}</td>
         <td class="number">
           ${top && html`${unitsOf(saved.query.measure).amount(top.estimate)}<br /><small>${(top.estimate / answer.threshold).toFixed(1)}× threshold</small>`}
         </td>
@@ -86,7 +86,7 @@ class Row extends Component {
   }
 }
 
-export function QueriesPage({ me, queries, recent, params }) {
+export function QueriesPage({ me, queries, recent, catchingUp, params }) {
   if (!queries.size) {
     return html`
       <h1>Queries</h1>
@@ -101,7 +101,7 @@ export function QueriesPage({ me, queries, recent, params }) {
   const search = (params.search ?? '').toLowerCase().split(/\s+/).filter(Boolean);
   const found = [...queries.values()]
     .reverse()
-    .map((saved) => rowOf(saved, recent.get(saved.id)))
+    .map((saved) => rowOf(saved, catchingUp, recent.get(saved.id)))
     .filter((row) => (!params.mine || row.saved.owner === me.owner) && matches(row, search));
   const inView = (name) => found.filter((row) => (row.saved.state === 'cancelled') === (name === 'cancelled') && VIEWS[name].holds(row));
   const rows = inView(view).sort(ORDERS[order][1]);

@@ -19,13 +19,17 @@ const amount = (value) => (value < 1e5 ? whole(value) : scaled(value));
 /** @param short the budget that a refusal names */
 export const Cost = ({ cost, capacity, short }) => html`
   <div class="budgets">
-    ${capacity.budgets.filter(({ budget }) => budget in cost).map(({ budget, unit, limit, reserved }) => html`
-      <div>
-        <span><b>${budgetName(budget)}</b> <small>${unit}</small></span>
-        <span class=${budget === short ? 'bad-text' : ''}>+${amount(cost[budget])} <small>of ${amount(Math.max(0, limit - reserved))} free</small></span>
-        <${Meter} parts=${[['plain', reserved / limit], [budget === short ? 'bad' : 'info', cost[budget] / limit]]} />
-      </div>
-    `)}
+    ${capacity.budgets.filter(({ budget }) => budget in cost).map(({ budget, unit, limit, reserved }) => {
+      const free = Math.max(0, limit - reserved);
+      const over = budget === short || (short && cost[budget] > free);
+      return html`
+        <div>
+          <span><b>${budgetName(budget)}</b> <small>${unit}</small></span>
+          <span class=${over ? 'bad-text' : ''}>+${amount(cost[budget])} <small>of ${amount(free)} free</small></span>
+          <${Meter} parts=${[['plain', reserved / limit], [over ? 'bad' : 'info', cost[budget] / limit]]} />
+        </div>
+      `;
+    })}
   </div>
 `;
 
@@ -36,10 +40,9 @@ export const Capacity = ({ capacity }) => html`
         <span><b>${budgetName(budget)}</b> <small>${unit}</small></span>
         <span>${percent(reserved / limit)} <small>booked of ${amount(limit)}</small></span>
         <${Meter} parts=${[[reserved > 0.9 * limit ? 'warn' : 'info', reserved / limit]]} />
-        <small>
-          ${measured == null ? 'Not measured yet' : `${amount(measured)} in use`}
-          ${device != null && html` at <a href=${href('fleet', { switch: device })}>switch ${device}</a>, the fullest`}
-        </small>
+        ${measured != null && html`
+          <small>${amount(measured)} in use${device != null && html` at <a href=${href('fleet', { switch: device })}>switch ${device}</a>, the fullest`}</small>
+        `}
       </div>
     `)}
   </div>

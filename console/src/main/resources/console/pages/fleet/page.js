@@ -55,7 +55,7 @@ function Troubled({ troubled, missing }) {
             return html`<tr key=${device.id}><td>${switchLink(device)}</td><td><${Badge} tone=${tone}>${text}<//></td></tr>`;
           })}
         <//>
-      ` : html`<${Empty} title="Nothing does">Every switch is connected, on time and within its budgets.<//>`}
+      ` : html`<${Empty} title="All is well">Every switch is connected, on time and within its budgets.<//>`}
       ${troubled.length > most && html`<footer><button class="small" onClick=${() => setMost(8 * most)}>Show more</button></footer>`}
     <//>
   `;
@@ -83,7 +83,8 @@ function Fleet({ devices, status, queries, recent, params }) {
   }, [devices, missing, gauge]);
   const chosen = devices.find((device) => String(device.id) === params.switch) ?? fleet.ranked[0] ?? devices[0];
   const away = devices.length - fleet.connected;
-  const tell = (id, index) => `Switch ${id}: ${troubleOf(devices[index], missing)?.[1] ?? gauge.show(gauge.of(devices[index]))}`;
+  const caption = (id, index) => (devices[index].connected ? gauge.show(gauge.of(devices[index])) : 'not connected');
+  const tell = (id, index) => `Switch ${id}: ${troubleOf(devices[index], missing)?.[1] ?? caption(id, index)}`;
   const choice = html`<${Choice} label="Colour by" options=${Object.entries(GAUGES).map(([name, { label }]) => [name, label])} value=${gaugeName} onChange=${(by) => adjust({ by })} />`;
   return html`
     <div class="figures">
@@ -98,7 +99,7 @@ function Fleet({ devices, status, queries, recent, params }) {
     <div class="columns wide">
       <div class="stack">
         <${Card} title="Switches" aside=${choice}>
-          <${SwitchMap} ids=${fleet.ids} version=${fleet} height=${460} selected=${chosen.id} onSelect=${select} tell=${tell}
+          <${SwitchMap} ids=${fleet.ids} version=${fleet} height=${460} selected=${chosen.id} onSelect=${select} tell=${tell} caption=${caption}
             label="Map of the switches. The arrow keys choose one; switch ${chosen.id} is chosen."
             fill=${(id, index) => ({ bad: 'bad', warn: 'amber' })[troubleOf(devices[index], missing)?.[0]] ?? heatOf(gauge.of(devices[index]) / fleet.full)} />
           <div class="legend">

@@ -60,7 +60,7 @@ export function Contributors({ answer: { contributors, missing } }) {
   const legend = html`<span class="legend"><span><i class="swatch ok-cell" />contributed</span><span><i class="swatch bad" />missing</span></span>`;
   return html`
     <${Card} title="Contributors" aside=${legend}>
-      <${SwitchMap} ids=${ids} height=${230} label=${missing ? `Missing: ${someIds(missing)}` : 'Every switch contributed'}
+      <${SwitchMap} ids=${ids} height=${ids.length > 100 ? 230 : 110} label=${missing ? `Missing: ${someIds(missing)}` : 'Every switch contributed'}
         fill=${(id) => (absent.has(id) ? 'bad' : 'ok-cell')} tell=${(id) => `Switch ${id} ${absent.has(id) ? 'is missing' : 'contributed'}`}
         onSelect=${(id) => go('fleet', { switch: id })} />
     <//>

@@ -1,13 +1,82 @@
 // A query's answers over a range of epochs, each cut down to one key or none.
 import { get, pause } from '../../link/api.js';
-import { digest } from '../../link/live.js';
+import { closedEpoch, digest } from '../../link/live.js';
 import { useEffect, useMemo, useState } from '../../view.js';
 
-async function read(path, from, to, signal, onAnswer) {
-  for (let next = from; next !== null; ) {
-    const page = await get(`${path}&from_epoch=${next}&to_epoch=${to}`, signal);
-    page.answers.forEach(onAnswer);
-    next = page.next_epoch;
+/** An epoch takes revisions for a minute. A hidden tab misses their news, so it is read again until then. */
+const OPEN_EPOCHS = 14;
+const REREAD_AFTER_EPOCHS = 4;
+const RETRY_MS = 2000;
+
+class History {
+  answers = new Map();
+  loaded = false;
+  version = 0;
+  #oldest = 0;
+  #wanted = null;
+  #reading = false;
+  #controller = new AbortController();
+
+  constructor(path, onChange) {
+    Object.assign(this, { path, onChange });
+  }
+
+  close() {
+    this.#controller.abort();
+  }
+
+  /** A read in progress is not given up for a newer wish, or a long one would never end. */
+  async want(range) {
+    this.#wanted = range;
+    if (this.#reading) return;
+    this.#reading = true;
+    while (this.#wanted && !this.#controller.signal.aborted) {
+      const wanted = this.#wanted;
+      this.#wanted = null;
+      try {
+        await this.#fill(wanted);
+      } catch (error) {
+        if (error.status < 429) continue;
+        this.#wanted ??= wanted;
+        await pause(RETRY_MS);
+      }
+    }
+    this.#reading = false;
+  }
+
+  #isFresh(epoch, recent) {
+    const held = this.answers.get(epoch);
+    if (!held || recent.some((each) => each.epoch === epoch && each.revision > held.revision)) return false;
+    const settled = !held.missingCount || held.readInEpoch - epoch > OPEN_EPOCHS;
+    return settled || closedEpoch() - held.readInEpoch < REREAD_AFTER_EPOCHS;
+  }
+
+  async #fill({ from, to, recent }) {
+    let start = Math.max(from, this.#oldest);
+    while (start <= to && this.#isFresh(start, recent)) start++;
+    if (start > to) return;
+    const read = await this.#read('latest', start, to);
+    // Only revision 0 says whether the epoch's answer was late.
+    const revised = read.filter((each) => each.revision > 0 && !this.answers.has(each.epoch));
+    const firsts = revised.length ? await this.#read(0, revised[0].epoch, revised.at(-1).epoch) : [];
+    for (const answer of [...firsts, ...read]) {
+      this.answers.set(answer.epoch, { ...digest(answer, this.answers.get(answer.epoch)), readInEpoch: closedEpoch() });
+    }
+    for (const epoch of this.answers.keys()) if (epoch < from || epoch > to) this.answers.delete(epoch);
+    this.loaded = true;
+    this.version++;
+    this.onChange();
+  }
+
+  async #read(revision, from, to) {
+    const answers = [];
+    for (let next = from; next !== null; ) {
+      const page = await get(`${this.path}&revision=${revision}&from_epoch=${next}&to_epoch=${to}`, this.#controller.signal);
+      answers.push(...page.answers);
+      this.#oldest = page.oldest_epoch;
+      next = page.next_epoch;
+    }
+    return answers;
   }
 }
 
@@ -18,37 +87,11 @@ async function read(path, from, to, signal, onAnswer) {
  * @param excerpt `top=0` or `key=…`; null reads nothing
  */
 export function useHistory(id, excerpt, from, to, recent) {
-  const held = useMemo(() => ({ answers: new Map(), from: Infinity, to: -Infinity }), [id, excerpt]);
-  const [version, setVersion] = useState(0);
+  const [, redraw] = useState();
+  const history = useMemo(() => new History(`/v1/queries/${id}/answers?${excerpt}`, () => redraw({})), [id, excerpt]);
+  useEffect(() => () => history.close(), [history]);
   useEffect(() => {
-    const { answers } = held;
-    const changed = recent.filter((each) => each.epoch >= from && each.epoch <= to && !(answers.get(each.epoch)?.revision >= each.revision));
-    const firstUnread = from < held.from ? from : Math.max(from, held.to + 1);
-    const start = Math.min(firstUnread, ...changed.map((each) => each.epoch));
-    if (!excerpt || start > to) return;
-    const controller = new AbortController();
-    const { signal } = controller;
-    const path = `/v1/queries/${id}/answers?${excerpt}`;
-    const keep = (answer) => answers.set(answer.epoch, digest(answer, answers.get(answer.epoch)));
-    (async () => {
-      while (!signal.aborted) {
-        try {
-          await read(`${path}&revision=latest`, start, to, signal, keep);
-          // Only revision 0 says whether the epoch's answer was late.
-          const revised = [...answers.values()].filter((each) => each.epoch >= start && each.revision > 0).map((each) => each.epoch);
-          if (revised.length) {
-            await read(path, Math.min(...revised), Math.max(...revised), signal, (first) => answers.has(first.epoch) && (answers.get(first.epoch).late = first.late));
-          }
-          for (const epoch of answers.keys()) if (epoch < from || epoch > to) answers.delete(epoch);
-          Object.assign(held, { from, to });
-          return setVersion((count) => count + 1);
-        } catch (error) {
-          if (error.status < 429) return;
-          await pause(2000);
-        }
-      }
-    })();
-    return () => controller.abort();
-  }, [held, from, to, recent]);
-  return { answers: held.answers, loaded: held.to > 0, version };
+    if (excerpt) history.want({ from, to, recent });
+  }, [history, from, to, recent]);
+  return { answers: history.answers, loaded: history.loaded, version: history.version };
 }

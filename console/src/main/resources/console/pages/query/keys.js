@@ -17,7 +17,7 @@ const span = (at, low, high) => ({ left: `${at(low)}%`, width: `${at(high) - at(
 
 function Interval({ listed, answer: { threshold, epsilon }, at }) {
   return html`
-    <div class="interval ${listed.lower > threshold ? '' : 'unsure'}" aria-hidden="true">
+    <div class="interval ${listed.lower > threshold ? 'sure' : 'unsure'}" aria-hidden="true">
       <i class="band" style=${span(at, (1 - epsilon) * threshold, (1 + epsilon) * threshold)} />
       <i class="threshold" style=${{ left: `${at(threshold)}%` }} />
       <i class="range" style=${span(at, listed.lower, listed.upper)} />
@@ -48,7 +48,7 @@ export function Keys({ answer, query, units, chosen, onChoose }) {
     `;
   }
   const at = scaleOf(answer);
-  const found = answer.keys.filter((each) => keyText(each.key).includes(search.trim().toLowerCase()));
+  const found = answer.keys.filter((each) => keyLabel(keyText(each.key), query.key).includes(search.trim().toLowerCase()));
   const tools = html`
     <input type="search" aria-label="Search keys" placeholder="Search keys" value=${search} onInput=${(event) => setSearch(event.target.value)} />
     <button class="small" onClick=${() => download(answer, query.key)}>CSV</button>
@@ -65,7 +65,7 @@ export function Keys({ answer, query, units, chosen, onChoose }) {
             const key = keyText(listed.key);
             return html`
               <tr key=${key} class=${key === chosen ? 'chosen' : ''} onClick=${() => onChoose(key)}>
-                <td><button class="link mono" data-row aria-pressed=${key === chosen}>${keyLabel(key)}</button></td>
+                <td><button class="link mono" data-row aria-pressed=${key === chosen}>${keyLabel(key, query.key)}</button></td>
                 <td class="number" title=${whole(listed.estimate)}><b>${units.amount(listed.estimate)}</b></td>
                 ${units.rate && html`<td class="number">${units.rate(listed.estimate)}</td>`}
                 <td class="number muted" title="${whole(listed.lower)} to ${whole(listed.upper)}">
@@ -79,8 +79,8 @@ export function Keys({ answer, query, units, chosen, onChoose }) {
       </table>
       <footer class="row">
         <span class="legend grow">
-          <span><i class="swatch band" />threshold ± accuracy</span><span><i class="swatch dot" />surely above it</span>
-          <span><i class="swatch dot hollow" />may be below it</span><span>log scale</span>
+          <span><i class="swatch band" />threshold ± accuracy</span><span><i class="swatch sure" />surely above it</span>
+          <span><i class="swatch unsure" />may be below it</span><span>log scale</span>
         </span>
         ${found.length > most && html`<button class="small" onClick=${() => setMost(4 * most)}>Show more of ${whole(found.length)}</button>`}
       </footer>

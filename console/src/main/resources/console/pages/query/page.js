@@ -8,7 +8,7 @@ import { Badge, Card, Choice, Empty, Failure, FormButton, Notice, mayChange } fr
 import { AnswerBadges, Legend } from '../../parts/condition.js';
 import { QueryText } from '../../parts/query-text.js';
 import { adjust, href } from '../../route.js';
-import { html, useMemo, useRef } from '../../view.js';
+import { html, useEffect, useMemo, useRef } from '../../view.js';
 import { AnswerFigures, Contributors, Warnings } from './answer.js';
 import { useHistory } from './history.js';
 import { Keys } from './keys.js';
@@ -42,7 +42,7 @@ function Heading({ saved, me }) {
   `;
 }
 
-function Answers({ saved, recent, oldestKept, params }) {
+function Answers({ saved, recent, oldestKept, catchingUp, params }) {
   const { id, query } = saved;
   const units = unitsOf(query.measure);
   const span = SPANS.find(([epochs]) => epochs === wholeIn(params.span))?.[0] ?? SPANS[0][0];
@@ -55,7 +55,7 @@ function Answers({ saved, recent, oldestKept, params }) {
   const from = to - span + 1;
   const timeline = useHistory(id, 'top=0', from, to, recent);
 
-  const answered = recent.at(-1)?.epoch ?? Math.max(0, ...timeline.answers.keys());
+  const answered = Math.max(recent.at(-1)?.epoch ?? 0, ...timeline.answers.keys());
   const epoch = pinned ?? answered;
   const latestOf = (wanted) => [timeline.answers.get(wanted), recent.find((each) => each.epoch === wanted)].filter(Boolean).sort((a, b) => b.revision - a.revision)[0];
   const revision = (pinned !== null ? wholeIn(params.revision) : null) ?? latestOf(epoch)?.revision ?? 0;
@@ -73,7 +73,7 @@ function Answers({ saved, recent, oldestKept, params }) {
   useShortcuts({ ArrowLeft: () => step(-1), ArrowRight: () => step(1), l: () => pick(null) });
 
   if (saved.last_epoch < oldest) return html`<${Card}><${Empty} title="It has no answers">It was cancelled before its first epoch, or they are past retention.<//><//>`;
-  const overdue = pinned === null && (recent.length > 0 || timeline.loaded) && Math.max(answered, saved.first_epoch - 1) < due;
+  const overdue = pinned === null && !catchingUp && (recent.length > 0 || timeline.loaded) && Math.max(answered, saved.first_epoch - 1) < due;
   const shown = error && (pinned !== null || !answer) ? null : answer;
   const latest = shown && (latestOf(shown.epoch) ?? shown);
   return html`
@@ -106,7 +106,7 @@ function Answers({ saved, recent, oldestKept, params }) {
         <${Keys} answer=${shown} query=${query} units=${units} chosen=${key} onChoose=${(chosen) => adjust({ key: chosen })} />
         <div class="stack sticky">
           ${key && html`
-            <${Card} title=${html`History of <span class="mono">${keyLabel(key)}</span>`} aside="${units.name} in 5 s">
+            <${Card} title=${html`History of <span class="mono">${keyLabel(key, query.key)}</span>`} aside="${units.name} in 5 s">
               <${Plot} ...${history} from=${Math.max(from, Math.min(oldest, to - 11))} to=${to} shown=${shown.epoch} units=${units} onPick=${pick} />
             <//>
           `}
@@ -117,11 +117,14 @@ function Answers({ saved, recent, oldestKept, params }) {
   `;
 }
 
-export function QueryPage({ id, me, status, queries, recent, params }) {
+export function QueryPage({ id, me, status, queries, recent, catchingUp, params }) {
   const saved = queries.get(id);
-  if (!saved) return html`<${Empty} title="There is no query ${id}">It may be past retention. <a href="#/">See the queries</a><//>`;
+  // A colleague's link may be newer than the list.
+  const { data, error } = useRead(saved ? null : `/v1/queries/${encodeURIComponent(id)}`);
+  useEffect(() => void (data?.id && noteQuery(data)), [data]);
+  if (!saved) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
   return html`
     <${Heading} saved=${saved} me=${me} />
-    <${Answers} saved=${saved} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} params=${params} />
+    <${Answers} saved=${saved} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} catchingUp=${catchingUp} params=${params} />
   `;
 }

@@ -100,6 +100,9 @@ export function Plot(props) {
   const answer = answers.get(hovered == null ? shown : from + hovered);
   return html`
     <div class="plot" ref=${frame} role="img" aria-label="The key's history" onClickCapture=${() => answer && onPick(answer.epoch)} />
+    <div class="legend">
+      <span><i class="swatch sure" />estimate and interval</span><span><i class="swatch band" />threshold ± accuracy</span><span>a gap: not listed</span>
+    </div>
     <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, units)}` : loaded ? 'No answer' : 'Reading…'}</small>
   `;
 }
