@@ -65,4 +65,4 @@ export const titleOf = (saved) => saved.name || saved.id;
 export const keyText = (key) => key.join(',');
 export const keyLabel = (text, fields) =>
   text.split(',').map((part, i) => (fields[i] === 'proto' && PROTOCOLS.get(part)) || part).join(' · ');
-export const words = (name) => name.replaceAll('_', ' ');
+export const words = (name) => name.replaceAll('_', ' ').replace(/^./, (first) => first.toUpperCase());

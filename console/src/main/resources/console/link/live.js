@@ -16,7 +16,7 @@ const CATCH_UP_MS = 2000;
 /** An answer is due 3 s after the close. The rest allows for the way to the browser. */
 const OVERDUE_MS = 4000;
 
-const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, trouble: null, catchingUp: true });
+const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, refusal: null, trouble: null, catchingUp: true });
 let state = blank();
 let clockOffsetMs = 0;
 let redraw = null;
@@ -100,7 +100,7 @@ async function run(signal) {
       await refreshStatus(signal);
       if (!state.queries || (state.status.ready && listIsStale())) await refreshQueries(signal);
       if (!following) {
-        const onState = (heard) => change({ lostAtMs: heard ? null : (state.lostAtMs ?? Date.now()) });
+        const onState = (heard, refusal) => change({ refusal, lostAtMs: heard ? null : (state.lostAtMs ?? Date.now()) });
         follow({ path: streamPath, signal, onAnswer, onState });
         following = true;
         pause(CATCH_UP_MS).then(() => signal.aborted || change({ catchingUp: false }));

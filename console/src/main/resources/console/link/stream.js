@@ -9,7 +9,7 @@ const OPENING_BEATS = 12;
  * Follows until the signal says stop, and resumes after the last event that it saw.
  *
  * @param path gives the request for a fresh start
- * @param onState told true when a coordinator is heard from, and false when it is given up
+ * @param onState told true when a coordinator is heard from, and false, with its reason if any, when it is given up
  */
 export async function follow({ path, signal, onAnswer, onState }) {
   let lastId = null;
@@ -18,6 +18,7 @@ export async function follow({ path, signal, onAnswer, onState }) {
     const origin = coordinator();
     const watch = watchSilence();
     let heard = false;
+    let refusal = null;
     try {
       const response = await ask(origin, path(), {
         headers: lastId ? { 'Last-Event-ID': lastId } : {},
@@ -34,11 +35,12 @@ export async function follow({ path, signal, onAnswer, onState }) {
         }
       }
     } catch (error) {
+      refusal = error.detail ?? null;
       if (error.status === 410 || error.field === 'Last-Event-ID') lastId = null;
     }
     watch.stop();
     if (signal.aborted) return;
-    onState(false);
+    onState(false, refusal);
     leave(origin);
     await pause(Math.min(1000, 50 * failures++));
   }

@@ -13,7 +13,7 @@ export function SignInPage({ reason }) {
       <form class="card padded stack" onSubmit=${submit}>
         <h1 class="brand"><img src="icon.svg" alt="" width="32" height="32" />Highwater</h1>
         ${reason && html`<${Notice} tone="bad" title="Signed out">${reason}<//>`}
-        <${Field} label="Your token" hint="An administrator issues one with: highwater token issue">
+        <${Field} label="Your token" hint="An administrator can issue you one.">
           <input name="token" type="password" required autofocus pattern="\\s*[!-~]+\\s*" autocomplete="current-password" />
         <//>
         <label class="row"><input name="remember" type="checkbox" />Remember it in this browser</label>

@@ -43,9 +43,9 @@ export function Header({ me, status, lostAtMs, page, onHelp }) {
   `;
 }
 
-export function ConnectionNotice({ status, lostAtMs, trouble }) {
+export function ConnectionNotice({ status, lostAtMs, refusal, trouble }) {
   if (!isLost({ lostAtMs })) return null;
-  const why = trouble ?? (status.waiting_for ? `${status.name} is waiting: ${status.waiting_for}` : 'no coordinator is streaming');
+  const why = trouble ?? (status.waiting_for ? `${status.name}: ${status.waiting_for}` : (refusal ?? 'no coordinator is streaming'));
   return html`
     <${Notice} tone="bad" title="Not live">
       Nothing new since ${clock(lostAtMs)} (${why}). The console keeps trying every coordinator, and will catch up.

@@ -21,7 +21,7 @@ export function SwitchCard({ device, trouble }) {
   ];
   return html`
     <${Card} title="Switch ${device.id}" aside=${html`<${Badge} tone=${tone}>${text}<//>`}>
-      <div class="stack" aria-live="off">
+      <div class="stack">
         <div class="budgets">
           ${census && gauge('Counters needed', census.counters_needed, COUNTERS, whole)}
           ${gauge('Counters at peak', device.counters_peak, COUNTERS, whole)}

@@ -51,8 +51,8 @@ class ExcerptTest extends TwoNodes {
   @Test
   void aStreamHasTheSameEventsAndLeavesOtherReadersTheirs() throws IOException {
     String start = "from_epoch=" + full.epoch();
-    try (Follower brief = new Follower(b, ADMIN, start + "&top=1", null);
-        Follower whole = new Follower(b, ADMIN, start, null)) {
+    try (Follower brief = new Follower(a, ADMIN, start + "&top=1", null);
+        Follower whole = new Follower(a, ADMIN, start, null)) {
       Follower.Event excerpt = brief.take(1).get(0);
       assertThat(JSON.readTree(excerpt.data())).isEqualTo(with(full, 0));
       assertThat(whole.take(1))
