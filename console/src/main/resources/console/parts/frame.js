@@ -1,5 +1,5 @@
 // What surrounds every page.
-import { clock } from '../format.js';
+import { clock, whole } from '../format.js';
 import { isLost } from '../link/live.js';
 import { signOut } from '../link/session.js';
 import { theme, toggleTheme } from '../theme.js';
@@ -30,7 +30,7 @@ export function Header({ me, status, lostAtMs, page, onHelp }) {
     <header class="top">
       <a class="brand" href="#/"><img src="icon.svg" alt="" width="24" height="24" />Highwater</a>
       <nav>
-        ${link('', 'Queries')} ${link('fleet', 'Fleet', away > 0 && `${away} away`)}
+        ${link('', 'Queries')} ${link('fleet', 'Fleet', away > 0 && `${whole(away)} away`)}
         ${link('cluster', 'Cluster', down > 0 && `${down} down`)} ${link('alerts', 'Alerts')}
         ${isAdministrator(me) && link('access', 'Access')}
       </nav>

@@ -20,6 +20,7 @@ function Interval({ listed, answer: { threshold, epsilon }, at }) {
     <div class="interval ${listed.lower > threshold ? 'sure' : 'unsure'}" aria-hidden="true">
       <i class="band" style=${span(at, (1 - epsilon) * threshold, (1 + epsilon) * threshold)} />
       <i class="threshold" style=${{ left: `${at(threshold)}%` }} />
+      <i class="stem" style=${span(at, threshold, Math.max(threshold, listed.lower))} />
       <i class="range" style=${span(at, listed.lower, listed.upper)} />
       <i class="estimate" style=${{ left: `${at(listed.estimate)}%` }} />
     </div>

@@ -66,7 +66,7 @@ function optionsFor(latest, onHover) {
     ],
     series: [
       {}, edge, edge,
-      { stroke: colour('threshold'), width: 1.5, dash: [5, 4], points: { show: false } },
+      { stroke: colour('threshold'), width: 1.5, dash: [5 * devicePixelRatio, 4 * devicePixelRatio], points: { show: false } },
       edge, edge,
       { stroke: colour('info'), width: 2, points: { show: true, size: 5, fill: colour('info'), filter: alone } },
     ],

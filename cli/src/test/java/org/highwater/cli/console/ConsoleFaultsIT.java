@@ -3,6 +3,8 @@ package org.highwater.cli.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.AfterEach;
@@ -10,8 +12,12 @@ import org.junit.jupiter.api.Test;
 
 /** The console carries on while processes fail under it, and says what that cost. */
 class ConsoleFaultsIT extends ConsoleLab {
+  private final List<String> frozen = new ArrayList<>();
+
   @AfterEach
   void recover() throws IOException {
+    cluster.resume(frozen.toArray(String[]::new));
+    frozen.clear();
     cluster.awaitHealthy();
   }
 
@@ -31,15 +37,24 @@ class ConsoleFaultsIT extends ConsoleLab {
     browser.awaitText("h1", "after-failover");
     assertThat(client.list()).hasSize(2);
 
+    cluster.restart("coordinator-0");
+    cluster.awaitHealthy();
+
     // A frozen coordinator closes no connection, so only its silence tells.
     browser.go("queries/" + heavy.id());
-    cluster.pause("coordinator-1");
+    browser.awaitText(".connection", "Live from ");
+    String inUse = browser.texts(".connection").get(0).replace("Live from ", "");
+    freeze(inUse);
+    awaitEpoch(Epochs.at(System.currentTimeMillis()));
+
+    String second = inUse.equals("coordinator-0") ? "coordinator-1" : "coordinator-0";
+    freeze(second);
     browser.awaitText(".notice", "Not live");
     browser.awaitText(".notice", "Overdue");
-    cluster.restart("coordinator-0");
+    cluster.resume(second);
     long last = awaitEpoch(Epochs.at(System.currentTimeMillis()));
     browser.await("the warning to go", () -> !browser.texts("main").get(0).contains("Not live"));
-    cluster.resume("coordinator-1");
+    cluster.resume(inUse);
 
     long late =
         LongStream.rangeClosed(first, last)
@@ -61,7 +76,7 @@ class ConsoleFaultsIT extends ConsoleLab {
   void showsWhoIsMissingAndThenTheRevision() throws IOException {
     browser.go("queries/" + heavy.id());
     awaitEpoch(heavy.firstEpoch());
-    cluster.pause("switch-2");
+    freeze("switch-2");
     browser.awaitText(".notice", "entered at 2-3 is not counted");
     long partial = shownEpoch();
     browser.press("f");
@@ -74,5 +89,10 @@ class ConsoleFaultsIT extends ConsoleLab {
     browser.clickButton("First answer");
     browser.awaitText(".figure", "2 of 4");
     browser.awaitText(".notice", "2 switches missing");
+  }
+
+  private void freeze(String name) throws IOException {
+    frozen.add(name);
+    cluster.pause(name);
   }
 }
