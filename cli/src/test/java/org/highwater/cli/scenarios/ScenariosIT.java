@@ -97,6 +97,7 @@ class ScenariosIT {
     assertThat(report.promises()).as(report.table()).allMatch(Check::passed);
     assertThat(report.criteria()).as(report.table()).allMatch(Check::passed);
     assertThat(report.figures().answers().checkedExactly()).isPositive();
+    assertThat(report.figures().usage().busiestCoordinatorBusy()).isPositive();
   }
 
   /** Greedy queries fill the switch's budgets, and it has a socket to its standby too. */

@@ -23,7 +23,7 @@ import org.highwater.lab.launch.LabProcess;
 
 /**
  * Takes a {@link Reading} in every epoch, after the deadline for answers so as not to disturb them.
- * Processes on this machine are read from the operating system, and others from their metrics.
+ * Memory and disk are read from the operating system, or from metrics on another machine.
  */
 public final class Gauges implements AutoCloseable {
   public static final int AFTER_CLOSE_MS = Epochs.DEADLINE_MS + 100;
@@ -97,7 +97,7 @@ public final class Gauges implements AutoCloseable {
     try {
       String text = new String(client.sendTo(api, Request.get("/metrics")).body(), UTF_8);
       text.lines()
-          .filter(line -> line.matches("(process|system|jvm_memory|highwater_store).* [0-9.E-]+"))
+          .filter(line -> line.matches("(jvm_memory|highwater_(cpu|cores|store)).* [0-9.E-]+"))
           .forEach(
               line ->
                   sums.merge(
