@@ -8,8 +8,8 @@ import org.highwater.core.plan.Budgets;
  * are set aside first, duplicate filters must ask, and the table of sums is lent all the rest.
  */
 final class CounterBudget {
-  /** The switch's own totals and running figures. */
-  private static final int BASE = 32;
+  /** The switch's own totals and running figures, its counts of events, and the pacer's window. */
+  private static final int BASE = 192;
 
   private int setAside;
   private int filters;
@@ -21,6 +21,8 @@ final class CounterBudget {
     setAside =
         BASE
             + sampleCounters
+            // A sweep marks, with a bit each, the sums that it reports early.
+            + program.sums.length / Long.SIZE
             + Budgets.COUNTERS_PER_FILTER * program.filters
             + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);
     filters = 0;

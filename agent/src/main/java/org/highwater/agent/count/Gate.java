@@ -97,9 +97,8 @@ final class Gate {
       double stretch = 0x1p53 / ((random.nextLong() >>> 11) + 1);
       weights[2 * row] = batch.bytes[row];
       weights[2 * row + 1] = batch.packets[row];
-      // The cast saturates, and the mask keeps that from overflowing.
-      reach[2 * row] = ((long) (batch.bytes[row] * stretch) & CLOSED / 2 - 1) + 1;
-      reach[2 * row + 1] = ((long) (batch.packets[row] * stretch) & CLOSED / 2 - 1) + 1;
+      reach[2 * row] = Math.min((long) (batch.bytes[row] * stretch), CLOSED / 2) + 1;
+      reach[2 * row + 1] = Math.min((long) (batch.packets[row] * stretch), CLOSED / 2) + 1;
     }
     for (int unit = 0; unit < 2; unit++) {
       int list = 2 * program.unfiltered + unit;

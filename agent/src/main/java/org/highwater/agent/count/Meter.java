@@ -21,8 +21,8 @@ import org.highwater.wire.message.Tuning;
  * has no clock and no I/O, and allocates nothing for a record.
  */
 public final class Meter {
-  /** Beyond this a record is nonsense, and sums over a fleet could overflow. */
-  private static final long LARGEST_TOTAL = 1L << 50;
+  /** Beyond so many bits a record is nonsense, and sums over a fleet could overflow. */
+  private static final int TOTAL_BITS = 50;
 
   private final FrameBuilder frames;
   private final SplittableRandom random;
@@ -127,7 +127,7 @@ public final class Meter {
       largest |= batch.bytes[row] | batch.packets[row];
     }
     overflowed |=
-        (largest | totals.bytes + allBytes | totals.packets + allPackets) / LARGEST_TOTAL != 0;
+        (largest | totals.bytes + allBytes | totals.packets + allPackets) >>> TOTAL_BITS != 0;
     if (overflowed) {
       return;
     }

@@ -3,6 +3,7 @@ package org.highwater.agent.count;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
@@ -210,15 +211,15 @@ final class SumCounter {
         left = Arrays.stream(survivors).sum();
       }
     }
-    if (!early.isEmpty()) {
-      reportEarly(early);
-    }
     for (int slot = 0; slot < slots.length; slot++) {
       slack[slot] = Math.min(MOST_SLACK, slack[slot] + (early.get(slot) ? 0 : steps[slot]));
       removed[slot] += held[slot] - survivors[slot];
       counters.raiseTo(slot, survivors[slot]);
     }
     held = survivors;
+    if (!early.isEmpty()) {
+      reportEarly(early);
+    }
     v4.subtract(steps);
     v6.subtract(steps);
     budget.holdEntries(size());
@@ -292,9 +293,8 @@ final class SumCounter {
   }
 
   private void reportEarly(BitSet early) {
-    long[] quanta = new long[slots.length];
-    early.stream().forEach(slot -> quanta[slot] = quantum(slot, SWEEP_CREDIT));
-    roundAndReport(quanta, false);
+    early.stream().forEach(slot -> steps[slot] = quantum(slot, SWEEP_CREDIT));
+    roundAndReport(slot -> early.get(slot) ? steps[slot] : 0, false);
     early.stream().forEach(slot -> steps[slot] = ALL);
   }
 
@@ -306,7 +306,7 @@ final class SumCounter {
     }
     fitClosingReports(Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
 
-    roundAndReport(steps, true);
+    roundAndReport(slot -> steps[slot], true);
     budget.holdEntries(0);
   }
 
@@ -347,16 +347,16 @@ final class SumCounter {
   }
 
   /** Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards. */
-  private void roundAndReport(long[] quanta, boolean closing) {
+  private void roundAndReport(IntToLongFunction quanta, boolean closing) {
     long[] lost = new long[slots.length];
-    int[] firstV4 = round(v4, quanta, lost);
-    int[] firstV6 = round(v6, quanta, lost);
+    char[] firstV4 = round(v4, quanta, lost);
+    char[] firstV6 = round(v6, quanta, lost);
     for (int slot = 0; slot < slots.length; slot++) {
-      long quantum = Math.max(1, Math.abs(quanta[slot]));
+      long quantum = Math.max(1, Math.abs(quanta.applyAsLong(slot)));
       slack[slot] += lost[slot];
-      variance[slot] += quanta[slot] < 0 ? Block.roundedOnce(quantum) : 0;
-      report(v4, firstV4[slot], slot, quantum);
-      report(v6, firstV6[slot], slot, quantum);
+      variance[slot] += quanta.applyAsLong(slot) < 0 ? Block.roundedOnce(quantum) : 0;
+      report(v4, firstV4[slot] - 1, slot, quantum);
+      report(v6, firstV6[slot] - 1, slot, quantum);
       long mass = totals.matched(slots[slot]);
       if (closing && mass > 0) {
         int gateCode = gate.of(slot) > 1 ? LogScale.floor(gate.of(slot)) : 0;
@@ -368,13 +368,12 @@ final class SumCounter {
     }
   }
 
-  /** Turns counts into numbers of quanta, and returns each slot's chain of those above 0. */
-  private int[] round(SumTable table, long[] quanta, long[] lost) {
-    int[] first = new int[slots.length];
-    Arrays.fill(first, -1);
+  /** Turns counts into quanta, and chains those above 0. Returns each slot's first, plus 1. */
+  private char[] round(SumTable table, IntToLongFunction quanta, long[] lost) {
+    char[] first = new char[slots.length];
     for (int entry = 0; entry < table.size(); entry++) {
       int slot = table.slot(entry);
-      long quantum = quanta[slot];
+      long quantum = quanta.applyAsLong(slot);
       long count = table.count(entry);
       if (quantum < 0) {
         quantum = -quantum;
@@ -384,8 +383,8 @@ final class SumCounter {
       }
       if (quantum > 0 && count >= quantum) {
         table.setCount(entry, count / quantum);
-        table.link(entry, first[slot]);
-        first[slot] = entry;
+        table.link(entry, first[slot] - 1);
+        first[slot] = (char) (entry + 1);
       }
     }
     return first;

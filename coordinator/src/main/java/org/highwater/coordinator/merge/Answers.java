@@ -201,6 +201,10 @@ public final class Answers {
   private static Answer.ListedKey listed(ShardMerge.Observed observed, Bound bound, double most) {
     double upper = Math.min(most, bound.upper(observed.value()));
     double lower = Math.min(upper, bound.lower(observed.value()));
+    if (upper >= Listing.EXACT_BELOW) {
+      upper *= 1 + Listing.ROUNDING;
+      lower *= 1 - Listing.ROUNDING;
+    }
     double estimate = Math.max(lower, Math.min(upper, bound.estimate(observed.value())));
     return new Answer.ListedKey(observed.key(), estimate, lower, upper);
   }

@@ -42,7 +42,9 @@ final class KeyTable {
 
   private void allocate(int capacity) {
     cells = new long[2 * capacity];
-    offsets = layout.bytes(true) > SHORT_KEY_BYTES ? new int[capacity] : null;
+    // Either family's may be the longer, as in src_ip/32/8.
+    int longest = Math.max(layout.bytes(false), layout.bytes(true));
+    offsets = longest > SHORT_KEY_BYTES ? new int[capacity] : null;
     shift = Long.numberOfLeadingZeros(capacity) + 1;
   }
 

@@ -12,6 +12,12 @@ public record Listing(long cutoff, double epsilon) {
   /** In an ok answer, no interval is wider than this times epsilon times max(T, estimate). */
   public static final double WIDTH_FACTOR = 3;
 
+  /** A double holds every whole number up to twice this. */
+  public static final double EXACT_BELOW = 0x1p52;
+
+  /** More than the relative error that doubles add to a bound. */
+  public static final double ROUNDING = 1e-12;
+
   /** The cutoff that centres the zone of doubt on the threshold. */
   public static Listing best(Bound bound, double threshold) {
     long high = 1;
@@ -32,8 +38,11 @@ public record Listing(long cutoff, double epsilon) {
 
   public static Listing at(Bound bound, double threshold, long cutoff) {
     double doubt = Math.max(threshold - bound.lower(cutoff), bound.upper(cutoff - 1) - threshold);
-    // The factor keeps rounding in the reader's own (1 ± epsilon) T on the safe side.
-    return new Listing(cutoff, doubt <= 0 ? 0 : doubt / threshold * (1 + 1e-9));
+    if (doubt <= 0 && threshold < EXACT_BELOW) {
+      return new Listing(cutoff, 0);
+    }
+    // Keeps rounding, here and in the reader's own (1 ± epsilon) T, on the safe side.
+    return new Listing(cutoff, Math.max(0, doubt) / threshold * (1 + 1e-9) + ROUNDING);
   }
 
   private static boolean reaches(Bound bound, long observed, double threshold) {

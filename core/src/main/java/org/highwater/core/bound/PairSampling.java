@@ -10,7 +10,8 @@ import org.highwater.core.query.Query;
 public enum PairSampling {
   /** Three bytes a coupon at most, and about ten bits a pair in the duplicate filter. */
   COMPACT(24, 1.0 / 64),
-  EXACT(62, 0x1p-62);
+  /** A new pair's 64-bit hash may equal one of under 2¹⁶ that its filter holds, of any slot. */
+  EXACT(62, 0x1p-48);
 
   public static final int LEVELS_PER_HALVING = 32;
   public static final int MAX_LEVEL = 24 * LEVELS_PER_HALVING;
