@@ -39,10 +39,9 @@ final class PairPicker {
 
   private Program program;
   private RecordBatch batch;
-  private long seedA;
-  private long seedB;
-  private long seedC;
-  private long seedD;
+
+  /** Two words for the header and for each word of the addresses, and one to add to their sum. */
+  private long[] secrets;
 
   /** For each slot: its pair's masks, and the cut on 62 bits of the hash. */
   private long[] slots;
@@ -62,11 +61,7 @@ final class PairPicker {
       slots[STRIDE * slot + V4] = pair.v4Mask;
       System.arraycopy(masks, 0, slots, STRIDE * slot + V6, masks.length);
     }
-    SplittableRandom seeds = new SplittableRandom(epochSecret);
-    seedA = seeds.nextLong();
-    seedB = seeds.nextLong();
-    seedC = seeds.nextLong();
-    seedD = seeds.nextLong();
+    secrets = new SplittableRandom(epochSecret).longs(11).toArray();
   }
 
   void setLevel(int slot, int level) {
@@ -143,7 +138,7 @@ final class PairPicker {
       int row = item & 0xff;
       int at = STRIDE * (item >>> 8);
       long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & slots[at + V4];
-      long hash = Hashing.mix(addresses ^ seedA, batch.header[row] & slots[at + HEADER] ^ seedB);
+      long hash = hash(batch.header[row] & slots[at + HEADER], term(addresses, 1));
       picked[end] = item;
       hashes[end] = hash;
       end += (int) ((hash >>> 2) - slots[at + CUT] >>> 63);
@@ -157,23 +152,26 @@ final class PairPicker {
       int item = v6Items[i] | shared;
       int row = item & 0xff;
       int at = STRIDE * (item >>> 8);
-      long header = batch.header[row] & slots[at + HEADER];
-      long src =
-          Hashing.fold(
-              batch.srcHigh[row] & slots[at + V6] ^ seedA,
-              batch.srcLow[row] & slots[at + V6 + 1] ^ seedC);
-      long dst =
-          Hashing.fold(
-              batch.dstHigh[row] & slots[at + V6 + 2] ^ seedD,
-              batch.dstLow[row] & slots[at + V6 + 3] ^ seedB);
-      // A pair without addresses must hash as it does in an IPv4 record.
-      long addresses = src + dst & -Header.family(header);
-      long hash = Hashing.mix(addresses ^ seedA, header ^ seedB);
+      // A pair without addresses hashes as it does in an IPv4 record, as these are then all 0.
+      long addresses =
+          term(batch.srcHigh[row] & slots[at + V6], 1)
+              + term(batch.srcLow[row] & slots[at + V6 + 1], 2)
+              + term(batch.dstHigh[row] & slots[at + V6 + 2], 3)
+              + term(batch.dstLow[row] & slots[at + V6 + 3], 4);
+      long hash = hash(batch.header[row] & slots[at + HEADER], addresses);
       picked[end] = item;
       hashes[end] = hash;
       end += (int) ((hash >>> 2) - slots[at + CUT] >>> 63);
     }
     pickedCount = end;
+  }
+
+  private long hash(long header, long addressTerms) {
+    return Hashing.scramble(term(header, 0) + addressTerms + secrets[10]);
+  }
+
+  private long term(long word, int place) {
+    return Hashing.term(word, secrets[2 * place], secrets[2 * place + 1]);
   }
 
   private int roomFor(int count) {

@@ -2,6 +2,7 @@ package org.highwater.coordinator.merge;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import org.highwater.core.flow.Hashing;
 import org.highwater.wire.codec.ByteSink;
@@ -14,6 +15,7 @@ import org.highwater.wire.frame.KeyLayout;
  */
 final class KeyTable {
   private static final int SHORT_KEY_BYTES = 7;
+  private static final int MOST_KEY_WORDS = 5;
 
   /** Sums stop here, and amounts are below it, so that none wraps around. */
   private static final long MOST = 1L << 62;
@@ -24,6 +26,9 @@ final class KeyTable {
 
   private final KeyLayout layout;
   private final long seed;
+
+  /** Two for each word of a key. A distinct count's pairs know their key by its code alone. */
+  private final long[] secrets;
 
   /** Code and number, side by side. A long key's code is negative, and 0 is no key. */
   private long[] cells;
@@ -37,6 +42,7 @@ final class KeyTable {
   KeyTable(KeyLayout layout, int expectedKeys, long seed) {
     this.layout = layout;
     this.seed = seed;
+    secrets = new SplittableRandom(seed).longs(2 * MOST_KEY_WORDS).toArray();
     allocate(Integer.highestOneBit(Math.max(16, expectedKeys) * 3 / 2) * 2);
   }
 
@@ -53,10 +59,10 @@ final class KeyTable {
     if (length <= SHORT_KEY_BYTES) {
       return ByteSource.fixedAt(bytes, at, length) | family;
     }
-    long hash = seed;
+    long hash = 0;
     for (int done = 0; done < length; done += 8) {
       long word = ByteSource.fixedAt(bytes, at + done, Math.min(8, length - done));
-      hash = Hashing.fold(word ^ hash, seed ^ ODD) + done;
+      hash += Hashing.term(word, secrets[done / 4], secrets[done / 4 + 1]);
     }
     return hash & ~(V4 | V6) | family | Long.MIN_VALUE;
   }

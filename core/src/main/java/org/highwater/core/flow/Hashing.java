@@ -1,15 +1,32 @@
 package org.highwater.core.flow;
 
 /**
- * The keyed mixer behind pair sampling and every hash table. It is a folded 128-bit product, as in
- * wyhash, but with a secret on both factors: library versions keep one factor's constant public,
- * which gives inputs that collide under every seed.
+ * Keyed hashes. What traffic chooses goes through {@link #term} wherever a collision would change
+ * an answer, as its chance is then proven. The folded products, as in wyhash, are for table indexes
+ * and for words that are random already: {@code (a, b)} and {@code (-a, -b)} fold alike, and
+ * traffic can bring that about without knowing a secret.
  */
 public final class Hashing {
   private static final long ODD_A = 0x9e3779b97f4a7c15L;
   private static final long ODD_B = 0xd6e8feb86659fd93L;
 
   private Hashing() {}
+
+  /**
+   * The upper half of the word times a 128-bit secret (Dietzfelbinger's multiply-shift). Added up
+   * over the words of an input, each with a secret of its own, two different inputs give the same
+   * sum with a chance of at most 2⁻⁶³. A word of 0 adds nothing.
+   */
+  public static long term(long word, long secretHigh, long secretLow) {
+    return word * secretHigh + Math.multiplyHigh(word, secretLow);
+  }
+
+  /** A bijection (Stafford's Mix13), which hides that a sum of terms is linear in its input. */
+  public static long scramble(long sum) {
+    long hash = (sum ^ sum >>> 30) * 0xbf58476d1ce4e5b9L;
+    hash = (hash ^ hash >>> 27) * 0x94d049bb133111ebL;
+    return hash ^ hash >>> 31;
+  }
 
   /** Each argument should already be XORed with a secret of its own. */
   public static long mix(long a, long b) {
