@@ -14,7 +14,7 @@ The list must say at once which of 500 queries is degraded, so it needs every an
 | a stream for only the rows in view | not built: the counts above the list would be wrong for the other rows |
 | polling a summary endpoint | not built: a second way to read answers, with its own lag and failover |
 
-That is `./highwater lab up --profile demo,seed=3,markers,flood` with 500 queries: 214 of the standard mix, which was all of
+That is `./highwater lab up --profile demo,seed=3,markers,flood` with 500 queries: 218 of the standard mix, which was all of
 it that fitted, four of our own, and repeats of the first ones. `curl -N "$URL/v1/answers/stream?top=1"` repeats the byte counts. The
 saving is only threefold there, because those answers are short. The point is the ceiling. It does not cover `contributors` and
 `missing`, which grow long when many scattered switches are away.

@@ -64,5 +64,5 @@ export function someIds(list, most = 12) {
 export const titleOf = (saved) => saved.name || saved.id;
 export const keyText = (key) => key.join(',');
 export const keyLabel = (text, fields) =>
-  text.split(',').map((part, i) => (fields[i] === 'proto' && PROTOCOLS.get(part)) || part).join(' · ');
+  text.split(',').map((part, i) => (fields[i] === 'proto' && PROTOCOLS.get(part)) || part).join('\u00a0· ');
 export const words = (name) => name.replaceAll('_', ' ').replace(/^./, (first) => first.toUpperCase());

@@ -1,5 +1,5 @@
 // Every query with its newest answer, and those that need a look counted above them.
-import { epochTime, keyLabel, keyText, titleOf, unitsOf, whole } from '../format.js';
+import { epochTime, keyLabel, keyText, scaled, titleOf, unitsOf, whole } from '../format.js';
 import { RECENT_EPOCHS, dueEpoch } from '../link/live.js';
 import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
 import { AnswerBadges, Legend, cellOf, describe, flawsOf } from '../parts/condition.js';
@@ -79,7 +79,7 @@ class Row extends Component {
         <td class="number">${answer && whole(answer.key_count)}</td>
         <td class="clipped mono">${top ? keyLabel(keyText(top.key), saved.query.key) : answer && html`<small>none</small>`}</td>
         <td class="number">
-          ${top && html`${unitsOf(saved.query.measure).amount(top.estimate)}<br /><small>${(top.estimate / answer.threshold).toFixed(1)}× threshold</small>`}
+          ${top && html`${unitsOf(saved.query.measure).amount(top.estimate)}<br /><small>${scaled(top.estimate / answer.threshold)}× threshold</small>`}
         </td>
       </tr>
     `;

@@ -1,7 +1,7 @@
 // An answer's keys, each with its interval drawn against the threshold's band.
 import { isUnbounded, keyLabel, keyText, whole } from '../../format.js';
 import { Card, Empty } from '../../parts/basics.js';
-import { html, useState } from '../../view.js';
+import { html, useMemo, useState } from '../../view.js';
 
 const ROWS = 50;
 
@@ -40,6 +40,10 @@ function download(answer, fields) {
 export function Keys({ answer, query, units, chosen, onChoose }) {
   const [search, setSearch] = useState('');
   const [most, setMost] = useState(ROWS);
+  const found = useMemo(() => {
+    const wanted = search.trim().toLowerCase();
+    return answer.keys.filter((each) => !wanted || keyLabel(keyText(each.key), query.key).includes(wanted));
+  }, [answer, search]);
   if (!answer.keys.length) {
     const sure = (1 + answer.epsilon) * answer.threshold;
     return html`
@@ -49,7 +53,6 @@ export function Keys({ answer, query, units, chosen, onChoose }) {
     `;
   }
   const at = scaleOf(answer);
-  const found = answer.keys.filter((each) => keyLabel(keyText(each.key), query.key).includes(search.trim().toLowerCase()));
   const tools = html`
     <input type="search" aria-label="Search keys" placeholder="Search keys" value=${search} onInput=${(event) => setSearch(event.target.value)} />
     <button class="small" onClick=${() => download(answer, query.key)}>CSV</button>
