@@ -27,7 +27,7 @@ Excerpts are cut from an answer's stored bytes without parsing, because streams 
 
 ## At 4,000 switches
 
-We ran `wide,seed=3,load=0.01,flood` for under two minutes, with the first version of the pages. Only 163 queries had been
+We ran `wide,seed=3,load=0.01,flood` for 100 s after a 74 s start, with the first version of the pages. Only 163 queries had been
 submitted when we began to measure, so **4,000 switches and 500 queries have not been seen together**. The longest task on any page was
 213 ms. `/v1/devices` is 1.7 MB, so above 1,000 switches the fleet page reads it every 10 s and not every 5. It is the console's largest
 cost, and a compact form of it is the next thing to build.
