@@ -1,5 +1,7 @@
 package org.highwater.coordinator.admit;
 
+import java.util.Arrays;
+
 import java.util.Locale;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
@@ -21,9 +23,12 @@ final class Fit {
 
   /**
    * A switch that is short of counters reports sums early instead, so spare uplink stands in for
-   * them, at about this many bytes an epoch for each.
+   * them. The quantum of such reports goes with the root of the switch's part of the network's
+   * traffic, and so does the price of a counter: this many bytes an epoch for a lone switch.
    */
-  private static final double BYTES_A_COUNTER = 12;
+  private static final double BYTES_A_COUNTER_ALONE = 150;
+
+  private static final double LEAST_BYTES_A_COUNTER = 4;
 
   /** With no traffic to go by, a share that needs more counters than this is refused. */
   private static final double MOST_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
@@ -34,12 +39,14 @@ final class Fit {
   private final Query query;
   private final Reservations standing;
   private final Limits limits;
+ private final double allRecords;
 
   Fit(Query query, Reservations standing, CostModel model, Limits limits) {
     this.query = query;
     this.standing = standing;
     this.limits = limits;
     Survey survey = standing.survey;
+ allRecords = Arrays.stream(survey.records).sum();
     int enrolled = standing.plan.switches();
     Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
     Matching matching = standing.matching(measurement);
@@ -120,10 +127,15 @@ final class Fit {
     return switch (budget) {
       case COUNTERS ->
           Math.max(0, unreserved(Budget.UPLINK, place) - added.at(Budget.UPLINK, place))
-              / BYTES_A_COUNTER;
-      case UPLINK -> Math.min(0, unreserved(Budget.COUNTERS, place)) * BYTES_A_COUNTER;
+              / bytesACounter(place);
+      case UPLINK -> Math.min(0, unreserved(Budget.COUNTERS, place)) * bytesACounter(place);
       default -> 0;
     };
+  }
+
+  private double bytesACounter(int place) {
+    double part = allRecords > 0 ? standing.survey.records[place] / allRecords : 1;
+    return Math.max(LEAST_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));
   }
 
   /** What would rule the query out even if it were the only one. */
