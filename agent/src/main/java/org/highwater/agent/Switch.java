@@ -44,7 +44,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private static final int BUSY_RECORDS = 40_000;
   private static final int[] PROGRESS_MS = {600, 2_500, 4_300};
   private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
-  private static final int[] FLUSH_MS = {2_300, 4_500};
+  private static final int[] FLUSH_MS = {2_300, 4_600};
 
   /** Bytes that have really left through this switch's sockets. */
   public interface SocketMeter {

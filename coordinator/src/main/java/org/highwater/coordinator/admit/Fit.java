@@ -128,7 +128,8 @@ final class Fit {
       case COUNTERS ->
           Math.max(0, unreserved(Budget.UPLINK, place) - added.at(Budget.UPLINK, place))
               / bytesACounter(place);
-      case UPLINK -> Math.min(0, unreserved(Budget.COUNTERS, place)) * bytesACounter(place);
+      // Early reports that are being sent already are in the measured use.
+      case UPLINK -> Math.min(0, unreserved(Budget.COUNTERS, place) * bytesACounter(place) + standing.unmodelledBytes(place));
       default -> 0;
     };
   }

@@ -97,6 +97,11 @@ final class Reservations {
     return new Reservations(model, matchings, other, standing, changed, changedPairs, error);
   }
 
+  /** Uplink that a switch really uses beyond the model's figure, with headroom. */
+  double unmodelledBytes(int place) {
+    return Math.max(0, error.at(Budget.UPLINK, place));
+  }
+
   int queries() {
     return byMeasurement.values().stream().mapToInt(List::size).sum();
   }

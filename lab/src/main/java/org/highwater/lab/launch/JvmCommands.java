@@ -21,7 +21,8 @@ import org.highwater.core.answer.DeviceSet;
 final class JvmCommands {
   private static final String CLOCK_OFFSET = "-Dhighwater.clock.offsetMs=";
   private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
-  private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
+  private static final int MANY_SWITCHES = 1_000;
+ private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
 
   /** The agent's manifest names all that it needs, so a switch opens no coordinator's jar. */
   private static final List<String> SWITCH_JARS =
@@ -48,7 +49,11 @@ final class JvmCommands {
     long mostMb = Math.min(LARGEST_COORDINATOR_HEAP_MB, memoryMb() / 2 / neighbours);
     List<String> command = java(name, "coordinator");
     // A heap that has to grow under load collects too often until it has.
-    command.add("-Xms" + Math.min(mostMb, 256 + switches) + "m");
+    command.add("-Xms" + Math.min(mostMb, 256 + (neighbours == 1 ? 4 : 1) * switches) + "m");
+    if (switches >= MANY_SWITCHES) {
+      // Pages first touched inside a collection made its pauses ten times as long.
+      command.add("-XX:+AlwaysPreTouch");
+    }
     command.add("-Xmx" + mostMb + "m");
     command.addAll(extraOptions);
     command.addAll(List.of("-cp", lib + File.separator + "*", "org.highwater.cli.Highwater"));
