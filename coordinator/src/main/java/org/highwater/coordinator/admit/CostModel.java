@@ -43,7 +43,7 @@ final class CostModel {
   private static final double TAIL_PART = 0.1;
 
   /** What is left of sampled pairs' bytes after sorting and packing, with some resends. */
-  private static final double PACKED_PART = 0.75;
+  private static final double PACKED_PART = 0.68;
 
   private static final double COUNT_BYTES = 1.3;
   private static final double FILTER_BITS_A_PAIR = 10.5;

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.admit;
 
 import java.util.Arrays;
-
 import java.util.Locale;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
@@ -39,14 +38,14 @@ final class Fit {
   private final Query query;
   private final Reservations standing;
   private final Limits limits;
- private final double allRecords;
+  private final double allRecords;
 
   Fit(Query query, Reservations standing, CostModel model, Limits limits) {
     this.query = query;
     this.standing = standing;
     this.limits = limits;
     Survey survey = standing.survey;
- allRecords = Arrays.stream(survey.records).sum();
+    allRecords = Arrays.stream(survey.records).sum();
     int enrolled = standing.plan.switches();
     Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
     Matching matching = standing.matching(measurement);
@@ -129,7 +128,11 @@ final class Fit {
           Math.max(0, unreserved(Budget.UPLINK, place) - added.at(Budget.UPLINK, place))
               / bytesACounter(place);
       // Early reports that are being sent already are in the measured use.
-      case UPLINK -> Math.min(0, unreserved(Budget.COUNTERS, place) * bytesACounter(place) + standing.unmodelledBytes(place));
+      case UPLINK ->
+          Math.min(
+              0,
+              unreserved(Budget.COUNTERS, place) * bytesACounter(place)
+                  + standing.unmodelledBytes(place));
       default -> 0;
     };
   }

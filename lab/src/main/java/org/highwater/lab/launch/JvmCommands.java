@@ -22,7 +22,7 @@ final class JvmCommands {
   private static final String CLOCK_OFFSET = "-Dhighwater.clock.offsetMs=";
   private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
   private static final int MANY_SWITCHES = 1_000;
- private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
+  private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
 
   /** The agent's manifest names all that it needs, so a switch opens no coordinator's jar. */
   private static final List<String> SWITCH_JARS =
