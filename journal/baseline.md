@@ -1,4 +1,37 @@
 # The baseline
 
-The first version that did the main job from start to finish is commit
-`6eb0c89b23daab0a4cbb5780fc04af5ceddcf27b`, tagged `baseline`. Later versions are measured against it.
+The baseline is commit `6eb0c89`, tagged `baseline`: the first version that did the whole job on real processes.
+Later versions are measured against it, so the workload, the mix and the scoring of `lab bench` must stay as they are.
+
+## Its figures on `wide`
+
+    ./highwater lab bench --epochs 12 --warm-up 8 --oracle-seconds 5
+
+A 32-core AMD EPYC VM ran nothing else: 4,000 packed switches with their traffic generators, 3 coordinators and the
+clients. 500 queries were offered, with churn. The baseline and a later commit, `f1eb625`, ran alternately, each run on
+a new seed. The machine has 160 s of CPU an epoch.
+
+| version | run | admitted | churn | `ok` | contributing: switches / traffic / busiest | wait p50 / p99 / max, ms | coordinator CPU, s an epoch | switch CPU, s an epoch | upstream, MB an epoch | coordinator memory, MB | wrong / missing |
+| --- | ---: | ---: | ---: | ---: | --- | --- | ---: | ---: | ---: | ---: | --- |
+| `6eb0c89` | 1 | 144 | 69/103 | 99.6% | 23% / 14% / 5% | 2,784 / 11,157 / inf | 25.9 | 129.4 | 244 | 7,542 | 0 / 0 |
+| `6eb0c89` | 2 | 151 | 103/104 | 100% | 100% / 100% / 100% | 223 / 337 / 518 | 13.6 | 64.4 | 56 | 4,169 | 0 / 0 |
+| `6eb0c89` | 3 | 151 | 99/103 | 100% | 100% / 100% / 100% | 251 / 382 / 430 | 14.0 | 65.5 | 55 | 4,054 | 0 / 0 |
+| `f1eb625` | 1 | 311 | 94/102 | 69.5% | 32% / 14% / 0.5% | 53,175 / inf / inf | 24.0 | 135.4 | 783 | 16,311 | 0 / 1,583 |
+| `f1eb625` | 2 | 318 | 90/102 | 99.8% | 56% / 26% / 0% | 10,259 / 43,309 / inf | 23.2 | 135.4 | 768 | 15,378 | 0 / 7 |
+| `f1eb625` | 3 | 320 | 92/104 | 99.9% | 48% / 22% / 0% | 7,041 / 24,614 / inf | 23.3 | 135.4 | 739 | 16,726 | 0 / 0 |
+
+A wait is infinite when an answer was degraded or missing. Between 99 and 328 answers of a run were checked whole, and
+all for their form and planted keys.
+
+## What they said
+
+- **The baseline refuses 70% of the mix.** The commonest reason was the bytes that one busy switch may send after the
+  close. Its wait of a third of a second is therefore no wait at full capacity.
+- **Its first run broke a budget**: a switch counted 463,160 bytes upstream in one second, where 250,000 are allowed.
+  In that run the VM's processors waited 78 s for the host's, against 4 and 5 s in the other two.
+- **Overload fed itself.** That run had no more queries than the others, yet used twice the switch CPU and 4.4 times
+  the bytes, on a machine with no CPU to spare. We had expected a stall to cost a few late epochs.
+- **Admitting more made things worse.** `f1eb625` admits twice as many queries, and filled the machine in every run.
+  Answers came up to 76 s late, and the coordinators grew to 16 GB each. Runs with 200 switches had shown none of this.
+
+[Performance](../docs/performance.md) has the latest comparison.
