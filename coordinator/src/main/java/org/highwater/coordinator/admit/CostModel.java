@@ -29,15 +29,18 @@ final class CostModel {
 
   /**
    * With a local threshold of one {@code n}th of the traffic, a table that is swept all the time
-   * holds the keys of {@code n} draws, light ones included. Sweeping only when full leaves fewer,
-   * and one switch sees fewer keys than a sample of all. Fitted to the lab's traffic.
+   * holds the keys of {@code n} draws, light ones included. A sweep must also leave room to go on.
+   * This and the next four are fitted to the lab's traffic.
    */
-  private static final double HELD_PART = 0.85;
+  private static final double HELD_PART = 1.1;
 
   /** A few rows seldom repeat a key, and so pass for flatter traffic than they were drawn from. */
-  private static final double DOUBT_PART = 0.45;
+  private static final double DOUBT_PART = 0.65;
 
   private static final int ENOUGH_ROWS = 1_000;
+
+  /** Above this many records an epoch even a filter that the sample barely sees fills its table. */
+  private static final double FULL_LINK_RECORDS = 4e6;
 
   /** Of the light keys in the table, this part outlasts the rounding at the close. */
   private static final double TAIL_PART = 0.1;
@@ -104,7 +107,7 @@ final class CostModel {
     double price = allowance.variancePrice(allowance.thresholdAtLeast(total, wholeTotal));
     double reportBytes = matching.keyBytes + COUNT_BYTES;
     Survey survey = matching.survey;
-    double held = HELD_PART - DOUBT_PART * (1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS));
+    double doubt = DOUBT_PART * (1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS));
     Lending lending = allowance.takesLoans() ? survey.lending(wholeGrowth) : Lending.NONE;
     for (int at = 0; at < matching.mass.length; at++) {
       double mass = matching.mass[at] * growth;
@@ -115,19 +118,27 @@ final class CostModel {
       double whole = Math.max(mass, matching.whole[at] * wholeGrowth);
       double earned = allowance.credit(mass, whole, total, enrolled);
       double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
-      // A lender may fill its table too, but reporting early costs its idle uplink little.
       double swept = SumAllowance.slackFor(SWEEP_PART * earned * lending.borrowerGets());
-      load.counters[at] = Math.min(present, held * matching.keys.keysIn(mass / swept));
-      boolean lends = survey.records[at] * wholeGrowth < Lending.LIGHT_RECORDS;
-      double quantum =
-          SumAllowance.randomQuantum(earned * (lends ? lending.lenderKeeps() : 1), price);
-      double rounded = Math.min(present, matching.keys.keysIn(mass / quantum));
-      // A busy switch has swept away its light keys by the close.
-      double heavy = matching.keys.keysAbove(swept / mass) + TAIL_PART * load.counters[at];
-      double reports = lends ? rounded : Math.min(rounded, heavy);
+      double switchRecords = survey.records[at] * wholeGrowth;
+      double held = HELD_PART - doubt * Math.min(1, FULL_LINK_RECORDS / switchRecords);
+      double entries = Math.min(present, held * matching.keys.keysIn(mass / swept));
+
+      load.counters[at] = entries;
+      boolean lends = switchRecords < Lending.LIGHT_RECORDS;
+      double slack = lends ? SumAllowance.slackFor(earned) : swept;
+      double quantum = SumAllowance.randomQuantum(earned, price);
+      double rounded = matching.keys.keysIn(mass / quantum);
+      // Where the threshold is near one record's weight, keys pass it without repeating.
+      double tail = Math.max(TAIL_PART, Math.min(1, mass / slack / records));
+      double heavy = matching.keys.keysAbove(slack / mass) + tail * entries;
+      // A busy switch has swept away its light keys before it rounds at random.
+      double reports = lends && quantum > 1.5 * slack ? rounded : Math.min(rounded, heavy);
+      reports = Math.min(present, reports);
       load.closingBytes[at] = reports * reportBytes + SUMMARY_BYTES * Math.min(1, records);
       load.uplinkBytes[at] = load.closingBytes[at];
-      load.mergeReports += reports + Math.min(1, records);
+      // Lending makes quanta finer, which tells on the mergers long before a light uplink.
+      double lent = lends ? 1 / Math.sqrt(lending.lenderKeeps()) : 1;
+      load.mergeReports += Math.min(present, lent * reports) + Math.min(1, records);
     }
   }
 

@@ -39,7 +39,7 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
    * hundreds of sums that cost next to nothing.
    */
   double ofDistinct(Budget budget) {
-    return of(budget) * (budget == Budget.UPLINK ? 0.85 : budget == Budget.COUNTERS ? 0.45 : 1);
+    return of(budget) * (budget == Budget.UPLINK ? 0.9 : budget == Budget.COUNTERS ? 0.45 : 1);
   }
 
   /** With one coordinator down, the others must still merge every shard twice. */

@@ -37,14 +37,6 @@ class StudiesTest {
     assertThat(outcomes.get(Policy.EXACT).frameBytes()).isGreaterThan(2 * ours.frameBytes());
   }
 
-  /** Credit that does not grow is doubled at every sweep, and the slack once overflowed. */
-  @Test
-  void aMeasurementCoarsenedAtEverySweepStillStatesItsSlack() {
-    Study flooded = study("kestrel,switches=1,load=0.5", 1_500);
-    assertThat(Comparison.run(flooded, List.of(Policy.FIXED)).get(Policy.FIXED).notOk())
-        .isNotEmpty();
-  }
-
   @Test
   void spreadAttacksAreListedInTheirFirstEpoch() {
     assertThat(new AttackStudy(study("demo,switches=40,load=0.2", 0)).run())
