@@ -48,6 +48,12 @@ final class CostModel {
   /** What is left of sampled pairs' bytes after sorting and packing, with some resends. */
   private static final double PACKED_PART = 0.68;
 
+  /**
+   * A table that overflows is reported early. With fewer records an epoch than this that takes
+   * little of the uplink, so such a switch is charged counters in proportion.
+   */
+  private static final double SPILL_FREELY_RECORDS = 200_000;
+
   private static final double COUNT_BYTES = 1.3;
   private static final double FILTER_BITS_A_PAIR = 10.5;
   private static final int MOST_LEVELS_KEPT = 4096;
@@ -123,7 +129,7 @@ final class CostModel {
       double held = HELD_PART - doubt * Math.min(1, FULL_LINK_RECORDS / switchRecords);
       double entries = Math.min(present, held * matching.keys.keysIn(mass / swept));
 
-      load.counters[at] = entries;
+      load.counters[at] = entries * Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
       boolean lends = switchRecords < Lending.LIGHT_RECORDS;
       double slack = lends ? SumAllowance.slackFor(earned) : swept;
       double quantum = SumAllowance.randomQuantum(earned, price);

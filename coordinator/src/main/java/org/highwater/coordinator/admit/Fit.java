@@ -10,7 +10,9 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /** One query tried against the standing ones. */
 final class Fit {
@@ -174,8 +176,12 @@ final class Fit {
       }
     }
     double counters = 1 / (query.epsilon() * query.threshold().value());
+    // A filter may match so little of the total that a tiny share of that costs nothing.
+    boolean ofItsOwn =
+        query.filter().equals(Filter.ALL) || query.threshold().basis() == Threshold.Basis.MATCHED;
     if (standing.survey.isIdle()
         && query.threshold().isShare()
+        && ofItsOwn
         && counters > usable * MOST_COUNTERS_UNSEEN) {
       return shortage(
           Budget.COUNTERS,

@@ -1,0 +1,68 @@
+# How much of the standard mix fits, and whether admission knows
+
+All figures are from `highwater lab simulate` in virtual time, seed 1, one run each, `--epochs 1`, on a
+32-core AMD EPYC VM shared with other work. Bytes are reports alone. The oracle was off unless said.
+
+## The problem
+
+The first run of the whole mix on `wide` gave about 400 `ok` answers of 500. A busy switch there has a
+million records and 200,000 pairs an epoch. Counting its keys exactly showed why:
+
+- The 420 sums needed about 77,000 counters, though far fewer keys were above their local thresholds. I had
+  expected a Misra-Gries table to hold the heavy keys and a little tail. Swept all the time, it holds the
+  keys of 1/threshold draws, and most of those are light.
+- The 80 distinct counts wanted about 1.7 MB of a 1.06 MB uplink (estimated from part of them), and 26,000
+  counters of duplicate filter.
+
+## What was changed
+
+| change | result |
+| --- | --- |
+| More of the error to local thresholds (67% and 90% of it in sweeps, from 55% and 75%), lending, and reporting early the measurements slowest to refill, not the largest | sums alone on `wide`: from 388 `ok` of 420 to 420, and the busiest uplink from 972 kB to 112 kB |
+| Coarsening the few largest distinct counts, with [tighter pairs](pair-encoding.md) | distinct counts alone on `wide`: from 28 `ok` of 80 to 72 |
+| A sample of flows and a count of pairs in the census | without it, 60 million packets pass for 60 million pairs (reasoned) |
+| Sizing the duplicate filter before it overflows, and leaving new sums their counters | first epoch of 60 `kestrel` switches: from 10 degraded to none |
+
+Tried and dropped: sorting pairs and packing them bit by bit took 6.5 bytes a report, and was not kept
+beside the byte-wise grouping, against which it was not compared directly. A keyless filter in front of the
+table, and dropping each key's first sampled pair against a declared slack, were only reasoned about. The
+second looks worth about half of the pairs' bytes where few switches are busy, and is the next thing to try.
+
+## Where it stands
+
+`highwater lab simulate admission --workload W --epochs 1`, headroom 2:
+
+| W | mix admitted | not `ok` in 4 epochs | counters reserved, needed | uplink kB reserved, used |
+| --- | --- | --- | --- | --- |
+| `wide,seed=1` | 167 | 0 of 672 | 61,288, 36,633 | 1,000, 464 |
+| `kestrel,seed=1,switches=60` | 149 | 0 of 605 | 61,107, 30,227 | 1,010, 411 |
+| `demo,seed=1` | 472 | 0 of 1,873 | 61,188, 53,057 | 976, 616 |
+| `demo,seed=1,load=2.5` | 248 | 3 of 981 | 62,357, 55,424 | 936, 1,188 |
+| `demo,seed=1,start=2` (submitted idle) | 500 | 2 of 1,985 | | |
+
+**The target of 500 admitted and 99.9% `ok` on `wide` is missed.** Submitted idle, all are admitted, and in
+the third epoch of traffic 464 of 488 then standing were `ok`. `kestrel` was not run at its full size.
+The first-come order matters: "over 2,000 destinations" alone reserves most of an uplink and a third of the
+counters.
+
+Admitting more was tried. With counters costed at under half of the present figure, `wide` took 272 and all
+stayed `ok`, but 60 `kestrel` switches degraded 28 of 239. Letting 12 bytes of spare uplink stand in for a
+counter degraded 28 of 109 once greedy queries had filled four switches; at 60 bytes none. Use is not linear:
+a table that is a little too small is swept more often, which keeps more light keys, which fills it sooner.
+
+An assessment on `wide` took 5.9 ms at the median and 84 ms at p99, most of them refusals with their offers,
+with the machine overloaded. On 200 idle switches the median was 0.23 ms.
+
+## Full links
+
+`highwater lab simulate dense --workload dense,seed=1,switches=3 --headroom 1.25 --epochs 1`, three of the
+eight switches: "/24s above 1%" at 0.1 and "over 2,000 destinations" at 0.5 are admitted and `ok`, in 670 kB.
+At 0.05 it is refused, with an offer of 0.6. The best epsilon is 0.5: the model puts 0.45 at 1.09 MB and 0.25
+at 2.9 MB. Beside the two, 120 of the mix are admitted, not 250, and 6 of the 122 answers were degraded in
+their first epoch, which breaks the promise. Later epochs were not run.
+
+## A wrong answer
+
+The oracle caught one under the fixed-threshold policy, in the product's own code. A measurement whose
+credit does not grow was doubled at every sweep, until its slack wrapped around and was reported as none.
+It now saturates. `highwater lab simulate policies --policy fixed --epochs 1` showed it.
