@@ -78,6 +78,7 @@ final class Rehearsal {
   long run(RecordSource source, long epoch) {
     meter.open(epoch, plan, program);
     Tuner tuner = new Tuner();
+    tuner.setPlan(plan);
     tuner.tuning(Epochs.startMs(epoch));
     Tuning due = null;
     int tunedMs = FIRST_PROGRESS_MS - TUNING_INTERVAL_MS;
