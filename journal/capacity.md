@@ -34,31 +34,32 @@ second looks worth about half of the pairs' bytes where few switches are busy, a
 
 | W | mix admitted | not `ok` in 4 epochs | counters reserved, needed | uplink kB reserved, used |
 | --- | --- | --- | --- | --- |
-| `wide,seed=1` | 167 | 0 of 672 | 61,288, 36,633 | 1,000, 464 |
-| `kestrel,seed=1,switches=60` | 149 | 0 of 605 | 61,107, 30,227 | 1,010, 411 |
-| `demo,seed=1` | 472 | 0 of 1,873 | 61,188, 53,057 | 976, 616 |
-| `demo,seed=1,load=2.5` | 248 | 3 of 981 | 62,357, 55,424 | 936, 1,188 |
+| `wide,seed=1` | 175 | 0 of 702 | 63,800, 37,596 | 1,000, 515 |
+| `kestrel,seed=1,switches=60` | 156 | 0 of 637 | 63,368, 60,615 | 931, 417 |
+| `demo,seed=1` | 472 | 0 of 1,874 | 61,188, 53,057 | 900, 616 |
+| `demo,seed=1,load=2.5` | 250 | 3 of 992 | 62,890, 55,552 | 859, 1,172 |
 | `demo,seed=1,start=2` (submitted idle) | 500 | 2 of 1,985 | | |
 
-**The target of 500 admitted and 99.9% `ok` on `wide` is missed.** Submitted idle, all are admitted, and in
-the third epoch of traffic 464 of 488 then standing were `ok`. `kestrel` was not run at its full size.
+**The target of 500 admitted and 99.9% `ok` on `wide` is missed.** Submitted idle, 464 of the 488
+then standing were `ok` in the third epoch of traffic. `kestrel` was not run at its full size.
 The first-come order matters: "over 2,000 destinations" alone reserves most of an uplink and a third of the
 counters.
 
 Admitting more was tried. With counters costed at under half of the present figure, `wide` took 272 and all
 stayed `ok`, but 60 `kestrel` switches degraded 28 of 239. Letting 12 bytes of spare uplink stand in for a
-counter degraded 28 of 109 once greedy queries had filled four switches; at 60 bytes none. Use is not linear:
+counter degraded 28 of 109 once greedy queries had filled four switches; at 60 bytes none. The price now
+follows the switch's part of the traffic. Use is not linear:
 a table that is a little too small is swept more often, which keeps more light keys, which fills it sooner.
 
-An assessment on `wide` took 5.9 ms at the median and 84 ms at p99, most of them refusals with their offers,
+An assessment on `wide` took 6.3 ms at the median and 62 ms at p99, most of them refusals with their offers,
 with the machine overloaded. On 200 idle switches the median was 0.23 ms.
 
 ## Full links
 
 `highwater lab simulate dense --workload dense,seed=1,switches=3 --headroom 1.25 --epochs 1`, three of the
 eight switches: "/24s above 1%" at 0.1 and "over 2,000 destinations" at 0.5 are admitted and `ok`, in 670 kB.
-At 0.05 it is refused, with an offer of 0.6. The best epsilon is 0.5: the model puts 0.45 at 1.09 MB and 0.25
-at 2.9 MB. Beside the two, 120 of the mix are admitted, not 250, and 6 of the 122 answers were degraded in
+At 0.05 it is refused, with an offer. The best epsilon is 0.5: the model puts 0.45 at 0.99 MB and 0.25
+at 2.6 MB. Beside the two, 112 of the mix are admitted, not 250, and 5 of the 114 answers were degraded in
 their first epoch, which breaks the promise. Later epochs were not run.
 
 ## A wrong answer
