@@ -1,0 +1,2 @@
+/** Finds the filters that each record matches. */
+package org.highwater.agent.classify;

@@ -1,0 +1,2 @@
+/** A switch's configuration file. */
+package org.highwater.agent.config;

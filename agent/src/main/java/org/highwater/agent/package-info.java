@@ -1,0 +1,5 @@
+/**
+ * The switch. {@code Switch} drives classify, count and report from one thread; {@code SwitchHost}
+ * gives it that thread and its sockets.
+ */
+package org.highwater.agent;

@@ -1,0 +1,2 @@
+/** Commands for alert rules and their destinations. */
+package org.highwater.cli.alert;

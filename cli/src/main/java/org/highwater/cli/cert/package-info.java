@@ -1,0 +1,2 @@
+/** Commands that issue and revoke certificates. */
+package org.highwater.cli.cert;

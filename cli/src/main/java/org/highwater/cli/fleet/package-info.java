@@ -1,0 +1,2 @@
+/** Commands that show the cluster and its switches. */
+package org.highwater.cli.fleet;

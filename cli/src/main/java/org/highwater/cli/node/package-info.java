@@ -1,0 +1,2 @@
+/** Commands that run a coordinator or a switch. */
+package org.highwater.cli.node;

@@ -1,0 +1,2 @@
+/** Output for people and for scripts. */
+package org.highwater.cli.print;

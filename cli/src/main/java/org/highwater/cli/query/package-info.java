@@ -1,0 +1,2 @@
+/** Commands that add, show, watch and cancel queries. */
+package org.highwater.cli.query;

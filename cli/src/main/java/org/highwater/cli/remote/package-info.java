@@ -1,0 +1,2 @@
+/** What every command that calls the API shares. */
+package org.highwater.cli.remote;

@@ -1,0 +1,2 @@
+/** Tokens' secrets, and how often each may call. */
+package org.highwater.coordinator.access;

@@ -1,0 +1,2 @@
+/** A coordinator's configuration file. */
+package org.highwater.coordinator.config;

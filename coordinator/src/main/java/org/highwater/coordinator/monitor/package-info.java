@@ -1,0 +1,2 @@
+/** Metrics about the service as a whole. */
+package org.highwater.coordinator.monitor;

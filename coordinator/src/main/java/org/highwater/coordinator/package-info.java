@@ -1,0 +1,2 @@
+/** Puts a coordinator together from the packages below. */
+package org.highwater.coordinator;

@@ -1,0 +1,2 @@
+/** An answer, and the sets of switches that it names. */
+package org.highwater.core.answer;

@@ -1,0 +1,2 @@
+/** Traffic records, in batches and samples. */
+package org.highwater.core.flow;

@@ -1,0 +1,2 @@
+/** Chooses a new query's measurement. */
+package org.highwater.core.planner;

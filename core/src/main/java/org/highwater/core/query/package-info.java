@@ -1,0 +1,2 @@
+/** What an operator can ask. */
+package org.highwater.core.query;

@@ -1,0 +1,2 @@
+/** Makes a cluster's certificates and its first token. */
+package org.highwater.identity;

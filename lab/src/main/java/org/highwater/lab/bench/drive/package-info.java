@@ -1,0 +1,2 @@
+/** Submits and follows a benchmark's queries, and reads the cluster's gauges. */
+package org.highwater.lab.bench.drive;

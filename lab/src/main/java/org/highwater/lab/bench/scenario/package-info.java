@@ -1,0 +1,2 @@
+/** What each benchmark does, and what it must show. */
+package org.highwater.lab.bench.scenario;

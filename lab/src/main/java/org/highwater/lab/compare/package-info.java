@@ -1,0 +1,2 @@
+/** Compares Highwater with packet sampling, on the same traffic. */
+package org.highwater.lab.compare;

@@ -1,0 +1,2 @@
+/** Starts, stops and cuts clusters of real processes. */
+package org.highwater.lab.launch;

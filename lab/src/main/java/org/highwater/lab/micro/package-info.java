@@ -1,0 +1,2 @@
+/** JMH benchmarks of counting and merging. */
+package org.highwater.lab.micro;

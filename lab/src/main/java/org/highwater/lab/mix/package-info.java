@@ -1,0 +1,2 @@
+/** The queries that the lab asks. */
+package org.highwater.lab.mix;

@@ -1,0 +1,2 @@
+/** The simulated nodes, with a model in place of the log. */
+package org.highwater.lab.simulation.cluster;

@@ -1,0 +1,2 @@
+/** The faults that a simulation injects. */
+package org.highwater.lab.simulation.fault;

@@ -1,0 +1,2 @@
+/** Virtual time, machines and sockets. */
+package org.highwater.lab.simulation.world;

@@ -1,0 +1,2 @@
+/** Queries as text. Start at {@code QueryText}. */
+package org.highwater.language;

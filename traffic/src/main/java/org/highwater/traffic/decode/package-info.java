@@ -1,0 +1,2 @@
+/** What the decoders share. */
+package org.highwater.traffic.decode;

@@ -1,0 +1,2 @@
+/** Decodes the datagrams of IPFIX, NetFlow and sFlow exporters. */
+package org.highwater.traffic.export;

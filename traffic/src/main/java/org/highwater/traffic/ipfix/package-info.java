@@ -1,0 +1,2 @@
+/** Reads and writes IPFIX. */
+package org.highwater.traffic.ipfix;

@@ -1,0 +1,2 @@
+/** Reads pcap and pcapng. */
+package org.highwater.traffic.pcap;

@@ -1,0 +1,2 @@
+/** Encodes messages, plans and censuses. */
+package org.highwater.wire.codec;

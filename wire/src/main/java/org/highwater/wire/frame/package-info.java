@@ -1,0 +1,2 @@
+/** The packed format in which reports travel. */
+package org.highwater.wire.frame;

@@ -1,0 +1,2 @@
+/** A node's credentials, and who a certificate speaks for. */
+package org.highwater.wire.tls;
