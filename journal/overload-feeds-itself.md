@@ -20,7 +20,7 @@ Each rule was right for one switch and one failure. None asked whether everybody
 ## What changed
 
 - **Credits for late reports.** Frames past their deadline are sent only against credit, of which a coordinator
-  grants 6 MB a second. Timely frames never wait for it.
+  grants 3 MB a second, and none while its links to its peers are backed up. Timely frames never wait for it.
 - **Failovers are damped.** Three in quick succession are allowed, and then one every 5 s.
 - A switch hangs up only on a home that has fallen silent, and keeps a spare connection for 30 s.
 - Coordinators use native TLS. A quarter of their samples had been in the JDK's GHASH, running as plain Java.

@@ -24,3 +24,13 @@ differ only in the low 24 bits would lose *many* pairs to each other, not one. I
 given keys, but there are millions of keys. It now stores a proper hash of both.
 
 Grouping also made merging cheaper: a key is looked up once for up to 16 coupons.
+
+## Measured
+
+On the busiest switch of `wide` and of `kestrel`, two seeds each, a sampled pair now takes 5.4 to 6.0 bytes, resends
+included. That query is 390 to 500 kB of an epoch's 1,060, all the mix's distinct counts are 820 to 880 kB, and the
+whole mix is 940 to 1,040 kB. So the mix fits a busy switch, but with no headroom at all.
+
+We expected thinning a switch's heaviest sources to be the next halving. Counting the generated traffic first showed
+that it would save 1 to 3%: a busy switch has 60,000 to 70,000 sources, and hardly any reaches enough destinations
+*there*. It was not built.

@@ -142,7 +142,7 @@ public final class Ingest implements Connection.Listener {
     }
     if (serving && home) {
       settlement.describe(session.device, news);
-      news.setLateCredit(lateCredit.grant(session.lateBytes, now));
+      news.setLateCredit(mesh.isCongested() ? 0 : lateCredit.grant(session.lateBytes, now));
       session.lateBytes -= news.getLateCredit();
       if (session.busy || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS || closeIsNear()) {
         session.tunedMs = now;

@@ -7,7 +7,7 @@ import org.highwater.core.plan.Budgets;
  * if it all came at once it would make the next epoch late too, and so feed itself.
  */
 final class LateCredit {
-  private static final int BYTES_PER_MS = 6_000;
+  private static final int BYTES_PER_MS = 3_000;
   private static final int MOST_SAVED = 1_000 * BYTES_PER_MS;
 
   /** What an uplink carries between two heartbeats. */

@@ -37,6 +37,7 @@ public final class Mesh implements Connection.Listener {
   /** Longer gaps between ticks mean that this node stood still. */
   private static final int STALL_MS = 400;
 
+  private static final int CONGESTION_LASTS_MS = 3_000;
   private static final int LONG_STALL_MS = 1_200;
 
   /** A node that has just come back is still connecting, which others need not make up for. */
@@ -70,6 +71,7 @@ public final class Mesh implements Connection.Listener {
   private long steadySinceMs;
   private long tickedMs;
   private long frames;
+  private long congestedMs = Long.MIN_VALUE / 2;
 
   /** Less the monotonic time, so that a step of this node's clock cannot close an epoch. */
   private volatile long clusterOffsetMs;
@@ -140,6 +142,7 @@ public final class Mesh implements Connection.Listener {
     tickedMs = now;
     for (Peer peer : peers.values()) {
       peer.keepConnected(dialer, now);
+      congestedMs = peer.reachable && peer.isCongested() ? now : congestedMs;
       if (peer.answers(now) != peer.reachable) {
         peer.reachable = !peer.reachable;
         peer.acknowledged = frames;
@@ -264,6 +267,11 @@ public final class Mesh implements Connection.Listener {
   /** Whether this node is a member, and reaches a majority of the voters. */
   public boolean hasMajority() {
     return majority;
+  }
+
+  /** Whether a link to a peer has lately been unable to keep up. */
+  public boolean isCongested() {
+    return clock.monotonicMs() - congestedMs < CONGESTION_LASTS_MS;
   }
 
   /** How long it has had a majority without standing still itself. */

@@ -86,6 +86,11 @@ final class Peer implements Connection.Listener {
     heardUsMs = Long.MIN_VALUE / 2;
   }
 
+  /** More is on its way than a close alone would explain. */
+  boolean isCongested() {
+    return sentBytes - acknowledgedBytes > 3L * REPEAT_WINDOW_BYTES;
+  }
+
   boolean isHeard(long now) {
     return now - heardMs < SILENCE_MS;
   }

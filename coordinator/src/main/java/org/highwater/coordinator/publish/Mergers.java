@@ -30,10 +30,18 @@ public final class Mergers {
   /** A shard is split into one more part for each so many bytes in the last epoch. */
   private static final long BYTES_PER_PART = 12 << 20;
 
+  /** Roughly, by one thread. */
+  private static final int BYTES_MERGED_PER_MS = 50_000;
+
   private static final int MAX_PARTS = 4;
 
   /** The log's verdict takes a moment to reach this node's own state. */
   private static final int REST_MS = 250;
+
+  /** Revisions get this part of the workers' time, and may run this far ahead of it. */
+  private static final double REVISION_PART = 0.2;
+
+  private static final int MOST_REVISION_DEBT_MS = 15_000;
 
   private final AnswerLog log;
   private final Executor workers;
@@ -50,6 +58,7 @@ public final class Mergers {
       new ArrayList<>(Collections.nCopies(Measurement.SHARDS, Map.of()));
   private final long[] lastBytes = new long[Measurement.SHARDS];
   private int running;
+  private long revisionsPaidMs;
 
   /**
    * @param threads how many the workers have
@@ -69,6 +78,7 @@ public final class Mergers {
     this.threads = threads;
     this.owner = owner;
     this.clock = clock;
+    revisionsPaidMs = clock.monotonicMs();
     this.clusterTimeMs = clusterTimeMs;
     this.random = random;
     reports =
@@ -102,8 +112,13 @@ public final class Mergers {
     return lastBytes[shard];
   }
 
-  boolean hasIdleThreads() {
-    return running < Math.max(1, threads / 2);
+  /**
+   * Whether a revision may start. Each merges a whole shard again, so unrationed they would make
+   * the next epoch late too, and call for more.
+   */
+  boolean mayRevise() {
+    return running < Math.max(1, threads / 2)
+        && revisionsPaidMs - clock.monotonicMs() < MOST_REVISION_DEBT_MS;
   }
 
   /** Merges the frames that have come so far. */
@@ -132,6 +147,12 @@ public final class Mergers {
     work.ahead = null;
     work.busy = true;
     running++;
+    if (wanted.get(0).revision() > 0) {
+      long costMs = held.bytes(work.shard) / BYTES_MERGED_PER_MS;
+      revisionsPaidMs =
+          Math.max(revisionsPaidMs, clock.monotonicMs())
+              + (long) (costMs / (REVISION_PART * threads));
+    }
     workers.execute(
         () -> {
           List<Answer> answers = new ArrayList<>();

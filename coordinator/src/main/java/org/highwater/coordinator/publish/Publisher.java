@@ -217,7 +217,7 @@ public final class Publisher {
           wanted.isEmpty() ? ShardWork.NEVER : Math.min(work.revisableSinceMs, now);
       if (!wanted.isEmpty()
           && now - work.revisableSinceMs >= Cutoffs.whenRevisingMs(mesh.rank(work.shard))
-          && mergers.hasIdleThreads()) {
+          && mergers.mayRevise()) {
         merges(metrics, "revision").increment();
         mergers.propose(work, wanted, held, catalog);
       }
