@@ -84,13 +84,20 @@ epoch counts for every fault that touches it, including the time until all are r
   clusters, whose storms coincide. So a starved machine is the likely cause, but that is not shown: the
   campaign has not been run on a quiet one. The later cutoff of bug 7 leaves less room for starvation.
 - **A deposed leader was unready for 5 s** (seed 104, `cut-inbound`, the 6,885 ms). Ratis logged "Failed
-  to step down". The other coordinators were on time. The cause is not known.
-- **The busiest switch can miss the first epoch of a storm**, with no fault at all, and in the one case
-  that was traced it was in no revision either (seed 101).
+  to step down". The other coordinators were on time. A later commit, f1eb625, mends a deposed leader's
+  stall; nine more `cut-inbound` faults after it had no wait over 2,275 ms.
+- **The busiest switch can miss the first epoch of a storm**, with no fault at all, and in the three
+  cases that were traced it was in no revision either (seed 101). The guess was that it halves its pair
+  sampling too slowly, one measurement in 20 kB. Halving many at once did not help (9 of 30 epochs short,
+  against 7), and was dropped.
 - **A new query's first epoch can lack switches**, probably those that its plan reached late. Not traced.
 - **Some answers are degraded inside their envelope** where one busy switch is fully booked: 28 of the
   31 epochs were on `wide`. The checker takes every epoch outside a storm to be inside the envelope,
   which was too strict for at least one of the 31: a query had outgrown its own.
+- **Admission overbooks a busy switch, on a quiet machine too.** At commit 8f043f1 and a load average of 25,
+  `lab chaos --isolate --seed 101 --kinds cut-inbound --faults 9` had degraded answers in 20 of 23 epochs
+  outside storms, and lacked a busy switch in 7 of 30 epochs. In the first of them it reported under 3% of the pairs of a
+  query that needs 33%. This is the most serious open failure, and needs no fault.
 
 ## Bugs found
 
