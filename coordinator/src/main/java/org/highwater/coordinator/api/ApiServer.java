@@ -17,7 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.highwater.coordinator.access.Limits;
+import org.highwater.coordinator.access.TokenLimits;
 import org.highwater.coordinator.config.ApiConfig;
 
 /** Serves the HTTP API and the console. {@link Endpoints} lists what there is. */
@@ -54,7 +54,7 @@ public final class ApiServer implements AutoCloseable {
   private final ExecutorService diskReaders =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("api-stream-reader", true));
 
-  private final Limits limits;
+  private final TokenLimits limits;
   private final StreamMeters meters;
   private final Counter failedConnections;
   private volatile int port;
@@ -62,7 +62,7 @@ public final class ApiServer implements AutoCloseable {
   private ApiServer(Backend backend) {
     this.backend = backend;
     config = backend.config().api();
-    limits = new Limits(config.requestsPerSecond(), config.streamsPerToken());
+    limits = new TokenLimits(config.requestsPerSecond(), config.streamsPerToken());
     meters = StreamMeters.in(backend.metrics());
     failedConnections =
         Counter.builder("highwater.api.failed.connections")
@@ -104,7 +104,7 @@ public final class ApiServer implements AutoCloseable {
   /** Once for each event loop; they share the port. */
   private Future<?> listen(Context loop) {
     Streams streams = new Streams(loop, backend, limits, diskReaders, meters);
-    Dispatcher dispatcher = new Dispatcher(backend, new Gate(backend, limits), workers);
+    Dispatcher dispatcher = new Dispatcher(backend, new Authorizer(backend, limits), workers);
     // To Vert.x, -1 means one free port for all loops, and 0 one for each.
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();
     return vertx

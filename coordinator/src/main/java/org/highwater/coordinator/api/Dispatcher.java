@@ -29,10 +29,10 @@ final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
   private final Backend backend;
-  private final Gate gate;
+  private final Authorizer gate;
   private final Executor workers;
 
-  Dispatcher(Backend backend, Gate gate, Executor workers) {
+  Dispatcher(Backend backend, Authorizer gate, Executor workers) {
     this.backend = backend;
     this.gate = gate;
     this.workers = workers;

@@ -20,7 +20,7 @@ final class Endpoints {
   static List<Endpoint> of(Backend backend, Streams streams) {
     Submissions submissions = new Submissions(backend);
     Queries queries = new Queries(backend);
-    Answers answers = new Answers(backend);
+    AnswerReads answers = new AnswerReads(backend);
     StreamRequests streaming = new StreamRequests(backend, streams);
     Devices devices = new Devices(backend);
     Health health = new Health(backend);

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.highwater.coordinator.access.Limits;
+import org.highwater.coordinator.access.TokenLimits;
 import org.highwater.coordinator.ledger.AnswerBook;
 import org.highwater.coordinator.ledger.TokenBook;
 import org.highwater.coordinator.ledger.message.Token;
@@ -22,13 +22,18 @@ final class Streams {
 
   private final Context loop;
   private final Backend backend;
-  private final Limits limits;
+  private final TokenLimits limits;
   private final Executor diskReaders;
   private final StreamMeters meters;
   private final Set<Open> open = new LinkedHashSet<>();
   private final AtomicBoolean wakeQueued = new AtomicBoolean();
 
-  Streams(Context loop, Backend backend, Limits limits, Executor diskReaders, StreamMeters meters) {
+  Streams(
+      Context loop,
+      Backend backend,
+      TokenLimits limits,
+      Executor diskReaders,
+      StreamMeters meters) {
     this.loop = loop;
     this.backend = backend;
     this.limits = limits;

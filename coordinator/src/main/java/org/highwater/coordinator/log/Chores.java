@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.highwater.coordinator.log.recovery.Poll;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.core.time.Epochs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,7 @@ final class Chores {
     this.node = node;
   }
 
-  void run(Roster wanted, Callable<Poll> polling) throws Exception {
+  void run(RaftMembers wanted, Callable<Poll> polling) throws Exception {
     snapshotIfDue();
     if (node.info().isLeaderReady()) {
       handOverIfSlow();
@@ -90,20 +90,20 @@ final class Chores {
     }
   }
 
-  private void changeMembers(Roster wanted, Callable<Poll> polling) throws Exception {
-    Roster current = node.roster();
+  private void changeMembers(RaftMembers wanted, Callable<Poll> polling) throws Exception {
+    RaftMembers current = node.roster();
     if (!change.isDone()
         || System.nanoTime() - nextChangeNanos < 0
         || !current.formerVoters().isEmpty()
-        || Membership.settled(current, wanted)) {
+        || MemberSteps.settled(current, wanted)) {
       return;
     }
-    Optional<Roster> step = Membership.nextStep(current, wanted, polling.call());
+    Optional<RaftMembers> step = MemberSteps.nextStep(current, wanted, polling.call());
     nextChangeNanos = System.nanoTime() + CHANGE_GAP_NANOS;
     if (step.isEmpty() || !current.equals(node.roster())) {
       return;
     }
-    Roster next = step.get();
+    RaftMembers next = step.get();
     if (!next.voters().containsKey(node.name())) {
       change = node.handOver();
       return;

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.highwater.coordinator.log.disk.Snapshots.Snapshot;
 import org.highwater.coordinator.log.recovery.Poll;
 import org.highwater.coordinator.log.recovery.Position;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.coordinator.log.recovery.Standing;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,7 @@ final class Founder {
     if (replica.used()) {
       throw new IOException("this process holds another cluster's state: restart it to form anew");
     }
-    Roster everyone = Membership.rosterOf(host.settings().members());
+    RaftMembers everyone = MemberSteps.rosterOf(host.settings().members());
     LOG.info("Forming a new cluster of {}", everyone.everyone().keySet());
     host.disk().found(era, new Position(1, 1), everyone, replica::saveTo);
   }
@@ -80,8 +80,8 @@ final class Founder {
    */
   private void foundAlone() throws IOException {
     LogSettings settings = host.settings();
-    Roster alone =
-        new Roster(Map.of(settings.name(), settings.self().logAddress()), Map.of(), Map.of());
+    RaftMembers alone =
+        new RaftMembers(Map.of(settings.name(), settings.self().logAddress()), Map.of(), Map.of());
     Position start = new Position(self.term() + 1, Math.max(era, replica.applied() + 1));
     host.disk().found(era, start, alone, replica::saveTo);
   }

@@ -16,10 +16,10 @@ import org.highwater.coordinator.log.link.Kind;
 import org.highwater.coordinator.log.recovery.Judge;
 import org.highwater.coordinator.log.recovery.Poll;
 import org.highwater.coordinator.log.recovery.Position;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.coordinator.log.recovery.Standing;
 import org.highwater.coordinator.log.recovery.Standing.Stage;
-import org.highwater.coordinator.log.recovery.Verdict;
+import org.highwater.coordinator.log.recovery.StartDecision;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,14 +36,14 @@ final class Keeper {
 
   private final Host host;
   private final String name;
-  private final Roster configured;
+  private final RaftMembers configured;
   private final Recovery recovery;
-  private final Requests requests;
+  private final LeaderRequests requests;
   private volatile RaftNode node;
-  private volatile Roster wanted = Roster.NONE;
+  private volatile RaftMembers wanted = RaftMembers.NONE;
   private volatile String obstacle = "this disk to be checked";
   private boolean inspected;
-  private Roster polled = Roster.NONE;
+  private RaftMembers polled = RaftMembers.NONE;
   private long nextPollNanos = System.nanoTime();
   private Chores chores;
   private CompletableFuture<?> barrier;
@@ -51,9 +51,9 @@ final class Keeper {
   Keeper(Host host) {
     this.host = host;
     this.name = host.settings().name();
-    this.configured = Membership.rosterOf(host.settings().members());
+    this.configured = MemberSteps.rosterOf(host.settings().members());
     this.recovery = new Recovery(host);
-    this.requests = new Requests(this::node, host.meters());
+    this.requests = new LeaderRequests(this::node, host.meters());
   }
 
   /** After an exception, call {@link #giveUp} and try again later. */
@@ -82,7 +82,7 @@ final class Keeper {
       nextPollNanos = System.nanoTime() + POLL_GAP.toNanos();
     }
     if (node == null && inspected && recovery.stage() == Stage.RECOVERED) {
-      start(Position.NONE, Roster.NONE);
+      start(Position.NONE, RaftMembers.NONE);
     }
     if (node != null) {
       tend();
@@ -105,11 +105,11 @@ final class Keeper {
     } else if (recovery.stage() == Stage.RECOVERED) {
       obstacle = lackOfTouch(poll);
     } else {
-      Verdict verdict = Judge.decide(name, configured.voters().keySet(), poll);
-      if (verdict instanceof Verdict.Admit admit) {
+      StartDecision verdict = Judge.decide(name, configured.voters().keySet(), poll);
+      if (verdict instanceof StartDecision.Admit admit) {
         admit(admit);
         obstacle = lackOfTouch(poll);
-      } else if (verdict instanceof Verdict.Wait wait) {
+      } else if (verdict instanceof StartDecision.Wait wait) {
         obstacle = wait.reason();
       } else {
         new Founder(host, poll).form();
@@ -133,11 +133,11 @@ final class Keeper {
 
   private void startFounded() throws IOException {
     recovery.founded();
-    start(recovery.contents().last(), Roster.NONE);
+    start(recovery.contents().last(), RaftMembers.NONE);
   }
 
   /** Called again with each poll until caught up, since later evidence may free its vote. */
-  private void admit(Verdict.Admit verdict) throws IOException {
+  private void admit(StartDecision.Admit verdict) throws IOException {
     if (node == null) {
       start(verdict.floor(), recovery.admit(verdict));
     }
@@ -148,7 +148,7 @@ final class Keeper {
     }
   }
 
-  private void start(Position floor, Roster members) throws IOException {
+  private void start(Position floor, RaftMembers members) throws IOException {
     inspected = false;
     obstacle = "a leader";
     host.disk().dropUnfinishedTransfers();
@@ -185,7 +185,7 @@ final class Keeper {
   }
 
   private String lackOfTouch(Poll poll) {
-    Roster roster = poll.newest().roster();
+    RaftMembers roster = poll.newest().roster();
     if (!roster.everyone().containsKey(name)) {
       return "an administrator to add " + name + " to the cluster's coordinators";
     }
@@ -201,8 +201,9 @@ final class Keeper {
   private void connect() {
     Map<String, Set<String>> addresses = new HashMap<>();
     Contents own = node == null ? recovery.contents() : null;
-    Roster members = node != null ? node.roster() : own != null ? own.roster() : Roster.NONE;
-    for (Roster roster : List.of(configured, wanted, members, polled)) {
+    RaftMembers members =
+        node != null ? node.roster() : own != null ? own.roster() : RaftMembers.NONE;
+    for (RaftMembers roster : List.of(configured, wanted, members, polled)) {
       roster
           .everyone()
           .forEach((n, at) -> addresses.computeIfAbsent(n, k -> new LinkedHashSet<>()).add(at));
@@ -262,7 +263,7 @@ final class Keeper {
     return inTouch() ? Optional.empty() : Optional.of("waiting for " + obstacle);
   }
 
-  void want(Roster members) {
+  void want(RaftMembers members) {
     wanted = members;
   }
 
@@ -271,7 +272,7 @@ final class Keeper {
     return node;
   }
 
-  Requests requests() {
+  LeaderRequests requests() {
     return requests;
   }
 }

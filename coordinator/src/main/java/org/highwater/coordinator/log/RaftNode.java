@@ -33,10 +33,10 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.highwater.coordinator.log.disk.Contents;
 import org.highwater.coordinator.log.disk.LogDisk;
-import org.highwater.coordinator.log.link.Addresses;
 import org.highwater.coordinator.log.link.Kind;
 import org.highwater.coordinator.log.recovery.Position;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
+import org.highwater.wire.config.Addresses;
 
 /** One run of the Ratis server, from its start to its first failure. */
 final class RaftNode implements AutoCloseable {
@@ -62,7 +62,7 @@ final class RaftNode implements AutoCloseable {
    * @param floor until lifted, this node helps to elect only a log that reaches it
    * @param members whom to know if the disk names nobody
    */
-  RaftNode(Host host, long era, Position floor, Roster members) throws IOException {
+  RaftNode(Host host, long era, Position floor, RaftMembers members) throws IOException {
     this.host = host;
     this.era = era;
     this.floor = floor;
@@ -134,7 +134,7 @@ final class RaftNode implements AutoCloseable {
                 .build()));
   }
 
-  CompletableFuture<RaftClientReply> changeMembers(Roster next) throws IOException {
+  CompletableFuture<RaftClientReply> changeMembers(RaftMembers next) throws IOException {
     return succeeded(
         server.setConfigurationAsync(
             new SetConfigurationRequest(
@@ -202,8 +202,8 @@ final class RaftNode implements AutoCloseable {
     return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
   }
 
-  Roster roster() {
-    return Roster.of(division.getRaftConf());
+  RaftMembers roster() {
+    return RaftMembers.of(division.getRaftConf());
   }
 
   long commitIndex() {

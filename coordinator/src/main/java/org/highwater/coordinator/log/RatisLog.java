@@ -22,16 +22,16 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.coordinator.log.disk.LogDisk;
-import org.highwater.coordinator.log.link.Addresses;
 import org.highwater.coordinator.log.link.Kind;
 import org.highwater.coordinator.log.link.LinkServer;
 import org.highwater.coordinator.log.link.Links;
 import org.highwater.coordinator.log.link.Trust;
 import org.highwater.coordinator.log.recovery.Poll;
 import org.highwater.coordinator.log.recovery.Promises;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.coordinator.log.recovery.Standing;
 import org.highwater.coordinator.log.recovery.Witness;
+import org.highwater.wire.config.Addresses;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,7 +96,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     InetSocketAddress address =
         settings
             .listen()
-            .map(listen -> new InetSocketAddress(listen, Addresses.port(own)))
+            .map(listen -> new InetSocketAddress(listen, Addresses.hostAndPort(own).getPort()))
             .orElseGet(() -> Addresses.resolve(own));
     try {
       port = new LinkServer(address, trust, this::serve, host.witness());
@@ -139,12 +139,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    * changes: whichever leads takes the steps, as the nodes concerned become reachable.
    */
   public void reconcile(List<Member> members) {
-    keeper.want(Membership.rosterOf(members));
+    keeper.want(MemberSteps.rosterOf(members));
   }
 
   /** The names of those that vote now, as far as this node knows. */
   public Set<String> voters() {
-    return node().map(RaftNode::roster).orElse(Roster.NONE).voters().keySet();
+    return node().map(RaftNode::roster).orElse(RaftMembers.NONE).voters().keySet();
   }
 
   @Override

@@ -5,10 +5,10 @@ import java.util.Map;
 import org.highwater.coordinator.log.disk.Contents;
 import org.highwater.coordinator.log.recovery.Position;
 import org.highwater.coordinator.log.recovery.Promise;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.coordinator.log.recovery.Standing;
 import org.highwater.coordinator.log.recovery.Standing.Stage;
-import org.highwater.coordinator.log.recovery.Verdict;
+import org.highwater.coordinator.log.recovery.StartDecision;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -75,8 +75,8 @@ final class Recovery {
   }
 
   /** Prepares the disk, and gives the members that Ratis is to know if the disk names none. */
-  Roster admit(Verdict.Admit verdict) throws IOException {
-    Roster known = verdict.roster();
+  RaftMembers admit(StartDecision.Admit verdict) throws IOException {
+    RaftMembers known = verdict.roster();
     // Ratis elects a sole voter without asking, so an outgrown roster of one must not be loaded.
     boolean outgrown = contents.roster().ruledBy(name) && !known.ruledBy(name);
     if (contents.era() != verdict.era() || outgrown) {
@@ -84,7 +84,7 @@ final class Recovery {
         host.replica().disown();
       }
       diskLost = true;
-      contents = new Contents(verdict.era(), 0, Position.NONE, Roster.NONE);
+      contents = new Contents(verdict.era(), 0, Position.NONE, RaftMembers.NONE);
       host.disk().reset(verdict.era());
     }
     host.disk().enterTerm(verdict.term());
@@ -95,8 +95,8 @@ final class Recovery {
     }
     // With no members at all, Ratis waits to be added as a voter.
     return host.settings().self().voter()
-        ? Roster.NONE
-        : new Roster(Map.of(), Map.of(), Map.of(name, host.settings().self().logAddress()));
+        ? RaftMembers.NONE
+        : new RaftMembers(Map.of(), Map.of(), Map.of(name, host.settings().self().logAddress()));
   }
 
   void caughtUp(Contents now) {

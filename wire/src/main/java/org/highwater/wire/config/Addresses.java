@@ -3,7 +3,7 @@ package org.highwater.wire.config;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
-/** The two forms of address in the configuration. Both throw IllegalArgumentException. */
+/** The two forms of address in the configuration. Every method throws IllegalArgumentException. */
 public final class Addresses {
   private Addresses() {}
 
@@ -15,6 +15,12 @@ public final class Addresses {
     }
     return InetSocketAddress.createUnresolved(
         uri.getHost().replaceAll("[\\[\\]]", ""), uri.getPort());
+  }
+
+  /** As {@link #hostAndPort}, but may block on a name lookup. */
+  public static InetSocketAddress resolve(String text) {
+    InetSocketAddress named = hostAndPort(text);
+    return new InetSocketAddress(named.getHostString(), named.getPort());
   }
 
   /** Checks an API's base URL, and returns it without a final slash. */

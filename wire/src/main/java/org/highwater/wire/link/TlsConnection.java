@@ -17,7 +17,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +24,7 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.config.Addresses;
 import org.highwater.wire.tls.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +71,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
                     install(socket, tls, Messages.MAX_BYTES);
                   }
                 })
-            .connect(unresolved(address));
+            .connect(Addresses.hostAndPort(address));
     channel = connecting.channel();
     channel.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
     return this;
@@ -82,12 +82,6 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     channel = socket;
     install(socket, tls, maxMessageBytes);
     socket.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
-  }
-
-  private static InetSocketAddress unresolved(String address) {
-    int colon = address.lastIndexOf(':');
-    String host = address.substring(0, colon).replace("[", "").replace("]", "");
-    return InetSocketAddress.createUnresolved(host, Integer.parseInt(address.substring(colon + 1)));
   }
 
   private void install(Channel socket, SslContext tls, int maxMessageBytes) {

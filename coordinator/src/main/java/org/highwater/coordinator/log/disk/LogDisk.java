@@ -17,7 +17,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.highwater.coordinator.log.recovery.Position;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -119,7 +119,7 @@ public final class LogDisk {
         readEra(),
         Math.max(Long.parseLong(meta.getProperty("term")), last.get().term()),
         last.get(),
-        Roster.of(LogProtoUtils.toRaftConfiguration(members.get())));
+        RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
   }
 
   /** It is written twice, so that a flipped bit cannot pass for a later history. */
@@ -153,7 +153,7 @@ public final class LogDisk {
   }
 
   /** Begins a new history from a state, and only then sets the old one aside. */
-  public void found(long era, Position start, Roster roster, Snapshots.Saver state)
+  public void found(long era, Position start, RaftMembers roster, Snapshots.Saver state)
       throws IOException {
     LogDisk draft = new LogDisk(dataDir, "log.draft");
     Durable.delete(draft.root);

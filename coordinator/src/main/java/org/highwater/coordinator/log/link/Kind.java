@@ -1,6 +1,6 @@
 package org.highwater.coordinator.log.link;
 
-/** What a frame carries. The ordinal is on the wire: add to the end only. */
+/** What a message carries. The ordinal is on the wire: add to the end only. */
 public enum Kind {
   /** Opens a connection: its lane and the sender's incarnation. */
   HELLO(Lane.CONTROL),

@@ -72,7 +72,7 @@ public final class LinkServer implements AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     channel.pipeline().addLast(trust.server().newHandler(channel.alloc()));
-                    channel.pipeline().addLast(Frame.splitter(), new Caller(channel));
+                    channel.pipeline().addLast(LinkMessage.splitter(), new Caller(channel));
                   }
                 })
             .bind(address)
@@ -119,14 +119,14 @@ public final class LinkServer implements AutoCloseable {
         return;
       }
       trust.check(peer);
-      Frame frame = Frame.read(bytes);
-      switch (frame.kind()) {
-        case HELLO -> greet(ByteBuffer.wrap(frame.body()));
-        case PROMISE -> lastPromise = frame.body();
+      LinkMessage message = LinkMessage.read(bytes);
+      switch (message.kind()) {
+        case HELLO -> greet(ByteBuffer.wrap(message.body()));
+        case PROMISE -> lastPromise = message.body();
         default ->
             service
-                .serve(frame.kind(), frame.era(), frame.body())
-                .whenComplete((reply, failure) -> reply(frame.call(), reply, failure));
+                .serve(message.kind(), message.era(), message.body())
+                .whenComplete((reply, failure) -> reply(message.call(), reply, failure));
       }
     }
 
@@ -161,7 +161,7 @@ public final class LinkServer implements AutoCloseable {
 
     private void send(Kind kind, long call, byte[] body) {
       if (channel.isActive()) {
-        channel.writeAndFlush(new Frame(kind, call, 0, body).encode(), channel.voidPromise());
+        channel.writeAndFlush(new LinkMessage(kind, call, 0, body).encode(), channel.voidPromise());
       }
     }
 

@@ -19,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.highwater.wire.config.Addresses;
 
 /**
  * Keeps every lane to every other coordinator open, so that an election needs no handshake. Calls
@@ -71,7 +72,7 @@ public final class Links implements AutoCloseable {
 
   public CompletableFuture<byte[]> call(String name, Kind kind, long era, byte[] body) {
     Peer peer = peers.get(name);
-    Connection connection = peer == null ? null : peer.lanes.get(kind.lane);
+    LaneCaller connection = peer == null ? null : peer.lanes.get(kind.lane);
     return connection == null
         ? CompletableFuture.failedFuture(new IOException("no connection to " + name))
         : connection.call(kind, era, body);
@@ -125,14 +126,14 @@ public final class Links implements AutoCloseable {
   /** The lanes to one coordinator. Changed on the control loop only. */
   private final class Peer {
     final String name;
-    final Map<Lane, Connection> lanes = new ConcurrentHashMap<>();
+    final Map<Lane, LaneCaller> lanes = new ConcurrentHashMap<>();
     final Map<String, Boolean> refusedAt = new HashMap<>();
     volatile List<String> addresses = List.of();
     volatile boolean refusing;
     volatile String trouble = "no answer";
     String address;
     int attempts;
-    Connection promisedOn;
+    LaneCaller promisedOn;
     byte[] promised;
 
     Peer(String name) {
@@ -141,7 +142,7 @@ public final class Links implements AutoCloseable {
 
     void tend() {
       List<String> known = addresses;
-      Connection control = lanes.get(Lane.CONTROL);
+      LaneCaller control = lanes.get(Lane.CONTROL);
       if (control != null && control.ready()) {
         refusedAt.clear();
         refusing = false;
@@ -164,7 +165,7 @@ public final class Links implements AutoCloseable {
     }
 
     void repeatPromise() {
-      Connection connection = lanes.get(Lane.PROMISES);
+      LaneCaller connection = lanes.get(Lane.PROMISES);
       if (promise != null
           && connection != null
           && connection.ready()
@@ -176,9 +177,9 @@ public final class Links implements AutoCloseable {
     }
 
     void reopenIfEnded(Lane lane) {
-      Connection last = lanes.get(lane);
+      LaneCaller last = lanes.get(lane);
       if (last == null || last.fault() != null) {
-        Connection next = new Connection(name, lane, trust, incarnation);
+        LaneCaller next = new LaneCaller(name, lane, trust, incarnation);
         lanes.put(lane, next);
         String target = address;
         EventLoop loop = lane == Lane.BULK ? bulkLoop : controlLoop;

@@ -23,7 +23,7 @@ public record Trust(SslContext server, SslContext client, Predicate<BigInteger> 
     return peer;
   }
 
-  /** Called for every frame, so that a revocation also ends connections that are open. */
+  /** Called for every message, so that a revocation also ends connections that are open. */
   void check(Identity peer) throws SSLPeerUnverifiedException {
     if (peer.role() != Identity.Role.COORDINATOR) {
       throw new SSLPeerUnverifiedException(peer.name() + " is not a coordinator");

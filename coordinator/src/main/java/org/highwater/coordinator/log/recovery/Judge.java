@@ -37,13 +37,13 @@ public final class Judge {
   }
 
   /** The configured voters are those in this node's configuration file. */
-  public static Verdict decide(String self, Set<String> configuredVoters, Poll poll) {
+  public static StartDecision decide(String self, Set<String> configuredVoters, Poll poll) {
     return poll.era() == 0
         ? form(self, configuredVoters, poll)
         : new Judge(poll).rejoin(self, configuredVoters);
   }
 
-  private static Verdict form(String self, Set<String> voters, Poll poll) {
+  private static StartDecision form(String self, Set<String> voters, Poll poll) {
     List<String> absent = poll.absentAmong(voters);
     Optional<String> founder =
         poll.present().values().stream()
@@ -51,24 +51,24 @@ public final class Judge {
             .map(Standing::name)
             .min(String::compareTo);
     if (founder.isEmpty()) {
-      return new Verdict.Wait(
+      return new StartDecision.Wait(
           "a cluster to join: this disk holds no log, nor does that of any coordinator that"
               + " answers"
               + (absent.isEmpty() ? "" : " (" + names(absent) + " did not)")
               + ". A new cluster is formed by \"highwater coordinator init\"");
     }
     if (!absent.isEmpty()) {
-      return new Verdict.Wait(names(absent) + ": forming a cluster takes all of its voters");
+      return new StartDecision.Wait(names(absent) + ": forming a cluster takes all of its voters");
     }
     return founder.get().equals(self)
-        ? new Verdict.Found()
-        : new Verdict.Wait(founder.get() + " to form the cluster");
+        ? new StartDecision.Found()
+        : new StartDecision.Wait(founder.get() + " to form the cluster");
   }
 
-  private Verdict rejoin(String self, Set<String> configuredVoters) {
-    Roster roster = newest.roster();
+  private StartDecision rejoin(String self, Set<String> configuredVoters) {
+    RaftMembers roster = newest.roster();
     if (roster.voters().isEmpty()) {
-      return new Verdict.Wait("a coordinator that holds the log");
+      return new StartDecision.Wait("a coordinator that holds the log");
     }
     Set<String> voters = new TreeSet<>();
     roster.electorates().forEach(voters::addAll);
@@ -76,17 +76,17 @@ public final class Judge {
       // The disk may date from before the others were added, and nobody else would say so.
       voters.addAll(configuredVoters);
     }
-    Verdict byRollCall = rollCall(voters, roster);
-    if (byRollCall instanceof Verdict.Wait
+    StartDecision byRollCall = rollCall(voters, roster);
+    if (byRollCall instanceof StartDecision.Wait
         && roster.electorates().stream()
             .allMatch(
                 electorate -> meetsEveryMajority(poll.recoveredAmong(electorate), electorate))) {
-      return new Verdict.Admit(era, highestTerm(), Position.BEYOND, roster, List.of());
+      return new StartDecision.Admit(era, highestTerm(), Position.BEYOND, roster, List.of());
     }
     return byRollCall;
   }
 
-  private Verdict rollCall(Set<String> voters, Roster roster) {
+  private StartDecision rollCall(Set<String> voters, RaftMembers roster) {
     List<String> missing = new ArrayList<>();
     List<Testimony> reliedOn = new ArrayList<>();
     for (String name : poll.absentAmong(voters)) {
@@ -99,7 +99,7 @@ public final class Judge {
       reliedOn.addAll(deaths);
     }
     if (!missing.isEmpty()) {
-      return new Verdict.Wait(
+      return new StartDecision.Wait(
           names(missing)
               + ", which may hold saved data that no disk here has (the newest log here is on "
               + newest.name()
@@ -108,7 +108,7 @@ public final class Judge {
     }
     for (Testimony death : testimonies) {
       if (voters.contains(death.name()) && !newest.last().reaches(death.promise().entry())) {
-        return new Verdict.Wait(
+        return new StartDecision.Wait(
             "a disk with %s, which %s answered for when it stopped (the newest log here is on %s, up to %s). %s"
                 .formatted(
                     death.promise().entry(), death.name(), newest.name(), newest.last(), OVERRIDE));
@@ -120,12 +120,12 @@ public final class Judge {
               .filter(this::lostUnseen)
               .collect(Collectors.toCollection(TreeSet::new));
       if (!newest.founding() && !meetsEveryMajority(electorate.size() - lost.size(), electorate)) {
-        return new Verdict.Wait(
+        return new StartDecision.Wait(
             "the disks of %s: with a majority of disks lost, the newest log left (on %s) may lack saved data. %s"
                 .formatted(String.join(" and ", lost), newest.name(), OVERRIDE));
       }
     }
-    return new Verdict.Admit(era, highestTerm(), newest.last(), roster, reliedOn);
+    return new StartDecision.Admit(era, highestTerm(), newest.last(), roster, reliedOn);
   }
 
   /** It has lost its disk, and nobody knows what was on it. */

@@ -17,7 +17,7 @@ public record Standing(
     long era,
     long term,
     Position last,
-    Roster roster,
+    RaftMembers roster,
     boolean diskLost,
     boolean founding,
     List<Testimony> testimonies) {

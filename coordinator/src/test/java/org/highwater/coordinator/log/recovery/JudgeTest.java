@@ -14,25 +14,25 @@ import org.junit.jupiter.api.Test;
 /** The node that asks is always "a", of the voters a, b and c. */
 class JudgeTest {
   private static final long ERA = 7;
-  private static final Roster THREE =
-      new Roster(Map.of("a", "a:1", "b", "b:1", "c", "c:1"), Map.of(), Map.of());
+  private static final RaftMembers THREE =
+      new RaftMembers(Map.of("a", "a:1", "b", "b:1", "c", "c:1"), Map.of(), Map.of());
 
   @Test
   void aWorkingMajorityAdmitsAnyDisk() {
-    Verdict verdict = decide(Set.of(), empty("a", false), working("b", 9), working("c", 8));
-    assertThat(verdict).isEqualTo(new Verdict.Admit(ERA, 3, at(9), THREE, List.of()));
+    StartDecision verdict = decide(Set.of(), empty("a", false), working("b", 9), working("c", 8));
+    assertThat(verdict).isEqualTo(new StartDecision.Admit(ERA, 3, at(9), THREE, List.of()));
   }
 
   @Test
   void withAVoterUnaccountedForItFollowsButDoesNotVote() {
-    Roster five =
-        new Roster(Map.of("a", "", "b", "", "c", "", "d", "", "e", ""), Map.of(), Map.of());
+    RaftMembers five =
+        new RaftMembers(Map.of("a", "", "b", "", "c", "", "d", "", "e", ""), Map.of(), Map.of());
     Standing[] present =
         Arrays.stream(new String[] {"a", "b", "c", "d"})
             .map(n -> standing(n, n.equals("a") ? WAITING : RECOVERED, ERA, at(5), five))
             .toArray(Standing[]::new);
     assertThat(decide(Set.of(), present))
-        .isEqualTo(new Verdict.Admit(ERA, 3, Position.BEYOND, five, List.of()));
+        .isEqualTo(new StartDecision.Admit(ERA, 3, Position.BEYOND, five, List.of()));
   }
 
   @Test
@@ -47,8 +47,8 @@ class JudgeTest {
 
   @Test
   void aWholeClusterElectsOnlyItsNewestLog() {
-    Verdict verdict = decide(Set.of(), starting("a", 2), empty("b", false), starting("c", 6));
-    assertThat(verdict).isEqualTo(new Verdict.Admit(ERA, 3, at(6), THREE, List.of()));
+    StartDecision verdict = decide(Set.of(), starting("a", 2), empty("b", false), starting("c", 6));
+    assertThat(verdict).isEqualTo(new StartDecision.Admit(ERA, 3, at(6), THREE, List.of()));
   }
 
   @Test
@@ -61,7 +61,7 @@ class JudgeTest {
   void aWitnessedDeathStandsInForTheDead() {
     Testimony death = death("c", 6, false);
     assertThat(decide(Set.of("c"), starting("a", 6), working("b", 5, death)))
-        .isEqualTo(new Verdict.Admit(ERA, 4, at(6), THREE, List.of(death)));
+        .isEqualTo(new StartDecision.Admit(ERA, 4, at(6), THREE, List.of(death)));
   }
 
   @Test
@@ -84,7 +84,7 @@ class JudgeTest {
 
   @Test
   void aDiskFromWhenItWasTheOnlyVoterProvesNothing() {
-    Roster alone = new Roster(Map.of("a", "a:1"), Map.of(), Map.of());
+    RaftMembers alone = new RaftMembers(Map.of("a", "a:1"), Map.of(), Map.of());
     assertWaits(decide(Set.of(), standing("a", WAITING, ERA, at(5), alone)), "b and c");
   }
 
@@ -92,7 +92,7 @@ class JudgeTest {
   void aDiskFromAnotherClusterDoesNotTakeOver() {
     Standing foreign = standing("a", WAITING, ERA + 1, at(99), THREE);
     assertThat(decide(Set.of(), foreign, working("b", 5), working("c", 5)))
-        .isEqualTo(new Verdict.Admit(ERA, 3, at(5), THREE, List.of()));
+        .isEqualTo(new StartDecision.Admit(ERA, 3, at(5), THREE, List.of()));
     assertWaits(decide(Set.of(), foreign, starting("b", 5), starting("c", 5)), "of b and c");
   }
 
@@ -102,18 +102,18 @@ class JudgeTest {
     Standing c = empty("c", false);
     assertWaits(decide(Set.of(), empty("a", false), b, c), "coordinator init");
     assertWaits(decide(Set.of("c"), empty("a", true), b), "c: forming");
-    assertThat(decide(Set.of(), empty("a", true), b, c)).isEqualTo(new Verdict.Found());
+    assertThat(decide(Set.of(), empty("a", true), b, c)).isEqualTo(new StartDecision.Found());
     assertThat(decide(Set.of(), empty("a", true), b, starting("c", 5)))
-        .isInstanceOf(Verdict.Wait.class);
+        .isInstanceOf(StartDecision.Wait.class);
   }
 
-  private static void assertWaits(Verdict verdict, String words) {
+  private static void assertWaits(StartDecision verdict, String words) {
     assertThat(verdict)
         .isInstanceOfSatisfying(
-            Verdict.Wait.class, wait -> assertThat(wait.reason()).contains(words));
+            StartDecision.Wait.class, wait -> assertThat(wait.reason()).contains(words));
   }
 
-  private static Verdict decide(Set<String> refusing, Standing... present) {
+  private static StartDecision decide(Set<String> refusing, Standing... present) {
     Map<String, Standing> byName =
         Arrays.stream(present).collect(Collectors.toMap(Standing::name, standing -> standing));
     return Judge.decide("a", THREE.voters().keySet(), new Poll(byName, refusing));
@@ -129,7 +129,7 @@ class JudgeTest {
 
   private static Standing empty(String name, boolean founding) {
     return new Standing(
-        name, WAITING, false, 0, 0, Position.NONE, Roster.NONE, true, founding, List.of());
+        name, WAITING, false, 0, 0, Position.NONE, RaftMembers.NONE, true, founding, List.of());
   }
 
   private static Standing starting(String name, long index) {
@@ -145,7 +145,7 @@ class JudgeTest {
       Standing.Stage stage,
       long era,
       Position last,
-      Roster roster,
+      RaftMembers roster,
       Testimony... seen) {
     return new Standing(name, stage, false, era, 3, last, roster, false, false, List.of(seen));
   }

@@ -2,20 +2,20 @@ package org.highwater.coordinator.api;
 
 import io.vertx.core.MultiMap;
 import java.util.Optional;
-import org.highwater.coordinator.access.Limits;
 import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.access.TokenLimits;
 import org.highwater.coordinator.ledger.TokenBook;
 import org.highwater.coordinator.ledger.message.Role;
 import org.highwater.coordinator.ledger.message.Token;
 
 /** Decides who is calling, and whether they may. The ledger checks a change's token again. */
-final class Gate {
+final class Authorizer {
   private static final String SCHEME = "Bearer ";
 
   private final Backend backend;
-  private final Limits limits;
+  private final TokenLimits limits;
 
-  Gate(Backend backend, Limits limits) {
+  Authorizer(Backend backend, TokenLimits limits) {
     this.backend = backend;
     this.limits = limits;
   }

@@ -8,7 +8,7 @@ import java.util.concurrent.Semaphore;
 import org.highwater.coordinator.ledger.message.Token;
 
 /** What each token may ask of this one coordinator. Safe for any thread. */
-public final class Limits {
+public final class TokenLimits {
   private static final int BURST_SECONDS = 5;
 
   private record Allowance(Bucket requests, Semaphore streams) {}
@@ -19,7 +19,7 @@ public final class Limits {
   /** Only valid tokens get here, so this is no larger than the ledger's list. */
   private final Map<String, Allowance> byToken = new ConcurrentHashMap<>();
 
-  public Limits(int requestsPerSecond, int streams) {
+  public TokenLimits(int requestsPerSecond, int streams) {
     this.requestsPerSecond = requestsPerSecond;
     this.streams = streams;
   }

@@ -28,7 +28,7 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.wire.tls.Identity;
 
 /** The calling end of one lane, from its opening to its first fault. */
-final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+final class LaneCaller extends SimpleChannelInboundHandler<ByteBuf> {
   private static final int CONNECT_MS = 500;
   private static final int HANDSHAKE_MS = 4_000;
 
@@ -45,7 +45,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private volatile Identity peer;
   private volatile Throwable fault;
 
-  Connection(String peerName, Lane lane, Trust trust, long incarnation) {
+  LaneCaller(String peerName, Lane lane, Trust trust, long incarnation) {
     this.peerName = peerName;
     this.lane = lane;
     this.trust = trust;
@@ -70,7 +70,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                     channel = opened;
                     SslHandler tls = trust.client().newHandler(opened.alloc());
                     tls.setHandshakeTimeoutMillis(HANDSHAKE_MS);
-                    opened.pipeline().addLast(tls, Frame.splitter(), Connection.this);
+                    opened.pipeline().addLast(tls, LinkMessage.splitter(), LaneCaller.this);
                   }
                 })
             .connect(address);
@@ -97,16 +97,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     calls.put(call, reply);
     reply.whenComplete((result, failure) -> calls.remove(call));
     if (ready()) {
-      channel.writeAndFlush(new Frame(kind, call, era, body).encode(), channel.voidPromise());
+      channel.writeAndFlush(new LinkMessage(kind, call, era, body).encode(), channel.voidPromise());
     } else {
       reply.completeExceptionally(new IOException("no connection to " + peerName));
     }
     return reply;
   }
 
-  /** On the event loop only. On return the kernel has the frame, or the connection is reset. */
+  /** On the event loop only. On return the kernel has the message, or the connection is reset. */
   void sendNow(Kind kind, byte[] body) {
-    if (ready() && !channel.writeAndFlush(new Frame(kind, 0, 0, body).encode()).isSuccess()) {
+    if (ready() && !channel.writeAndFlush(new LinkMessage(kind, 0, 0, body).encode()).isSuccess()) {
       abort(new IOException(peerName + " does not read"));
     }
   }
@@ -149,23 +149,23 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       context.pipeline().addFirst(new IdleStateHandler(SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS));
     }
     byte[] hello = ByteBuffer.allocate(9).put((byte) lane.ordinal()).putLong(incarnation).array();
-    context.writeAndFlush(new Frame(Kind.HELLO, 0, 0, hello).encode(), context.voidPromise());
+    context.writeAndFlush(new LinkMessage(Kind.HELLO, 0, 0, hello).encode(), context.voidPromise());
     peer = found;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
     trust.check(peer);
-    Frame frame = Frame.read(bytes);
-    CompletableFuture<byte[]> call = calls.get(frame.call());
+    LinkMessage message = LinkMessage.read(bytes);
+    CompletableFuture<byte[]> call = calls.get(message.call());
     if (call == null) {
       return;
     }
-    if (frame.kind() == Kind.REPLY) {
-      call.complete(frame.body());
+    if (message.kind() == Kind.REPLY) {
+      call.complete(message.body());
     } else {
       call.completeExceptionally(
-          new IOException(peerName + ": " + new String(frame.body(), UTF_8)));
+          new IOException(peerName + ": " + new String(message.body(), UTF_8)));
     }
   }
 

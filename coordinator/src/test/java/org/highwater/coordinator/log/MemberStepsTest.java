@@ -9,49 +9,50 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.log.recovery.Poll;
 import org.highwater.coordinator.log.recovery.Position;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.coordinator.log.recovery.Standing;
 import org.junit.jupiter.api.Test;
 
 /** One letter is one coordinator. */
-class MembershipTest {
+class MemberStepsTest {
   @Test
   void addsBeforeItRemoves() {
-    assertThat(Membership.nextStep(roster("abc", ""), roster("abd", ""), atWork("abcd")))
+    assertThat(MemberSteps.nextStep(roster("abc", ""), roster("abd", ""), atWork("abcd")))
         .contains(roster("abcd", ""));
   }
 
   @Test
   void neverAddsOneThatDoesNotAnswer() {
-    assertThat(Membership.nextStep(roster("abc", ""), roster("abcd", ""), atWork("abc"))).isEmpty();
+    assertThat(MemberSteps.nextStep(roster("abc", ""), roster("abcd", ""), atWork("abc")))
+        .isEmpty();
   }
 
   @Test
   void removesADeadVoter() {
-    assertThat(Membership.nextStep(roster("abc", ""), roster("ab", ""), atWork("ab")))
+    assertThat(MemberSteps.nextStep(roster("abc", ""), roster("ab", ""), atWork("ab")))
         .contains(roster("ab", ""));
   }
 
   @Test
   void keepsAVoterThatTheMajorityNeeds() {
-    assertThat(Membership.nextStep(roster("abc", ""), roster("ac", ""), atWork("ab"))).isEmpty();
+    assertThat(MemberSteps.nextStep(roster("abc", ""), roster("ac", ""), atWork("ab"))).isEmpty();
   }
 
   @Test
   void changesARoleInTwoSteps() {
-    Roster wanted = roster("abc", "");
-    assertThat(Membership.nextStep(roster("ab", "c"), wanted, atWork("abc")))
+    RaftMembers wanted = roster("abc", "");
+    assertThat(MemberSteps.nextStep(roster("ab", "c"), wanted, atWork("abc")))
         .contains(roster("ab", ""));
-    assertThat(Membership.nextStep(roster("ab", ""), wanted, atWork("abc"))).contains(wanted);
+    assertThat(MemberSteps.nextStep(roster("ab", ""), wanted, atWork("abc"))).contains(wanted);
   }
 
   @Test
   void ignoresACatalogThatIsStillEmpty() {
-    assertThat(Membership.settled(roster("abc", ""), Membership.rosterOf(List.of()))).isTrue();
+    assertThat(MemberSteps.settled(roster("abc", ""), MemberSteps.rosterOf(List.of()))).isTrue();
   }
 
-  private static Roster roster(String voters, String listeners) {
-    return new Roster(addresses(voters), Map.of(), addresses(listeners));
+  private static RaftMembers roster(String voters, String listeners) {
+    return new RaftMembers(addresses(voters), Map.of(), addresses(listeners));
   }
 
   private static Map<String, String> addresses(String letters) {
@@ -65,7 +66,16 @@ class MembershipTest {
             .map(
                 n ->
                     new Standing(
-                        n, stage, true, 1, 1, Position.NONE, Roster.NONE, false, false, List.of()))
+                        n,
+                        stage,
+                        true,
+                        1,
+                        1,
+                        Position.NONE,
+                        RaftMembers.NONE,
+                        false,
+                        false,
+                        List.of()))
             .collect(Collectors.toMap(Standing::name, standing -> standing)),
         Set.of());
   }

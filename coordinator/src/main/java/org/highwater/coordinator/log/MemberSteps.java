@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.coordinator.log.recovery.Poll;
-import org.highwater.coordinator.log.recovery.Roster;
+import org.highwater.coordinator.log.recovery.RaftMembers;
 import org.highwater.coordinator.log.recovery.Standing;
 
 /**
@@ -17,25 +17,25 @@ import org.highwater.coordinator.log.recovery.Standing;
  * member, and is taken only if a majority of the result is at work. A change of role is a removal
  * and then an addition.
  */
-final class Membership {
-  private Membership() {}
+final class MemberSteps {
+  private MemberSteps() {}
 
-  static Roster rosterOf(List<Member> members) {
+  static RaftMembers rosterOf(List<Member> members) {
     Map<Boolean, Map<String, String>> byRole =
         members.stream()
             .collect(
                 Collectors.partitioningBy(
                     Member::voter, Collectors.toMap(Member::name, Member::logAddress)));
-    return new Roster(byRole.get(true), Map.of(), byRole.get(false));
+    return new RaftMembers(byRole.get(true), Map.of(), byRole.get(false));
   }
 
-  static boolean settled(Roster current, Roster wanted) {
+  static boolean settled(RaftMembers current, RaftMembers wanted) {
     return wanted.voters().isEmpty()
         || (current.voters().keySet().equals(wanted.voters().keySet())
             && current.listeners().keySet().equals(wanted.listeners().keySet()));
   }
 
-  static Optional<Roster> nextStep(Roster current, Roster wanted, Poll poll) {
+  static Optional<RaftMembers> nextStep(RaftMembers current, RaftMembers wanted, Poll poll) {
     // Additions come first, so that a replacement never lowers the number of copies.
     for (String name : wanted.everyone().keySet()) {
       Standing standing = poll.present().get(name);
@@ -43,7 +43,7 @@ final class Membership {
           && standing != null
           && standing.era() == poll.era()
           && standing.stage() != Standing.Stage.WAITING) {
-        Roster next = with(current, name, wanted);
+        RaftMembers next = with(current, name, wanted);
         // The newcomer can only finish its recovery as a member, so it is counted in advance.
         if (hasMajority(next, poll, name)) {
           return Optional.of(next);
@@ -53,7 +53,7 @@ final class Membership {
     for (String name : current.everyone().keySet()) {
       Map<String, String> sameRole =
           current.voters().containsKey(name) ? wanted.voters() : wanted.listeners();
-      Roster next = with(current, name, Roster.NONE);
+      RaftMembers next = with(current, name, RaftMembers.NONE);
       if (!sameRole.containsKey(name) && hasMajority(next, poll, null)) {
         return Optional.of(next);
       }
@@ -61,18 +61,18 @@ final class Membership {
     return Optional.empty();
   }
 
-  private static boolean hasMajority(Roster next, Poll poll, String newcomer) {
+  private static boolean hasMajority(RaftMembers next, Poll poll, String newcomer) {
     Set<String> others = new TreeSet<>(next.voters().keySet());
     int joining = newcomer != null && others.remove(newcomer) ? 1 : 0;
     return poll.recoveredAmong(others) + joining > next.voters().size() / 2;
   }
 
   /** The current roster, with this member as the other roster has it, or does not. */
-  private static Roster with(Roster current, String name, Roster source) {
+  private static RaftMembers with(RaftMembers current, String name, RaftMembers source) {
     Map<String, String> voters = new HashMap<>(current.voters());
     Map<String, String> listeners = new HashMap<>(current.listeners());
     voters.compute(name, (key, old) -> source.voters().get(name));
     listeners.compute(name, (key, old) -> source.listeners().get(name));
-    return new Roster(voters, Map.of(), listeners);
+    return new RaftMembers(voters, Map.of(), listeners);
   }
 }

@@ -3,12 +3,12 @@ package org.highwater.coordinator.log.recovery;
 import java.util.List;
 
 /** What a starting coordinator may do, given a poll. */
-public sealed interface Verdict {
+public sealed interface StartDecision {
   /** Nothing yet. The reason completes the sentence "waiting for ...". */
-  record Wait(String reason) implements Verdict {}
+  record Wait(String reason) implements StartDecision {}
 
   /** Form a new cluster. */
-  record Found() implements Verdict {}
+  record Found() implements StartDecision {}
 
   /**
    * Start Raft.
@@ -17,6 +17,6 @@ public sealed interface Verdict {
    * @param floor until caught up, elect only a log that reaches this
    * @param reliedOn the deaths that stood in for absent voters
    */
-  record Admit(long era, long term, Position floor, Roster roster, List<Testimony> reliedOn)
-      implements Verdict {}
+  record Admit(long era, long term, Position floor, RaftMembers roster, List<Testimony> reliedOn)
+      implements StartDecision {}
 }

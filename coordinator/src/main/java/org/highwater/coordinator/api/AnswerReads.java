@@ -9,7 +9,7 @@ import org.highwater.coordinator.ledger.AnswerBook;
 import org.highwater.core.plan.PlannedQuery;
 
 /** Reading published answers, exactly as their mergers rendered them. */
-final class Answers {
+final class AnswerReads {
   private static final long LATEST = -1;
   private static final int DEFAULT_EPOCHS = 60;
   private static final int PAGE_EPOCHS = 720;
@@ -17,7 +17,7 @@ final class Answers {
 
   private final Backend backend;
 
-  Answers(Backend backend) {
+  AnswerReads(Backend backend) {
     this.backend = backend;
   }
 

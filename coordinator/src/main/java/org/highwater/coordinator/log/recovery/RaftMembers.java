@@ -15,12 +15,12 @@ import org.apache.ratis.server.RaftConfiguration;
  *
  * @param formerVoters empty, except during a change, when a majority of these must agree as well
  */
-public record Roster(
+public record RaftMembers(
     Map<String, String> voters, Map<String, String> formerVoters, Map<String, String> listeners) {
-  public static final Roster NONE = new Roster(Map.of(), Map.of(), Map.of());
+  public static final RaftMembers NONE = new RaftMembers(Map.of(), Map.of(), Map.of());
 
-  public static Roster of(RaftConfiguration configuration) {
-    return new Roster(
+  public static RaftMembers of(RaftConfiguration configuration) {
+    return new RaftMembers(
         addresses(configuration.getCurrentPeers(RaftPeerRole.FOLLOWER)),
         addresses(configuration.getPreviousPeers(RaftPeerRole.FOLLOWER)),
         addresses(configuration.getCurrentPeers(RaftPeerRole.LISTENER)));

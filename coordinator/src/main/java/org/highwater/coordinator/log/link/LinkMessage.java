@@ -11,7 +11,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
  * @param call pairs a reply with its request
  * @param era the history that the sender belongs to
  */
-record Frame(Kind kind, long call, long era, byte[] body) {
+record LinkMessage(Kind kind, long call, long era, byte[] body) {
   private static final int HEADER_BYTES = 17;
   private static final int MAX_BYTES = 32 << 20;
   private static final Kind[] KINDS = Kind.values();
@@ -20,13 +20,13 @@ record Frame(Kind kind, long call, long era, byte[] body) {
     return new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, 4, 0, 4);
   }
 
-  static Frame read(ByteBuf in) {
+  static LinkMessage read(ByteBuf in) {
     Kind kind = KINDS[in.readByte()];
     long call = in.readLong();
     long era = in.readLong();
     byte[] body = new byte[in.readableBytes()];
     in.readBytes(body);
-    return new Frame(kind, call, era, body);
+    return new LinkMessage(kind, call, era, body);
   }
 
   ByteBuf encode() {

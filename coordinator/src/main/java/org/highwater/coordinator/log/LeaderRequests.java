@@ -18,7 +18,7 @@ import org.highwater.coordinator.log.link.Kind;
  * that this node learns of another leader, so a frozen leader costs no more than the election, and
  * a slow one is not sent everything twice.
  */
-final class Requests implements AutoCloseable {
+final class LeaderRequests implements AutoCloseable {
   private static final int REVIEW_MS = 5;
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
@@ -46,7 +46,7 @@ final class Requests implements AutoCloseable {
   private Future<?> reviewing;
 
   /** The supplier gives null while no Raft server runs. */
-  Requests(Supplier<RaftNode> running, LogMeters meters) {
+  LeaderRequests(Supplier<RaftNode> running, LogMeters meters) {
     this.running = running;
     this.meters = meters;
   }
@@ -77,7 +77,7 @@ final class Requests implements AutoCloseable {
         attempt(request, target);
       }
     }
-    open.removeIf(Requests::finish);
+    open.removeIf(LeaderRequests::finish);
     if (open.isEmpty()) {
       reviewing.cancel(false);
       reviewing = null;
