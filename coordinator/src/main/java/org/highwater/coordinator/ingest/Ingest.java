@@ -38,7 +38,8 @@ public final class Ingest implements Connection.Listener {
   private static final int HOME_INTERVAL_MS = 250;
   private static final int STANDBY_INTERVAL_MS = 1_000;
   private static final int QUIET_TUNING_INTERVAL_MS = 700;
-  private static final int BUSY_RECORDS = 40_000;
+  private static final int LATE_TUNING_STEP_MS = 1_000;
+ private static final int BUSY_RECORDS = 40_000;
 
   /** A home that has not heard its switch for this long says so, and the switch moves. */
   private static final int UNHEARD_MS = 1_200;
@@ -70,7 +71,8 @@ public final class Ingest implements Connection.Listener {
 
   private Catalog catalog = Catalog.EMPTY;
   private List<String> coordinators = List.of();
-  private ByteString tuning = ByteString.EMPTY;
+  private final Map<Long, ByteString> lateTunings = new HashMap<>();
+ private ByteString tuning = ByteString.EMPTY;
 
   public Ingest(
       Mesh mesh,
@@ -107,6 +109,7 @@ public final class Ingest implements Connection.Listener {
 
   public void setTuning(Tuning next) {
     tuning = next.toByteString();
+ lateTunings.clear();
   }
 
   /** Sends what is due. */
@@ -146,10 +149,20 @@ public final class Ingest implements Connection.Listener {
       session.lateBytes -= news.getLateCredit();
       if (session.busy || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS || closeIsNear()) {
         session.tunedMs = now;
-        news.setTuning(tuning);
+        news.setTuning(tuningFor(session));
       }
     }
     session.connection.send(Messages.control(news.setAcknowledged(session.acknowledged).build()));
+  }
+
+  private ByteString tuningFor(Session session) {
+    long behindMs = Math.min(session.status.getBehindMs() - session.clockOffsetMs, 2L * Epochs.LATE_REPORT_MS);
+    long now = mesh.clusterTimeMs();
+    if (behindMs < LATE_TUNING_STEP_MS || Epochs.at(now - behindMs) == Epochs.at(now)) {
+      return tuning;
+    }
+    long reachedMs = (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
+    return lateTunings.computeIfAbsent(reachedMs, at -> tuner.lateTuning(at).toByteString());
   }
 
   /** The last tuning before the close sets the quanta of most reports. */

@@ -147,7 +147,7 @@ public final class ReportNode {
       long now = mesh.clusterTimeMs();
       ingest.setTuning(tuner.tuning(now));
       ingest.describe(heartbeat);
-      heartbeat.setProgress(tuner.ownSums(Epochs.at(now)));
+      heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
       newCensuses.moveTo(heartbeat);
       roster.hear(name, heartbeat.build());
     }
@@ -166,7 +166,8 @@ public final class ReportNode {
 
   private void hear(String peer, PeerHeartbeat heartbeat) {
     roster.hear(peer, heartbeat);
-    if (heartbeat.hasProgress()) {
+    heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
+ if (heartbeat.hasProgress()) {
       tuner.hearPeer(peer, heartbeat.getProgress());
     }
   }

@@ -1,5 +1,9 @@
 package org.highwater.coordinator.tune;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -22,7 +26,7 @@ import org.highwater.wire.message.Tuning;
  * lower bound with the largest switch left out, so that it stays one if any one switch fails.
  */
 public final class Tuner {
-  private static final int EPOCHS_KEPT = 3;
+  private static final int EPOCHS_KEPT = 9;
 
   /** Early in an epoch, traffic is scaled up to a guess as if this much of it had passed. */
   private static final int LEAST_ELAPSED_MS = 250;
@@ -75,7 +79,8 @@ public final class Tuner {
   }
 
   private final NavigableMap<Long, Volumes> own = new TreeMap<>();
-  private final Map<String, Progress> peers = new HashMap<>();
+  private final NavigableMap<Long, Map<String, Progress>> peers = new TreeMap<>();
+ private final Set<Long> toldLate = new TreeSet<>();
   private final LongSet planned = new LongOpenHashSet();
   private Volumes network = new Volumes();
   private Volumes lastEpoch = new Volumes();
@@ -90,12 +95,24 @@ public final class Tuner {
   public void hearSwitch(Progress progress) {
     if (Math.abs(progress.getEpoch() - epoch) < EPOCHS_KEPT) {
       own.computeIfAbsent(progress.getEpoch(), unused -> new Volumes()).add(progress);
+      if (progress.getEpoch() < epoch) {
+        toldLate.add(progress.getEpoch());
+      }
     }
   }
 
   /** Replaces what that peer said before. */
   public void hearPeer(String name, Progress sums) {
-    peers.put(name, sums);
+    if (Math.abs(sums.getEpoch() - epoch) < EPOCHS_KEPT) {
+      peers.computeIfAbsent(sums.getEpoch(), unused -> new HashMap<>()).put(name, sums);
+    }
+  }
+
+  /** {@link #ownSums} of the closed epochs that switches have told more of since the last call. */
+  public List<Progress> takeLateSums() {
+    List<Progress> sums = toldLate.stream().map(this::ownSums).toList();
+    toldLate.clear();
+    return sums;
   }
 
   /** This coordinator's switches together, as if they were one whose part is the largest one's. */
@@ -122,13 +139,32 @@ public final class Tuner {
       epoch = Epochs.at(unixMs);
       lastEpoch = network;
       network = new Volumes();
-      own.headMap(epoch).clear();
+      own.headMap(epoch - EPOCHS_KEPT).clear();
+ peers.headMap(epoch - EPOCHS_KEPT).clear();
     }
     Volumes before = network;
-    network = new Volumes();
-    network.add(ownSums(epoch));
-    peers.values().stream().filter(sums -> sums.getEpoch() == epoch).forEach(network::add);
+    network = networkIn(epoch);
+    return tuningFrom(unixMs, network, before, lastEpoch);
+  }
 
+  /**
+   * For a switch that has measured only up to this moment of a closed epoch. Left without, it would
+   * count every record and report finely, and so fall further behind.
+   */
+  public Tuning lateTuning(long unixMs) {
+    long past = Epochs.at(unixMs);
+    return tuningFrom(unixMs, networkIn(past), new Volumes(), networkIn(past - 1));
+  }
+
+  private Volumes networkIn(long some) {
+    Volumes volumes = new Volumes();
+    volumes.add(ownSums(some));
+    peers.getOrDefault(some, Map.of()).values().forEach(volumes::add);
+    return volumes;
+  }
+
+  private static Tuning tuningFrom(long unixMs, Volumes network, Volumes before, Volumes lastEpoch) {
+    long epoch = Epochs.at(unixMs);
     int elapsedMs = (int) (unixMs - Epochs.startMs(epoch));
     double scale = (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
     VolumeList list = new VolumeList();
