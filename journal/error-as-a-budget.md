@@ -11,7 +11,7 @@ Promise 5 allows no degraded answer *below* the envelope, so a collapse must be 
 ## Options
 
 Only the last was built as the product. The others were compared on paper first, and the simple ones
-later in the [policy simulator](adaptation.md).
+later in the [policy simulator](policies.md).
 
 | option | for "above 1% of bytes" at 0.1, over 4,000 switches | why not |
 | --- | --- | --- |
@@ -49,4 +49,4 @@ guarantee and took the cost: see [the packet path](packet-path.md).
 - That the same constants would serve every delta. At delta 0.5 the first test failed: the bound for a key of
   one byte swamped the threshold. The tilt is now planned for a delta no looser than about e⁻¹¹.
 - That the mix would fit as it stood. It did not on `wide`'s busy switches, where about 400 of 500 answers were
-  `ok`. [What closed the gap](adaptation.md) was cheaper pairs, and lending light switches' credit to busy ones.
+  `ok`. Cheaper pairs, and lending light switches' credit to busy ones, [narrowed the gap](capacity.md) but did not close it.

@@ -29,7 +29,7 @@ import org.highwater.wire.message.Upstream;
  */
 public final class Switch implements Uplink.Owner, AutoCloseable {
   /** After this many records a poll returns, so that catching up does not starve the sockets. */
-  private static final int RECORDS_PER_POLL = 32_768;
+  private static final int RECORDS_PER_POLL = 131_072;
 
   private static final int SLOWEST_POLL_MS = 200;
   private static final int FASTEST_POLL_MS = 10;

@@ -39,7 +39,7 @@ public final class Ingest implements Connection.Listener {
   private static final int STANDBY_INTERVAL_MS = 1_000;
   private static final int QUIET_TUNING_INTERVAL_MS = 700;
   private static final int LATE_TUNING_STEP_MS = 1_000;
- private static final int BUSY_RECORDS = 40_000;
+  private static final int BUSY_RECORDS = 40_000;
 
   /** A home that has not heard its switch for this long says so, and the switch moves. */
   private static final int UNHEARD_MS = 1_200;
@@ -72,7 +72,7 @@ public final class Ingest implements Connection.Listener {
   private Catalog catalog = Catalog.EMPTY;
   private List<String> coordinators = List.of();
   private final Map<Long, ByteString> lateTunings = new HashMap<>();
- private ByteString tuning = ByteString.EMPTY;
+  private ByteString tuning = ByteString.EMPTY;
 
   public Ingest(
       Mesh mesh,
@@ -109,7 +109,7 @@ public final class Ingest implements Connection.Listener {
 
   public void setTuning(Tuning next) {
     tuning = next.toByteString();
- lateTunings.clear();
+    lateTunings.clear();
   }
 
   /** Sends what is due. */
@@ -156,12 +156,14 @@ public final class Ingest implements Connection.Listener {
   }
 
   private ByteString tuningFor(Session session) {
-    long behindMs = Math.min(session.status.getBehindMs() - session.clockOffsetMs, 2L * Epochs.LATE_REPORT_MS);
+    long behindMs =
+        Math.min(session.status.getBehindMs() - session.clockOffsetMs, 2L * Epochs.LATE_REPORT_MS);
     long now = mesh.clusterTimeMs();
     if (behindMs < LATE_TUNING_STEP_MS || Epochs.at(now - behindMs) == Epochs.at(now)) {
       return tuning;
     }
-    long reachedMs = (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
+    long reachedMs =
+        (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
     return lateTunings.computeIfAbsent(reachedMs, at -> tuner.lateTuning(at).toByteString());
   }
 

@@ -94,7 +94,9 @@ public final class Publisher {
     if (now - slowTickMs >= SLOW_TICK_MS) {
       slowTickMs = now;
       epochs.headMap(settlement.windowStart()).clear();
-      if (first == current || clusterTime - Epochs.startMs(current) > LEAVE_TO_CLOSE_MS) {
+      boolean waitedEnough = clusterTime - Epochs.startMs(current) > LEAVE_TO_CLOSE_MS;
+      // With older epochs still open, more tables would only run the heap out.
+      if (first == current || (first == current - 1 && waitedEnough)) {
         workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
       }
       for (long epoch : List.copyOf(store.epochs().headMap(current).keySet())) {

@@ -167,7 +167,7 @@ public final class ReportNode {
   private void hear(String peer, PeerHeartbeat heartbeat) {
     roster.hear(peer, heartbeat);
     heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
- if (heartbeat.hasProgress()) {
+    if (heartbeat.hasProgress()) {
       tuner.hearPeer(peer, heartbeat.getProgress());
     }
   }

@@ -73,7 +73,7 @@ public final class ReportPath implements AutoCloseable {
             workers,
             workers.getParallelism(),
             new SplittableRandom(new SecureRandom().nextLong()),
-            Runtime.getRuntime().maxMemory() / 3);
+            Runtime.getRuntime().maxMemory() / 4);
     node = new ReportNode(settings.name(), log, environment, metrics);
   }
 

@@ -1,16 +1,15 @@
 package org.highwater.coordinator.tune;
 
-import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.LogScale;
@@ -80,7 +79,7 @@ public final class Tuner {
 
   private final NavigableMap<Long, Volumes> own = new TreeMap<>();
   private final NavigableMap<Long, Map<String, Progress>> peers = new TreeMap<>();
- private final Set<Long> toldLate = new TreeSet<>();
+  private final Set<Long> toldLate = new TreeSet<>();
   private final LongSet planned = new LongOpenHashSet();
   private Volumes network = new Volumes();
   private Volumes lastEpoch = new Volumes();
@@ -140,7 +139,7 @@ public final class Tuner {
       lastEpoch = network;
       network = new Volumes();
       own.headMap(epoch - EPOCHS_KEPT).clear();
- peers.headMap(epoch - EPOCHS_KEPT).clear();
+      peers.headMap(epoch - EPOCHS_KEPT).clear();
     }
     Volumes before = network;
     network = networkIn(epoch);
@@ -163,7 +162,8 @@ public final class Tuner {
     return volumes;
   }
 
-  private static Tuning tuningFrom(long unixMs, Volumes network, Volumes before, Volumes lastEpoch) {
+  private static Tuning tuningFrom(
+      long unixMs, Volumes network, Volumes before, Volumes lastEpoch) {
     long epoch = Epochs.at(unixMs);
     int elapsedMs = (int) (unixMs - Epochs.startMs(epoch));
     double scale = (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);

@@ -81,7 +81,7 @@ final class JvmCommands {
       command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads + 1));
     }
     command.addAll(extraOptions);
-    command.addAll(List.of("-cp", switchClassPath(), LabSwitch.class.getName()));
+    command.addAll(List.of("-cp", switchClassPath(ids.size() > 1), LabSwitch.class.getName()));
     command.addAll(List.of("--switches", deviceSet(ids).toString(), "--tls", tls.toString()));
     command.addAll(List.of("--threads", Integer.toString(threads), "--coordinators"));
     command.add(members.stream().map(Member::switchAddress).collect(Collectors.joining(",")));
@@ -118,9 +118,14 @@ final class JvmCommands {
     return command;
   }
 
-  private String switchClassPath() throws IOException {
+  /** Hundreds of switches to a process need native TLS, or handshakes crowd out measuring. */
+  private String switchClassPath(boolean packed) throws IOException {
+    List<String> prefixes = new ArrayList<>(SWITCH_JARS);
+    if (packed) {
+      prefixes.add("netty-tcnative-");
+    }
     List<String> jars = new ArrayList<>();
-    for (String prefix : SWITCH_JARS) {
+    for (String prefix : prefixes) {
       try (Stream<Path> files = Files.list(lib)) {
         files
             .filter(file -> file.getFileName().toString().startsWith(prefix))
