@@ -32,3 +32,19 @@ the 20 s that we sampled, 100% contributing, 0.26 GB an epoch, and a median wait
 
 That the pacer was storm control enough. It protects a switch's link, and nothing protects the coordinators from 4,000
 links that are each within budget.
+
+## Two more loops
+
+**Revisions.** With nearly the whole mix admitted before the traffic began, the cold switches were late, each late
+switch called for a revision, and each revision merged a whole shard again. Single merges took up to 22 s, the
+coordinators had 4 to 26% idle time, and so the next epoch was late too. Revisions now get a fifth of the workers' time.
+
+**Tuning.** Coordinators tuned only the current epoch. A switch that fell an epoch behind got none, so it counted every
+record and reported finely, and fell further behind. Now it is tuned for the epoch that it is in. This was found by reading,
+after `wide` collapsed on one machine. It did not cure that by itself: a quarter of the switches' time there was then
+in TLS handshakes, so packed switches now use native TLS too.
+
+**Not solved.** At a headroom of 1, with "over 2,000 destinations" admitted (660 MB an epoch), the same five coordinators did
+not settle within the 90 s that we watched: half of the answers took over a second, 2% over 3 s, and 9% were degraded. One
+coordinator's process ended, probably out of memory; its log was lost. Coordinators now hold fewer frames, and build no new tables
+while older epochs are open. That was not tested at this size.

@@ -1,0 +1,48 @@
+# Journal
+
+One file for each decision: the problem, what was tried, what was measured, and the wrong guesses.
+
+## Measuring
+
+- [Error as a budget that switches earn](error-as-a-budget.md)
+- [Five bytes a pair](pair-encoding.md)
+- [How much of the standard mix fits, and whether admission knows](capacity.md)
+- [Does adapting pay?](policies.md)
+- [The packet path](packet-path.md)
+- [An independent review of the accuracy proof](proof-review.md)
+- [A fair rival](packet-sampling.md)
+
+## Merging and publishing
+
+- [Mergers keep frames, and the second one waits](merge-from-frames.md)
+- [An overload that fed itself](overload-feeds-itself.md)
+- [From the mergers to the clients](answer-path.md)
+- [The ledger: time, repeats and lost histories](ledger.md)
+- [A switch that turns hostile](hostile-switch.md)
+
+## Faults
+
+- [The log's transport: Ratis's consensus over our own links](log-transport.md)
+- [Recovery from empty, old and corrupt disks](log-recovery.md)
+- [The simulation, and what it found](simulation.md)
+- [Fault tests: a record from outside, and a checker that knows only the contract](fault-tests.md)
+- [How a client notices a silent coordinator](client-failover.md)
+
+## Traffic and the switch process
+
+- [Decoding traces](trace-decoding.md)
+- [Epochs from live exports](live-exports.md)
+- [A switch in a small process](small-switch-process.md)
+
+## For operators
+
+- [One judge for two forms of a query](query-language.md)
+- [The console: 500 live queries in one tab](console.md)
+- [Alerts without a queue](alerts.md)
+
+## The lab and the code
+
+- [The baseline](baseline.md)
+- [Traffic that is a function of its seed](generated-traffic.md)
+- [Checking answers without disturbing them](oracle.md)
+- [Cutting a lab's network](lab-network.md)
