@@ -2,6 +2,7 @@ package org.highwater.agent.count;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Each measurement's use of one resource, against a claim that it earned in the previous epoch.
@@ -69,5 +70,19 @@ final class Entitlements {
 
   long total() {
     return Arrays.stream(used).asLongStream().sum();
+  }
+
+  /** The slot with some amount that is furthest above its claim; -1 if there is none. */
+  static int furthestOver(int[] amounts, IntUnaryOperator claim) {
+    int largest = -1;
+    long most = Long.MIN_VALUE;
+    for (int slot = 0; slot < amounts.length; slot++) {
+      long over = (long) amounts[slot] - claim.applyAsInt(slot);
+      if (amounts[slot] > 0 && over > most) {
+        most = over;
+        largest = slot;
+      }
+    }
+    return largest;
   }
 }

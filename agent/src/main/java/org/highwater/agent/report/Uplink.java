@@ -1,14 +1,7 @@
 package org.highwater.agent.report;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeSet;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.Messages;
@@ -38,9 +31,6 @@ public final class Uplink implements Connection.Listener {
   /** A longer gap between polls means that this switch stood still, not its coordinators. */
   private static final int STALL_MS = 600;
 
-  /** A backlog rests this long before a close, or it would leave the pacer nothing for it. */
-  private static final int SAVE_FOR_CLOSE_MS = 1_100;
-
   /** A connection is kept this long after it was last needed, as a handshake is dear. */
   private static final int KEEP_SPARE_MS = 30_000;
 
@@ -60,29 +50,20 @@ public final class Uplink implements Connection.Listener {
     void hear(Downstream news);
   }
 
-  private record InFlight(SendBuffer.Held held, int index, long number, long sentMs) {}
-
-  private final int id;
   private final Connection.Dialer dialer;
   private final Clock clock;
   private final SplittableRandom random;
   private final Owner owner;
   private final Events events;
   private final Pacer pacer = new Pacer();
-  private final SendBuffer buffer;
-  private final Deque<InFlight> inFlight = new ArrayDeque<>();
-  private final List<String> configured;
+  private final Sender sender;
+  private final Routes routes;
   private final long startedMs;
-  private List<Route> routes = List.of();
   private Route home;
   private long homeHeardMs;
 
-  /** A frame that a full socket has not taken. More behind it would all leave at once, unpaced. */
-  private int waitingBytes;
-
   private long polledMs;
   private long calmAtMs;
-  private long lateCredit;
   private long excusedUntilMs;
 
   public Uplink(
@@ -93,15 +74,13 @@ public final class Uplink implements Connection.Listener {
       SplittableRandom random,
       Owner owner,
       Events events) {
-    this.id = id;
     this.dialer = dialer;
     this.clock = clock;
     this.random = random;
     this.owner = owner;
     this.events = events;
-    buffer = new SendBuffer(events);
-    configured = coordinators;
-    setCoordinators(coordinators);
+    sender = new Sender(clock, pacer, events);
+    routes = new Routes(id, coordinators);
     startedMs = clock.monotonicMs();
     polledMs = startedMs;
     homeHeardMs = polledMs;
@@ -109,32 +88,13 @@ public final class Uplink implements Connection.Listener {
     calmAtMs = polledMs;
   }
 
-  /** Orders them so that homes, and each home's standbys, are spread evenly over the fleet. */
-  private void setCoordinators(List<String> addresses) {
-    List<String> order = new ArrayList<>(new TreeSet<>(addresses));
-    int count = order.size();
-    Collections.rotate(order, -(id % count));
-    Collections.rotate(order.subList(1, count), -(id / count));
-    // Configured addresses stay as a last resort, in case those that it was told are unreachable.
-    configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);
-    Map<String, Route> known = new HashMap<>();
-    routes.forEach(route -> known.put(route.address, route));
-    routes =
-        order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
-    known.values().forEach(Route::hangUp);
-  }
-
   public void enqueue(long epoch, byte[] frame, boolean sealed) {
-    buffer.add(epoch, frame, sealed);
+    sender.enqueue(epoch, frame, sealed);
   }
 
   /** Bytes that could still be on time and are waiting for the pacer. */
   public long backlogBytes() {
-    return buffer.unsentBytes(firstTimelyEpoch());
-  }
-
-  private long firstTimelyEpoch() {
-    return Epochs.at(clock.unixMs() - Epochs.DEADLINE_MS);
+    return sender.timelyBytes();
   }
 
   /** Whether the plan is known to be recent. */
@@ -148,7 +108,7 @@ public final class Uplink implements Connection.Listener {
     if (home == null || !pacer.takeForReports(Pacer.wireBytes(bytes.length), clock.monotonicMs())) {
       return false;
     }
-    write(home, bytes);
+    sender.write(home, bytes);
     return true;
   }
 
@@ -171,20 +131,14 @@ public final class Uplink implements Connection.Listener {
 
   private void chooseHome(long now) {
     boolean judged = now >= excusedUntilMs && calmAtMs - now <= MOST_UNREST_MS;
-    boolean unacknowledged =
-        !inFlight.isEmpty() && now - inFlight.peek().sentMs() > ACKNOWLEDGE_WITHIN_MS;
-    Route best = null;
-    for (Route route : routes) {
-      if (best == null && route != home && route.isUsable(false, now)) {
-        best = route;
-      }
-    }
+    boolean unacknowledged = sender.unacknowledgedForMs(now) > ACKNOWLEDGE_WITHIN_MS;
+    Route best = routes.standby(home, now);
     if (home == null || !home.heard) {
       moveTo(best, now);
     } else if (best != null && judged && (unacknowledged || !home.isUsable(true, now))) {
       events.count("failovers");
       calmAtMs = Math.max(calmAtMs, now) + UNREST_MS;
-      boolean blocked = !inFlight.isEmpty() && !home.isUsable(true, now);
+      boolean blocked = sender.hasInFlight() && !home.isUsable(true, now);
       home.shunnedUntilMs = now + SHUN_MS;
       if (blocked) {
         // Bytes stuck in its socket must not leave later, on top of the resends.
@@ -192,8 +146,8 @@ public final class Uplink implements Connection.Listener {
       }
       moveTo(best, now);
     } else if (best != null
-        && routes.indexOf(best) < routes.indexOf(home)
-        && inFlight.isEmpty()
+        && routes.prefers(best, home)
+        && !sender.hasInFlight()
         && mayReturnTo(best, now)) {
       moveTo(best, now);
     }
@@ -212,8 +166,7 @@ public final class Uplink implements Connection.Listener {
     }
     Route former = home;
     home = route;
-    inFlight.clear();
-    buffer.rewind(false);
+    sender.rewind(false);
     if (route != null) {
       route.heardMs = now;
       sendStatus(route, now);
@@ -262,11 +215,11 @@ public final class Uplink implements Connection.Listener {
   }
 
   private void sendStatus(Route route, long now) {
-    long lateBytes = buffer.unsentBytes(Long.MIN_VALUE) - backlogBytes();
-    SwitchStatus.Builder status = owner.status().setHome(route == home).setLateBytes(lateBytes);
+    SwitchStatus.Builder status =
+        owner.status().setHome(route == home).setLateBytes(sender.lateBytes());
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
-      write(route, bytes);
+      sender.write(route, bytes);
       route.statusSentMs = now;
     } else {
       route.statusSentMs = now - STANDBY_STATUS_MS;
@@ -274,38 +227,12 @@ public final class Uplink implements Connection.Listener {
   }
 
   private boolean sendFrames(long now) {
-    if (home == null || !home.serving) {
-      return false;
-    }
-    if (waitingBytes > 0 && !home.connection.isBackedUp()) {
-      pacer.takeAnyway(waitingBytes, now);
-      waitingBytes = 0;
-    }
-    long firstTimely = firstTimelyEpoch();
-    boolean nearClose = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
-    for (SendBuffer.Held held;
-        (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
-      byte[] frame = held.frames.get(held.sent);
-      boolean stuck = !inFlight.isEmpty() && now - inFlight.peek().sentMs() > SHUN_MS;
-      if (stuck || waitingBytes > 0 || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
-        return true;
-      }
-      write(home, frame);
-      waitingBytes = home.connection.isBackedUp() ? Pacer.wireBytes(frame.length) : 0;
-      lateCredit -= held.epoch < firstTimely ? frame.length : 0;
-      inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
-    }
-    return false;
-  }
-
-  private void write(Route route, byte[] message) {
-    route.connection.sendAtOnce(message);
-    pacer.written(clock.monotonicMs());
+    return home != null && home.serving && sender.sendTo(home, now);
   }
 
   @Override
   public void opened(Connection connection, Identity peer) {
-    Route route = routeOf(connection);
+    Route route = routes.of(connection);
     if (route != null && peer.role() != Identity.Role.COORDINATOR) {
       lose(route, clock.monotonicMs());
     } else if (route != null) {
@@ -316,7 +243,7 @@ public final class Uplink implements Connection.Listener {
 
   @Override
   public void received(Connection connection, byte[] message) {
-    Route route = routeOf(connection);
+    Route route = routes.of(connection);
     if (route == null) {
       return;
     }
@@ -332,7 +259,7 @@ public final class Uplink implements Connection.Listener {
       hearFromHome(news, now);
     }
     if (news.getCoordinatorsCount() > 0) {
-      setCoordinators(news.getCoordinatorsList());
+      routes.setCoordinators(news.getCoordinatorsList());
     }
     if (route.serving) {
       owner.hear(news);
@@ -344,41 +271,22 @@ public final class Uplink implements Connection.Listener {
   }
 
   private void hearFromHome(Downstream news, long now) {
-    while (!inFlight.isEmpty() && inFlight.peek().number() <= news.getAcknowledged()) {
-      InFlight done = inFlight.poll();
-      done.held().acknowledged = Math.max(done.held().acknowledged, done.index() + 1);
-    }
-    lateCredit = Math.max(lateCredit, news.getLateCredit());
-    // If it ever counts a frame twice, that must not acknowledge each later one before its time.
-    home.framesSent = Math.max(home.framesSent, news.getAcknowledged());
-    if (news.getWindowStart() > 0) {
-      buffer.settle(news, now);
-    }
+    sender.hear(home, news, now);
     if (now - homeHeardMs > OUTAGE_MS && now >= excusedUntilMs) {
-      inFlight.clear();
-      buffer.rewind(true);
+      sender.rewind(true);
     }
     homeHeardMs = now;
   }
 
   @Override
   public void closed(Connection connection) {
-    Route route = routeOf(connection);
+    Route route = routes.of(connection);
     if (route != null) {
       long now = clock.monotonicMs();
       lose(route, now);
       chooseHome(now);
       sendFrames(now);
     }
-  }
-
-  private Route routeOf(Connection connection) {
-    for (Route route : routes) {
-      if (route.connection == connection) {
-        return route;
-      }
-    }
-    return null;
   }
 
   public void close() {

@@ -1,0 +1,67 @@
+package org.highwater.agent.report;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.highwater.wire.link.Connection;
+
+/** A switch's routes to the coordinators, in the order in which it prefers them. */
+final class Routes implements Iterable<Route> {
+  private final int id;
+  private final List<String> configured;
+  private List<Route> routes = List.of();
+
+  Routes(int id, List<String> configured) {
+    this.id = id;
+    this.configured = configured;
+    setCoordinators(configured);
+  }
+
+  /** Orders them so that homes, and each home's standbys, are spread evenly over the fleet. */
+  void setCoordinators(List<String> addresses) {
+    List<String> order = new ArrayList<>(new TreeSet<>(addresses));
+    int count = order.size();
+    Collections.rotate(order, -(id % count));
+    Collections.rotate(order.subList(1, count), -(id / count));
+    // Configured addresses stay as a last resort, in case those that it was told are unreachable.
+    configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);
+    Map<String, Route> known = new HashMap<>();
+    routes.forEach(route -> known.put(route.address, route));
+    routes =
+        order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
+    known.values().forEach(Route::hangUp);
+  }
+
+  /** The first that could take over from the home; null if there is none. */
+  Route standby(Route home, long now) {
+    for (Route route : routes) {
+      if (route != home && route.isUsable(false, now)) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  boolean prefers(Route route, Route other) {
+    return routes.indexOf(route) < routes.indexOf(other);
+  }
+
+  /** Null if the connection has been given up. */
+  Route of(Connection connection) {
+    for (Route route : routes) {
+      if (route.connection == connection) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public Iterator<Route> iterator() {
+    return routes.iterator();
+  }
+}
