@@ -2,8 +2,6 @@ package org.highwater.coordinator.peer;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -54,6 +52,7 @@ public final class Mesh implements Connection.Listener {
   private final Clock clock;
   private final ReportStore store;
   private final Gossip gossip;
+  private final Majority majority;
   private final Counter forwardedBytes;
   private final Counter repeatedBytes;
   private final Counter peersLost;
@@ -67,14 +66,9 @@ public final class Mesh implements Connection.Listener {
   private Catalog catalog = Catalog.EMPTY;
   private Member self;
   private boolean placementStale;
-  private boolean majority;
-  private long steadySinceMs;
   private long tickedMs;
   private long frames;
   private long congestedMs = Long.MIN_VALUE / 2;
-
-  /** Less the monotonic time, so that a step of this node's clock cannot close an epoch. */
-  private volatile long clusterOffsetMs;
 
   /**
    * @param incarnation new for each start, and not 0
@@ -104,7 +98,7 @@ public final class Mesh implements Connection.Listener {
             .description("Times that this process was held up, as by a pause or a busy machine")
             .register(metrics);
     tickedMs = clock.monotonicMs();
-    clusterOffsetMs = clock.unixMs() - tickedMs;
+    majority = new Majority(clock);
   }
 
   public void setCatalog(Catalog next) {
@@ -137,7 +131,9 @@ public final class Mesh implements Connection.Listener {
     if (now - tickedMs > STALL_MS) {
       stalls.increment();
       peers.values().forEach(peer -> peer.excuse(now));
-      steadySinceMs = now - tickedMs > LONG_STALL_MS ? now : steadySinceMs;
+      if (now - tickedMs > LONG_STALL_MS) {
+        majority.stoodStill(now);
+      }
     }
     tickedMs = now;
     for (Peer peer : peers.values()) {
@@ -155,7 +151,7 @@ public final class Mesh implements Connection.Listener {
       place(firstOpenEpoch);
     }
     peers.values().forEach(peer -> repeatedBytes.increment(peer.sendRepeats(scratch)));
-    countVoters(now);
+    majority.count(self, peers.values(), now);
   }
 
   private void place(long firstOpenEpoch) {
@@ -200,36 +196,11 @@ public final class Mesh implements Connection.Listener {
     }
   }
 
-  /** Also sets the cluster's time: the latest that a majority of the voters has reached. */
-  private void countVoters(long now) {
-    long own = clock.unixMs() - clock.monotonicMs();
-    List<Long> offsets = new ArrayList<>(self != null && self.voter() ? List.of(own) : List.of());
-    int reachable = offsets.size();
-    int voters = reachable;
-    for (Peer peer : peers.values()) {
-      if (peer.member.voter()) {
-        voters++;
-        reachable += peer.reachable ? 1 : 0;
-        // An unreachable peer's clock still runs as it did.
-        if (peer.offset.isKnown()) {
-          offsets.add(peer.offset.get());
-        }
-      }
-    }
-    boolean had = majority;
-    majority = self != null && reachable > voters / 2;
-    steadySinceMs = majority && had ? steadySinceMs : now;
-    if (majority) {
-      offsets.sort(Comparator.reverseOrder());
-      clusterOffsetMs = offsets.get(voters / 2);
-    }
-  }
-
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
     common.setIncarnation(incarnation).setUnixMs(clock.unixMs());
     for (Peer peer : peers.values()) {
-      if (!peer.reachable && majority && steadyForMs() > CONNECT_MS) {
+      if (!peer.reachable && hasMajority() && steadyForMs() > CONNECT_MS) {
         common.addUnreached(peer.member.name());
       }
     }
@@ -266,7 +237,7 @@ public final class Mesh implements Connection.Listener {
 
   /** Whether this node is a member, and reaches a majority of the voters. */
   public boolean hasMajority() {
-    return majority;
+    return majority.isReached();
   }
 
   /** Whether a link to a peer has lately been unable to keep up. */
@@ -276,7 +247,7 @@ public final class Mesh implements Connection.Listener {
 
   /** How long it has had a majority without standing still itself. */
   public long steadyForMs() {
-    return clock.monotonicMs() - steadySinceMs;
+    return majority.steadyForMs();
   }
 
   /** This node's place in the shard's order: 0 for its first merger. */
@@ -286,7 +257,7 @@ public final class Mesh implements Connection.Listener {
 
   /** Safe for any thread. */
   public long clusterTimeMs() {
-    return clock.monotonicMs() + clusterOffsetMs;
+    return majority.clusterTimeMs();
   }
 
   public boolean reaches(String member) {
