@@ -32,7 +32,7 @@ and the new leader has often just been restarted, so its code is cold.
 
 ```
 mvn verify -pl coordinator -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false \
-  -Dit.test=SpeedIT -Dfailsafe.failIfNoSpecifiedTests=false -Dlog.trials=12 -Dlog.jit=4
+  -Dit.test=SpeedBench -Dfailsafe.failIfNoSpecifiedTests=false -Dlog.trials=12 -Dlog.jit=4
 ```
 
 | | load average up to 40, 12 trials | 80 to 87, 15 trials | final code, 52 to 79, 12 trials |

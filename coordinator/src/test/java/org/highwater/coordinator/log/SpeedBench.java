@@ -6,13 +6,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prints the figures in journal/log-transport.md. Runs with {@code -Dlog.trials=20}. */
-@EnabledIfSystemProperty(named = "log.trials", matches = "\\d+")
-class SpeedIT {
-  private static final int TRIALS = Integer.getInteger("log.trials", 0);
+/** Prints the figures in journal/log-transport.md. It runs only when named, as shown there. */
+class SpeedBench {
+  private static final int TRIALS = Integer.getInteger("log.trials", 12);
 
   private interface Step {
     void run() throws Exception;
