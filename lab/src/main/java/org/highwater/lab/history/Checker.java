@@ -24,6 +24,7 @@ public final class Checker {
     new AnswerChecks(history, findings).run(conditions);
     List<EpochChecks.Outcome> outcomes = new EpochChecks(history, conditions, findings).run();
     new ServiceChecks(history, conditions, findings).run();
+    new MajorityChecks(history, conditions, findings).run();
     new TruthChecks(history, conditions, findings).run(oracleEpochs);
 
     Report report = new Report(history, conditions, findings, outcomes);

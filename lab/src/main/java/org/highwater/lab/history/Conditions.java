@@ -63,8 +63,11 @@ final class Conditions {
 
   /** Whether at most one coordinator failed between the epoch's start and its deadline. */
   boolean isAtMostOneFailure(long epoch) {
-    return impaired(Epochs.startMs(epoch), deadlineMs(epoch)).size() <= 1
-        && !owingDeadline(epoch).isEmpty();
+    return impaired(Epochs.startMs(epoch), deadlineMs(epoch)).size() <= 1;
+  }
+
+  boolean hasMajorityThroughout(long epoch) {
+    return !majority(Epochs.startMs(epoch), deadlineMs(epoch)).isEmpty();
   }
 
   DeviceSet healthySwitches(long epoch) {

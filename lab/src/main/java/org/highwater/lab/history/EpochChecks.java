@@ -63,12 +63,21 @@ final class EpochChecks {
     DeviceSet healthy = conditions.healthySwitches(epoch);
     double share = leastShare(answers.stream(), healthy);
     List<Published> notOk = answers.stream().filter(answer -> !answer.status.equals("ok")).toList();
-    if (conditions.isAtMostOneFailure(epoch)) {
+    if (conditions.hasMajorityThroughout(epoch)) {
+      boolean single = conditions.isAtMostOneFailure(epoch);
       List<Published> poor =
           answers.stream().filter(answer -> share(answer, healthy) < LEAST_SHARE).toList();
-      checkNone(Promise.CONTRIBUTORS, poor, when, a -> "lacks " + healthy.minus(a.contributors));
+      checkNone(
+          single ? Promise.CONTRIBUTORS : Promise.TWO_DOWN,
+          poor,
+          when,
+          a -> "lacks " + healthy.minus(a.contributors));
       if (!conditions.isStormy(epoch) && !healthy.isEmpty()) {
-        checkNone(Promise.OK, notOk, when, answer -> "is " + answer.status + ": " + answer.reason);
+        checkNone(
+            single ? Promise.OK : Promise.OK_TWO_DOWN,
+            notOk,
+            when,
+            answer -> "is " + answer.status + ": " + answer.reason);
       }
     }
     checkRevised(answers, healthy, Epochs.closeMs(epoch) + Epochs.DEADLINE_MS, when);

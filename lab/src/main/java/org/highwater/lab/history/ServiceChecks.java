@@ -1,5 +1,6 @@
 package org.highwater.lab.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.highwater.core.time.Epochs;
@@ -28,6 +29,7 @@ final class ServiceChecks {
     for (Ask ask : Ask.values()) {
       history.calls(ask).stream().filter(call -> call.status() != 0).forEach(this::checkReply);
     }
+    history.calls(Ask.SUBMIT).forEach(this::checkExplained);
     history.calls(Ask.DEVICES).stream().filter(c -> c.status() == 200).forEach(this::checkBudgets);
     for (Crash crash : history.crashes) {
       findings.check(Promise.RECOVERY, false, "%s had ended at %d", crash.process(), crash.atMs());
@@ -44,9 +46,10 @@ final class ServiceChecks {
     boolean explained =
         call.status() < 400
             || (call.reply() != null && call.reply().path("status").asInt() == call.status());
+    boolean namesField = call.status() != 400 || (explained && call.reply().hasNonNull("field"));
     findings.check(
         Promise.REPLIES,
-        call.ask().allows(call.status()) && explained,
+        call.ask().allows(call.status()) && explained && namesField,
         "%s answered %s %s at %d with %d %s",
         call.coordinator(),
         call.ask(),
@@ -54,6 +57,21 @@ final class ServiceChecks {
         call.sentMs(),
         call.status(),
         call.reply());
+  }
+
+  private void checkExplained(Call call) {
+    if (call.status() == 201 || call.status() == 422) {
+      JsonNode envelope = call.reply().path("envelope");
+      findings.check(
+          Promise.EXPLAINED,
+          call.status() == 201
+              ? envelope.path("total").isNumber() && envelope.path("busiest_switch").isNumber()
+              : call.reply().hasNonNull("budget"),
+          "%s got %d %s",
+          call.subject(),
+          call.status(),
+          call.reply());
+    }
   }
 
   private void checkBudgets(Call call) {

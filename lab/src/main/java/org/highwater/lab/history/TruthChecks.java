@@ -71,12 +71,27 @@ final class TruthChecks {
         Answer answer = published.parse();
         claims.add(new Oracle.Claim(query, answer));
         faults = AnswerForm.faults(query, answer, enrolled);
+        if (answer.status() == Answer.Status.DEGRADED) {
+          checkDegraded(published, query, answer);
+        }
       } catch (IllegalArgumentException malformed) {
         faults = List.of(malformed.toString());
       }
       findings.check(Promise.FORM, faults.isEmpty(), "%s: %s", published.name, faults);
     }
     return claims;
+  }
+
+  private void checkDegraded(Published published, Query query, Answer answer) {
+    findings.check(
+        Promise.EXPLAINED,
+        (answer.epsilon() > query.epsilon() || answer.delta() > query.delta())
+            && published.reason.chars().anyMatch(Character::isDigit),
+        "%s is degraded at epsilon %s, with %s asked: %s",
+        published.name,
+        answer.epsilon(),
+        query.epsilon(),
+        published.reason);
   }
 
   private void checkTruth(List<Oracle.Claim> claims, List<Oracle.Wrong> wrongs, String when) {

@@ -30,6 +30,8 @@ class CheckerTest {
       ("{'query': 'q-1', 'epoch': 1000, 'revision': 0, 'status': 'ok', 'published_at_ms': 5005100,"
           + " 'contributors': '0-1', 'missing': '', 'total': 0, 'threshold': 0, 'epsilon': 0,"
           + " 'delta': 1e-6, 'keys': []}");
+  private static final String SAVED =
+      "{'id': 'q-1', 'first_epoch': 1000, 'envelope': {'total': 1, 'busiest_switch': 1}}";
   private static final String PARTIAL =
       ANSWER.replace("'0-1', 'missing': ''", "'0', 'missing': '1'");
 
@@ -40,7 +42,7 @@ class CheckerTest {
 
   @BeforeEach
   void submitAndCancel() {
-    call(Ask.SUBMIT, "a", "n", CLOSE_MS - 8_000, 201, "{'id': 'q-1', 'first_epoch': 1000}");
+    call(Ask.SUBMIT, "a", "n", CLOSE_MS - 8_000, 201, SAVED);
     call(Ask.CANCEL, "a", "q-1", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
     for (String coordinator : COORDINATORS) {
       call(Ask.FOLLOW, coordinator, coordinator, CLOSE_MS - 9_000, 200, "{}");
@@ -71,7 +73,7 @@ class CheckerTest {
   @Test
   void aRetryThatMakesASecondQuery() throws IOException {
     publish(1, ANSWER, 100, 100, 100);
-    call(Ask.SUBMIT, "b", "n", CLOSE_MS - 7_000, 201, "{'id': 'q-2', 'first_epoch': 1000}");
+    call(Ask.SUBMIT, "b", "n", CLOSE_MS - 7_000, 201, SAVED.replace("q-1", "q-2"));
     assertThat(check().broken()).containsOnlyKeys(Promise.IDEMPOTENT);
   }
 
@@ -91,6 +93,28 @@ class CheckerTest {
     publish(1, ANSWER, 100, 100, 900);
     call(Ask.READ, "c", "q-1/answers/1000?revision=0", CLOSE_MS + 200, 404, "{'status': 404}");
     assertThat(check().broken()).containsOnlyKeys(Promise.NO_FALSE_404);
+  }
+
+  @Test
+  void aSoundCoordinatorThatWillNotServe() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.READ, "c", "q-1/answers/1000?revision=0", CLOSE_MS + 3_001, 503, "{'status': 503}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.READABLE);
+  }
+
+  @Test
+  void anAnswerWithoutAMajority() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    faults.add(
+        new Fault(1, "no-majority", CLOSE_MS - 4_000, CLOSE_MS + 9_000, COORDINATORS, null, null));
+    assertThat(check().broken()).containsOnlyKeys(Promise.NO_MAJORITY);
+  }
+
+  @Test
+  void aRefusalWithoutItsBudget() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.SUBMIT, "b", "greedy", CLOSE_MS, 422, "{'status': 422}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.EXPLAINED);
   }
 
   @Test
