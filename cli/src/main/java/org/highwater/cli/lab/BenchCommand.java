@@ -14,7 +14,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.bench.Bench;
 import org.highwater.lab.bench.drive.Pace;
 import org.highwater.lab.bench.scenario.Scenario;
-import org.highwater.lab.bench.score.Report;
+import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
@@ -126,7 +126,7 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = Scenario.named(scenarioName);
-    Report report = (clusterFile == null ? launch(scenario) : attach(scenario)).score();
+    Scorecard report = (clusterFile == null ? launch(scenario) : attach(scenario)).score();
     Path file = json == null ? directory.resolve("bench.json") : json;
     Files.writeString(file, report.json());
     System.err.println("The figures of every epoch are in " + file + ".");

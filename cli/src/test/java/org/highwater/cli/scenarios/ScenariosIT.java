@@ -21,7 +21,7 @@ import org.highwater.lab.bench.drive.Gauges;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Figures;
-import org.highwater.lab.bench.score.Report;
+import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
@@ -47,7 +47,7 @@ class ScenariosIT {
 
   @TempDir static Path directory;
 
-  private static final Map<String, Report> REPORTS = new HashMap<>();
+  private static final Map<String, Scorecard> REPORTS = new HashMap<>();
   private static UplinkCapture capture;
 
   @BeforeAll
@@ -92,7 +92,7 @@ class ScenariosIT {
   @ParameterizedTest
   @ValueSource(strings = {"before-traffic", "spread", "storm-down", "storm-up", "churn", "dense"})
   void passes(String scenario) {
-    Report report = REPORTS.get(scenario);
+    Scorecard report = REPORTS.get(scenario);
     System.out.println(report.table());
     assertThat(report.promises()).as(report.table()).allMatch(Check::passed);
     assertThat(report.criteria()).as(report.table()).allMatch(Check::passed);

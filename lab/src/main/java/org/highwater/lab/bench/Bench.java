@@ -17,7 +17,7 @@ import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Due;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
-import org.highwater.lab.bench.score.Report;
+import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.StandardMix;
@@ -110,7 +110,7 @@ public final class Bench {
     }
   }
 
-  public Report score() {
+  public Scorecard score() {
     settings.progress().accept("checking " + dues.size() + " answers");
     Outcome outcome =
         new Outcome(
@@ -127,8 +127,8 @@ public final class Bench {
             streamMoves,
             failures);
     Figures figures = Figures.of(outcome);
-    return new Report(
-        Report.FORMAT,
+    return new Scorecard(
+        Scorecard.FORMAT,
         settings.scenario(),
         Runtime.getRuntime().availableProcessors() + " cores, Java " + Runtime.version().feature(),
         coordinators,

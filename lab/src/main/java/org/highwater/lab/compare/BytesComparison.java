@@ -55,8 +55,8 @@ public final class BytesComparison {
     out.println("| of those | queries | admitted | ok | Highwater | tuned sampling | ratio |");
     out.println("| --- | ---: | ---: | ---: | ---: | ---: | ---: |");
     for (Map.Entry<String, List<Query>> set : sets.entrySet()) {
-      try (Watch watch = new Watch(cluster, workload.switches(), set.getValue())) {
-        Watch.Result result = watch.until(watch.firstEpoch() + epochs - 1);
+      try (Trial watch = new Trial(cluster, workload.switches(), set.getValue())) {
+        Trial.Result result = watch.until(watch.firstEpoch() + epochs - 1);
         List<Query> admitted =
             result.submissions().stream()
                 .filter(Submission::isAdmitted)

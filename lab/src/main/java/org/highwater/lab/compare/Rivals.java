@@ -12,7 +12,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Pace;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.score.Due;
-import org.highwater.lab.bench.score.Spread;
+import org.highwater.lab.bench.score.Quantiles;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.traffic.Workload;
 
@@ -24,7 +24,7 @@ public final class Rivals {
   private final double samplesPerSecond;
 
   private long firstEpoch;
-  private Watch.Result highwater;
+  private Trial.Result highwater;
   private Sampling fed;
   private SampleFeed feed;
   private Pmacct pmacct;
@@ -43,7 +43,7 @@ public final class Rivals {
   public void run(Cluster cluster, Path directory) throws IOException, InterruptedException {
     Pace.epochs(3);
     try (Pmacct collector = new Pmacct(directory, queries);
-        Watch watch = new Watch(cluster, workload.switches(), queries)) {
+        Trial watch = new Trial(cluster, workload.switches(), queries)) {
       pmacct = collector;
       firstEpoch = watch.firstEpoch();
       fed =
@@ -94,8 +94,8 @@ public final class Rivals {
         "| collector CPU an epoch, ms | | %,.0f | %,d | | |%n",
         highwater.usage().coordinatorCpuMsPerEpoch(),
         pmacctCpu.toMillis() / epochs);
-    Spread ours = Spread.of(highwater.dues().stream().mapToDouble(Due::readAfterMs));
-    Spread theirs = pmacctWait();
+    Quantiles ours = Quantiles.of(highwater.dues().stream().mapToDouble(Due::readAfterMs));
+    Quantiles theirs = pmacctWait();
     out.printf(
         Locale.ROOT,
         "| wait p50 / max, ms | | %,.0f / %,.0f | %,.0f / %,.0f | | |%n",
@@ -117,7 +117,7 @@ public final class Rivals {
   }
 
   /** Until its files are written. Reading them and applying thresholds is not counted. */
-  private Spread pmacctWait() {
+  private Quantiles pmacctWait() {
     List<Long> waitsMs = new ArrayList<>();
     for (long epoch = firstEpoch; epoch < firstEpoch + epochs; epoch++) {
       for (Query query : queries) {
@@ -127,6 +127,6 @@ public final class Rivals {
         }
       }
     }
-    return Spread.of(waitsMs.stream().mapToDouble(ms -> ms));
+    return Quantiles.of(waitsMs.stream().mapToDouble(ms -> ms));
   }
 }

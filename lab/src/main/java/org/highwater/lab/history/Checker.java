@@ -27,7 +27,7 @@ public final class Checker {
     new MajorityChecks(history, conditions, findings).run();
     new TruthChecks(history, conditions, findings).run(oracleEpochs);
 
-    Report report = new Report(history, conditions, findings, outcomes);
+    VerdictText report = new VerdictText(history, conditions, findings, outcomes);
     Files.writeString(files.report(), report.text(Integer.MAX_VALUE));
     return new Verdict(
         findings.broken(),

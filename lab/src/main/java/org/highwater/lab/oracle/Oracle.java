@@ -79,13 +79,15 @@ public final class Oracle {
 
   /** One truth for each question, from two passes over the contributors' records. */
   public List<Truth> truths(long epoch, DeviceSet contributors, List<Question> questions) {
-    List<Tally> tallies =
-        questions.stream().map(question -> new Tally(question, THREADS, expectedRecords)).toList();
+    List<ExactCount> tallies =
+        questions.stream()
+            .map(question -> new ExactCount(question, THREADS, expectedRecords))
+            .toList();
     Pass pass = new Pass(tallies, questions);
     pass.run(epoch, contributors, true);
     tallies.parallelStream().forEach(t -> t.chooseBuckets(pass.bytes.sum(), pass.packets.sum()));
     pass.run(epoch, contributors, false);
-    return tallies.parallelStream().map(Tally::truth).toList();
+    return tallies.parallelStream().map(ExactCount::truth).toList();
   }
 
   public static Map<Scope, List<Claim>> byScope(List<Claim> claims) {
@@ -95,13 +97,13 @@ public final class Oracle {
   }
 
   private final class Pass {
-    private final Tally[] tallies;
+    private final ExactCount[] tallies;
     private final Shortlist shortlist;
     private final LongAdder bytes = new LongAdder();
     private final LongAdder packets = new LongAdder();
 
-    Pass(List<Tally> tallies, List<Question> questions) {
-      this.tallies = tallies.toArray(Tally[]::new);
+    Pass(List<ExactCount> tallies, List<Question> questions) {
+      this.tallies = tallies.toArray(ExactCount[]::new);
       this.shortlist = new Shortlist(questions.stream().map(q -> q.query().filter()).toList());
     }
 

@@ -35,10 +35,10 @@ public final class AdmissionStudy {
   public record Result(int refused, int answers, int notOk, int greedy, int greedyAgain) {}
 
   private final Study study;
-  private final Simulation simulation;
+  private final PolicyRun simulation;
   private final StandardMix mix;
   private final Query[] seats;
-  private final Table table;
+  private final MarkdownTable table;
   private final Map<String, Integer> notes = new TreeMap<>();
   private final List<Long> assessNanos = new ArrayList<>();
   private int refused;
@@ -52,7 +52,7 @@ public final class AdmissionStudy {
     mix = new StandardMix(study.workload(), study.queries());
     seats = new Query[study.queries()];
     table =
-        new Table(
+        new MarkdownTable(
             study.out(),
             "epoch",
             "phase",
@@ -140,7 +140,7 @@ public final class AdmissionStudy {
       }
       Capacity capacity = simulation.capacity();
       long epoch = simulation.epoch();
-      Outcome outcome = study.check(study.workload(), simulation.run());
+      EpochResult outcome = study.check(study.workload(), simulation.run());
       answers += outcome.claims().size();
       notOk += outcome.notOk().size();
       outcome.notOk().stream().limit(3).forEach(claim -> note(epoch, claim));

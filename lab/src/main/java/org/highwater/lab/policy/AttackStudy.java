@@ -17,12 +17,12 @@ public final class AttackStudy {
   private static final double[] LOCAL_PARTS = {0.01, 0.001};
 
   private final Study study;
-  private final Table table;
+  private final MarkdownTable table;
 
   public AttackStudy(Study study) {
     this.study = study;
     table =
-        new Table(
+        new MarkdownTable(
             study.out(),
             "attack",
             "policy",
@@ -58,21 +58,22 @@ public final class AttackStudy {
   private boolean attack(Event.Kind kind, Query query, String victim, String decoys) {
     Map<Query, Envelope> planned = Comparison.envelopes(study, study.workload(), List.of(query));
     Workload attacked = study.workload().with(new Event(kind, study.epochs(), 1));
-    Outcome ours = study.check(attacked, Comparison.run(study, attacked, Policy.OURS, planned));
+    EpochResult ours = study.check(attacked, Comparison.run(study, attacked, Policy.OURS, planned));
     boolean right = row(kind, "ours", ours, victim, decoys);
     if (query.measure().isDistinct()) {
       // A switch sees one destination, so the only local threshold that lets it through is none.
-      Outcome exact = Comparison.run(study, attacked, Policy.EXACT, planned);
+      EpochResult exact = Comparison.run(study, attacked, Policy.EXACT, planned);
       row(kind, "no local threshold: every pair", study.check(attacked, exact), victim, decoys);
       return right;
     }
-    Outcome fixed = study.check(attacked, Comparison.run(study, attacked, Policy.FIXED, planned));
+    EpochResult fixed =
+        study.check(attacked, Comparison.run(study, attacked, Policy.FIXED, planned));
     row(kind, "fixed, low enough for the bound", fixed, victim, decoys);
     for (double part : LOCAL_PARTS) {
-      Simulation coarse = new Simulation(attacked, Policy.FIXED, study.headroom());
+      PolicyRun coarse = new PolicyRun(attacked, Policy.FIXED, study.headroom());
       planned.forEach(coarse::install);
       coarse.fixLocalThresholdsAt(part);
-      Outcome outcome = null;
+      EpochResult outcome = null;
       for (int epoch = 0; epoch <= study.epochs(); epoch++) {
         outcome = coarse.run();
       }
@@ -82,7 +83,7 @@ public final class AttackStudy {
   }
 
   private boolean row(
-      Event.Kind kind, String policy, Outcome outcome, String victim, String decoys) {
+      Event.Kind kind, String policy, EpochResult outcome, String victim, String decoys) {
     Answer answer = outcome.claims().get(0).answer();
     // A wide bound lists every key that it cannot rule out; an alert needs the threshold's band.
     double floor = answer.threshold() * (1 - outcome.claims().get(0).query().epsilon());

@@ -19,15 +19,15 @@ public final class Comparison {
   private Comparison() {}
 
   /** Each policy's last epoch. */
-  public static Map<Policy, Outcome> run(Study study, List<Policy> policies) {
+  public static Map<Policy, EpochResult> run(Study study, List<Policy> policies) {
     Workload workload = study.workload();
     List<Query> sums =
         StandardMix.queries(workload, study.queries()).stream()
             .filter(query -> !query.measure().isDistinct())
             .toList();
     Map<Query, Envelope> envelopes = envelopes(study, workload, sums);
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             study.out(),
             "policy",
             "ok of " + sums.size(),
@@ -36,9 +36,9 @@ public final class Comparison {
             "ms to drain",
             "million reports",
             "counters needed");
-    Map<Policy, Outcome> outcomes = new EnumMap<>(Policy.class);
+    Map<Policy, EpochResult> outcomes = new EnumMap<>(Policy.class);
     for (Policy policy : policies) {
-      Outcome outcome = study.check(workload, run(study, workload, policy, envelopes));
+      EpochResult outcome = study.check(workload, run(study, workload, policy, envelopes));
       outcomes.put(policy, outcome);
       long down = outcome.downstreamBytes() / 1_000_000;
       table.row(
@@ -61,7 +61,7 @@ public final class Comparison {
           sampling.samples() / 1e6,
           0);
       envelopes.keySet().retainAll(sampling.answerable());
-      Outcome same = run(study, workload, Policy.OURS, envelopes);
+      EpochResult same = run(study, workload, Policy.OURS, envelopes);
       table.row(
           "ours, on just the queries that sampling can answer",
           same.ok(),
@@ -76,15 +76,16 @@ public final class Comparison {
 
   /** What admission would state for each query. */
   static Map<Query, Envelope> envelopes(Study study, Workload workload, List<Query> queries) {
-    Simulation empty = study.warm(workload);
+    PolicyRun empty = study.warm(workload);
     Map<Query, Envelope> envelopes = new LinkedHashMap<>();
     queries.forEach(query -> envelopes.put(query, empty.assess(query).envelope()));
     return envelopes;
   }
 
   /** The last of the study's epochs, after one more for the policy to learn the traffic. */
-  static Outcome run(Study study, Workload workload, Policy policy, Map<Query, Envelope> queries) {
-    Simulation simulation = new Simulation(workload, policy, study.headroom());
+  static EpochResult run(
+      Study study, Workload workload, Policy policy, Map<Query, Envelope> queries) {
+    PolicyRun simulation = new PolicyRun(workload, policy, study.headroom());
     queries.forEach(simulation::install);
     for (int epoch = 0; epoch < study.epochs(); epoch++) {
       simulation.run();

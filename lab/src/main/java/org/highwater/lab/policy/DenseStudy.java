@@ -16,9 +16,10 @@ public final class DenseStudy {
 
   /** Whether both example queries were admitted and every answer was ok. */
   public static boolean run(Study study) {
-    Simulation simulation = study.warm(study.workload());
+    PolicyRun simulation = study.warm(study.workload());
     boolean admitted = simulation.submit(Examples.HEAVY_PREFIXES) instanceof Verdict.Admitted;
-    Table verdicts = new Table(study.out(), "over 2,000 destinations at", "uplink kB", "verdict");
+    MarkdownTable verdicts =
+        new MarkdownTable(study.out(), "over 2,000 destinations at", "uplink kB", "verdict");
     Query tightest = null;
     for (double epsilon : EPSILONS) {
       Query query = Examples.SUPERSPREADERS.withEpsilon(epsilon);
@@ -27,8 +28,8 @@ public final class DenseStudy {
       verdicts.row(epsilon, verdict.cost().uplinkBytes() / 1000, words);
       tightest = tightest == null && verdict instanceof Verdict.Admitted ? query : tightest;
     }
-    Table table =
-        new Table(
+    MarkdownTable table =
+        new MarkdownTable(
             study.out(),
             "beside heavy prefixes",
             "queries",
@@ -53,10 +54,11 @@ public final class DenseStudy {
     return admitted && ok;
   }
 
-  private static boolean runEpochs(Study study, Simulation simulation, Table table, String what) {
+  private static boolean runEpochs(
+      Study study, PolicyRun simulation, MarkdownTable table, String what) {
     boolean ok = true;
     for (int epoch = 0; epoch < study.epochs(); epoch++) {
-      Outcome outcome = study.check(study.workload(), simulation.run());
+      EpochResult outcome = study.check(study.workload(), simulation.run());
       ok &= outcome.notOk().isEmpty();
       table.row(
           what,

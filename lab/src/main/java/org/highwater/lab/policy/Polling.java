@@ -59,7 +59,7 @@ final class Polling {
 
   private Polling() {}
 
-  static Outcome outcome(
+  static EpochResult outcome(
       List<VirtualSwitch> switches,
       List<PlannedQuery> active,
       List<Claim> claims,
@@ -77,7 +77,7 @@ final class Polling {
             .reduce(new Traffic(new long[switches.size()], 0, 0), Traffic::plus);
     long busiest = Arrays.stream(all.up).max().orElse(0);
     long drainMs = busiest / VirtualSwitch.DRAIN_BYTES_PER_MS;
-    return new Outcome(claims, census, all.upInAll(), busiest, drainMs, all.reports, all.down);
+    return new EpochResult(claims, census, all.upInAll(), busiest, drainMs, all.reports, all.down);
   }
 
   private static Traffic cheapest(

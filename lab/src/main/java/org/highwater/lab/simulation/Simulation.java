@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.highwater.lab.simulation.cluster.Cluster;
 import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
@@ -45,7 +45,7 @@ public final class Simulation {
   public static Result run(long seed, Consumer<String> narrator) {
     SplittableRandom random = new SplittableRandom(seed);
     Timeline timeline = new Timeline(narrator);
-    Cluster cluster = new Cluster(timeline, random.split());
+    SimulatedCluster cluster = new SimulatedCluster(timeline, random.split());
     Faults faults = new Faults(cluster, random.split());
     new Operator(cluster, random.split()).workUntil(faults.endMs());
     Map<String, Long> checks = new LinkedHashMap<>();

@@ -29,9 +29,9 @@ class StudiesTest {
 
   @Test
   void everyPolicyIsTrueToItsBoundAndOursAnswersMost() {
-    Map<Policy, Outcome> outcomes =
+    Map<Policy, EpochResult> outcomes =
         Comparison.run(study("demo,switches=8,load=0.5", 200), List.of(Policy.values()));
-    Outcome ours = outcomes.get(Policy.OURS);
+    EpochResult ours = outcomes.get(Policy.OURS);
     assertThat(ours.notOk()).as("%s", tables).isEmpty();
     assertThat(outcomes.get(Policy.FIXED_EVEN_MEMORY).ok()).isLessThan(ours.ok());
     assertThat(outcomes.get(Policy.EXACT).frameBytes()).isGreaterThan(2 * ours.frameBytes());

@@ -2,7 +2,7 @@ package org.highwater.lab.bench.scenario;
 
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.score.Check;
-import org.highwater.lab.bench.score.Contribution;
+import org.highwater.lab.bench.score.Coverage;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
@@ -25,7 +25,7 @@ final class Criteria {
   }
 
   static Check nearlyAllContribute(Figures figures) {
-    Contribution share = figures.contributing();
+    Coverage share = figures.contributing();
     double least = Math.min(share.switches(), Math.min(share.traffic(), share.busiest()));
     return Check.of(
         "99.9% of switches, of traffic and of the busiest contributing",

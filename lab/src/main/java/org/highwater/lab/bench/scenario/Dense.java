@@ -12,7 +12,7 @@ import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Due;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
-import org.highwater.lab.bench.score.Spread;
+import org.highwater.lab.bench.score.Quantiles;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
@@ -77,8 +77,9 @@ final class Dense implements Scenario {
       return new Check(what, false, submission.problem().path("detail").asText());
     }
     List<Due> dues = all.stream().filter(due -> due.submission() == submission).toList();
-    Spread achieved =
-        Spread.of(dues.stream().filter(d -> !d.isMissing()).mapToDouble(d -> d.answer().epsilon()));
+    Quantiles achieved =
+        Quantiles.of(
+            dues.stream().filter(d -> !d.isMissing()).mapToDouble(d -> d.answer().epsilon()));
     return Check.of(
         what,
         Outcome.shareOk(dues) == 1,

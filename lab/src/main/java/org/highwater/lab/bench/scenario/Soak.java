@@ -6,7 +6,7 @@ import java.util.function.ToDoubleFunction;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
-import org.highwater.lab.bench.score.Spread;
+import org.highwater.lab.bench.score.Quantiles;
 import org.highwater.lab.traffic.Profile;
 
 /**
@@ -56,6 +56,6 @@ final class Soak implements Scenario {
   }
 
   private static double median(List<Figures.Epoch> epochs, ToDoubleFunction<Figures.Epoch> value) {
-    return Spread.of(epochs.stream().mapToDouble(value)).p50();
+    return Quantiles.of(epochs.stream().mapToDouble(value)).p50();
   }
 }

@@ -32,13 +32,13 @@ public record Figures(
     Admitted mix,
     Admitted churn,
     double admitMs,
-    Spread replyMs,
-    Spread churnReplyMs,
+    Quantiles replyMs,
+    Quantiles churnReplyMs,
     Answers answers,
-    Contribution contributing,
-    Spread waitMs,
-    Spread readMs,
-    Spread proposedMs,
+    Coverage contributing,
+    Quantiles waitMs,
+    Quantiles readMs,
+    Quantiles proposedMs,
     Usage usage,
     int streamMoves,
     List<Reason> degradedReasons,
@@ -77,9 +77,9 @@ public record Figures(
       long epoch,
       int due,
       double shareOk,
-      Contribution contributing,
-      Spread readMs,
-      Spread proposedMs,
+      Coverage contributing,
+      Quantiles readMs,
+      Quantiles proposedMs,
       Usage usage) {}
 
   private record Message(String subject, String text) {
@@ -104,8 +104,8 @@ public record Figures(
         replies(outcome.submissions()),
         replies(outcome.submitted(Purpose.CHURN)),
         answers(outcome, dues),
-        Contribution.of(outcome, dues),
-        Spread.of(dues.stream().mapToDouble(outcome::waitMs)),
+        Coverage.of(outcome, dues),
+        Quantiles.of(dues.stream().mapToDouble(outcome::waitMs)),
         read(dues),
         proposed(dues),
         Usage.of(outcome.readings(), outcome.firstEpoch(), outcome.lastEpoch()),
@@ -152,23 +152,23 @@ public record Figures(
                         epoch,
                         dues.size(),
                         Outcome.shareOk(dues),
-                        Contribution.of(outcome, dues),
+                        Coverage.of(outcome, dues),
                         read(dues),
                         proposed(dues),
                         Usage.of(outcome.readings(), epoch, epoch))));
     return series;
   }
 
-  private static Spread replies(List<Submission> submissions) {
-    return Spread.of(submissions.stream().mapToDouble(Submission::replyMs));
+  private static Quantiles replies(List<Submission> submissions) {
+    return Quantiles.of(submissions.stream().mapToDouble(Submission::replyMs));
   }
 
-  private static Spread read(List<Due> dues) {
-    return Spread.of(arrived(dues).mapToDouble(Due::readAfterMs));
+  private static Quantiles read(List<Due> dues) {
+    return Quantiles.of(arrived(dues).mapToDouble(Due::readAfterMs));
   }
 
-  private static Spread proposed(List<Due> dues) {
-    return Spread.of(
+  private static Quantiles proposed(List<Due> dues) {
+    return Quantiles.of(
         arrived(dues)
             .mapToDouble(due -> due.answer().publishedAtMs() - Epochs.closeMs(due.epoch())));
   }

@@ -76,7 +76,7 @@ public record Usage(
   }
 
   private static double most(DoubleStream values) {
-    return Spread.of(values).max();
+    return Quantiles.of(values).max();
   }
 
   private static double sum(double[] values) {

@@ -20,13 +20,13 @@ import org.highwater.lab.simulation.world.Timeline;
 public final class Operator {
   private static final int RETRY_MS = 700;
 
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final List<Long> cancellable = new ArrayList<>();
   private final Set<String> answered = new HashSet<>();
   private int requests;
 
-  public Operator(Cluster cluster, SplittableRandom random) {
+  public Operator(SimulatedCluster cluster, SplittableRandom random) {
     this.cluster = cluster;
     this.random = random;
   }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.simulation.cluster.Cluster;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 
@@ -19,7 +19,7 @@ public final class Faults {
   private long endMs;
 
   /** Half of the runs have faults one at a time; in the others they pile up. */
-  public Faults(Cluster cluster, SplittableRandom random) {
+  public Faults(SimulatedCluster cluster, SplittableRandom random) {
     boolean overlapping = random.nextBoolean();
     long atMs = Timeline.START_MS + FIRST_FAULT_MS;
     for (int left = overlapping ? random.nextInt(2, 7) : 2; left > 0; left--) {

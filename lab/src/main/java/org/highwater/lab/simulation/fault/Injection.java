@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.highwater.lab.simulation.cluster.Cluster;
 import org.highwater.lab.simulation.cluster.CoordinatorProcess;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Way;
 
 /** Causes one fault now, and arranges for its end. */
 final class Injection {
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final SplittableRandom random;
   private final FaultKind kind;
   private final long lastingMs;
@@ -24,7 +24,7 @@ final class Injection {
   private final Host neighbour;
   private final Host device;
 
-  Injection(Cluster cluster, SplittableRandom random, FaultKind kind, long lastingMs) {
+  Injection(SimulatedCluster cluster, SplittableRandom random, FaultKind kind, long lastingMs) {
     this.cluster = cluster;
     this.random = random;
     this.kind = kind;

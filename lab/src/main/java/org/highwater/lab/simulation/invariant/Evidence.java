@@ -9,9 +9,9 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.simulation.cluster.Cluster;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Traffic;
 import org.highwater.lab.simulation.fault.Faults;
 
@@ -31,13 +31,13 @@ public final class Evidence {
 
   private record Count(Question question, long epoch, DeviceSet contributors) {}
 
-  final Cluster cluster;
+  final SimulatedCluster cluster;
   final Observations seen;
   final Faults faults;
   final long endMs;
   private final Map<Count, Question.Truth> truths = new HashMap<>();
 
-  public Evidence(Cluster cluster, Faults faults) {
+  public Evidence(SimulatedCluster cluster, Faults faults) {
     this.cluster = cluster;
     this.faults = faults;
     seen = cluster.seen;

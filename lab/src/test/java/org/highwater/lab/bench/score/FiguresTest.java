@@ -27,7 +27,7 @@ class FiguresTest {
   void theFirstReadingOfAnAnswerCounts() {
     Figures figures =
         score(FIRST, event(11, 900, Status.OK, BOTH), event(11, 300, Status.OK, BOTH));
-    assertThat(figures.waitMs()).isEqualTo(new Spread(100, 300, 300));
+    assertThat(figures.waitMs()).isEqualTo(new Quantiles(100, 300, 300));
     assertThat(figures.answers().checkedExactly()).isEqualTo(2);
   }
 
@@ -74,7 +74,8 @@ class FiguresTest {
         new Outcome(
             WORKLOAD, BOTH, 10, 11, submissions, 1, dues, audit, List.of(), 1, 0, List.of());
     Figures figures = Figures.of(outcome);
-    Report report = new Report(1, "", "", 1, Check.promises(outcome, figures), List.of(), figures);
+    Scorecard report =
+        new Scorecard(1, "", "", 1, Check.promises(outcome, figures), List.of(), figures);
     assertThat(report.json()).contains("\"wait_ms\"");
     assertThat(report.table()).contains("wait_p99_ms=");
     return figures;

@@ -17,7 +17,7 @@ import org.highwater.core.query.Threshold;
  *
  * <p>Each thread passes its own number, and writes to its own tables.
  */
-final class Tally {
+final class ExactCount {
   private static final int SUM_BUCKETS = 1 << 12;
   private static final int MOST_DISTINCT_BUCKETS = 1 << 22;
 
@@ -46,7 +46,7 @@ final class Tally {
 
   private static final class Counts extends Long2ObjectOpenHashMap<Count> {}
 
-  Tally(Question question, int threads, double expectedRecords) {
+  ExactCount(Question question, int threads, double expectedRecords) {
     this.question = question;
     query = question.query();
     matcher = new Matcher(query.filter());
@@ -136,7 +136,7 @@ final class Tally {
     for (int thread = 0; thread < counts.length; thread++) {
       if (counts[thread] != null) {
         for (var entry : counts[thread].long2ObjectEntrySet()) {
-          all.merge(entry.getLongKey(), entry.getValue(), Tally::merged);
+          all.merge(entry.getLongKey(), entry.getValue(), ExactCount::merged);
         }
         counts[thread] = null;
       }

@@ -12,7 +12,8 @@ import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.EpochChecks.Outcome;
 
 /** The checker's findings as text: each promise, then each kind of fault, then the failures. */
-record Report(History history, Conditions conditions, Findings findings, List<Outcome> outcomes) {
+record VerdictText(
+    History history, Conditions conditions, Findings findings, List<Outcome> outcomes) {
   private static final String ROW = "%-26s %6s %6s %9s %9s %9s %7s %7s %8s\n";
 
   String text(int mostExamples) {

@@ -16,7 +16,7 @@ import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.wire.tls.Identity;
 
 /** Coordinators, switches, their network and their traffic, in sizes that the seed chooses. */
-public final class Cluster {
+public final class SimulatedCluster {
   static final String TOKEN_SHA256 = "ab".repeat(32);
 
   public final Timeline timeline;
@@ -29,7 +29,7 @@ public final class Cluster {
   /** By id. */
   public final List<Host> switches = new ArrayList<>();
 
-  public Cluster(Timeline timeline, SplittableRandom random) {
+  public SimulatedCluster(Timeline timeline, SplittableRandom random) {
     this.timeline = timeline;
     seen = new Observations(timeline);
     network = new Network(timeline, random.split(), random.nextBoolean() ? 2 : 20, seen.uplinks);

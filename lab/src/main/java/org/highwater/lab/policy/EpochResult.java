@@ -14,7 +14,7 @@ import org.highwater.lab.oracle.Oracle.Claim;
  * @param reports read by the mergers
  * @param downstreamBytes of polling requests
  */
-public record Outcome(
+public record EpochResult(
     List<Claim> claims,
     List<SwitchCensus> census,
     long frameBytes,

@@ -14,7 +14,7 @@ import java.util.List;
  * @param promises what every run must show
  * @param criteria what this scenario must show as well
  */
-public record Report(
+public record Scorecard(
     int format,
     String scenario,
     String machine,
@@ -45,6 +45,6 @@ public record Report(
   }
 
   public String table() {
-    return Table.of(this);
+    return ScorecardText.of(this);
   }
 }

@@ -45,7 +45,7 @@ import org.highwater.wire.message.Tuning;
  * mergers, with no sockets, log or failures between them. Works on all threads of the common pool,
  * and gives the same result for the same seed.
  */
-public final class Simulation {
+public final class PolicyRun {
   private static final int CENSUS_EPOCHS = 3;
 
   private final Workload workload;
@@ -65,7 +65,7 @@ public final class Simulation {
   private boolean studied;
   private double localPart;
 
-  public Simulation(Workload workload, Policy policy, double headroom) {
+  public PolicyRun(Workload workload, Policy policy, double headroom) {
     this.workload = workload;
     this.policy = policy;
     assessor = new Assessor(AdmissionSettings.withHeadroom(headroom));
@@ -138,7 +138,7 @@ public final class Simulation {
     return studied().capacity(catalog());
   }
 
-  public Outcome run() {
+  public EpochResult run() {
     Plan plan = catalog().plan();
     List<PlannedQuery> active = plan.activeIn(epoch);
     Program program = compile(active);
@@ -157,7 +157,7 @@ public final class Simulation {
       heard = sent;
       sent = tuner.tuning(Epochs.startMs(epoch) + Math.min(ms, Epochs.LENGTH_MS - 1));
     }
-    Outcome outcome = merge(active);
+    EpochResult outcome = merge(active);
     outcome
         .claims()
         .forEach(claim -> lastThresholds.put(claim.answer().query(), claim.answer().threshold()));
@@ -223,7 +223,7 @@ public final class Simulation {
             });
   }
 
-  private Outcome merge(List<PlannedQuery> active) {
+  private EpochResult merge(List<PlannedQuery> active) {
     EpochReports reports = new EpochReports();
     switches.forEach(each -> each.frames.forEach(frame -> reports.add(frame, true)));
     Answers answers = new Answers(epoch, catalog(), () -> 0);
@@ -245,7 +245,7 @@ public final class Simulation {
             .orElse(0);
     long backlog = switches.stream().mapToLong(each -> each.backlog).max().orElse(0);
     long drainMs = backlog / VirtualSwitch.DRAIN_BYTES_PER_MS;
-    return new Outcome(claims, all, reports.bytes(), busiest, drainMs, read.sum(), 0);
+    return new EpochResult(claims, all, reports.bytes(), busiest, drainMs, read.sum(), 0);
   }
 
   private List<Claim> merge(

@@ -4,15 +4,15 @@ import java.util.List;
 import java.util.Locale;
 
 /** A report for people. The last line has the key figures, in a form that scripts can read. */
-final class Table {
+final class ScorecardText {
   private static final double MB = 1 << 20;
 
   private final StringBuilder text = new StringBuilder();
 
-  private Table() {}
+  private ScorecardText() {}
 
-  static String of(Report report) {
-    Table table = new Table();
+  static String of(Scorecard report) {
+    ScorecardText table = new ScorecardText();
     Figures figures = report.figures();
     table.reasons("not ok", figures.degradedReasons());
     table.reasons("refused", figures.refusalReasons());
@@ -30,7 +30,7 @@ final class Table {
     return table.text.toString().replace("Infinity", "inf").replace("NaN", "-");
   }
 
-  private void setting(Report report) {
+  private void setting(Scorecard report) {
     Figures figures = report.figures();
     row("run", "%s on %s", report.scenario(), figures.workload());
     row(
@@ -95,7 +95,7 @@ final class Table {
         usage.upstreamBytesPerSecondPeak());
   }
 
-  private void summary(Report report) {
+  private void summary(Scorecard report) {
     Figures figures = report.figures();
     line("");
     line(
@@ -129,7 +129,7 @@ final class Table {
     reasons.forEach(reason -> line("%s, %d like %s", heading, reason.count(), reason.example()));
   }
 
-  private void spread(String name, Spread ms) {
+  private void spread(String name, Quantiles ms) {
     row(name, "p50 %,.0f ms, p99 %,.0f ms, max %,.0f ms", ms.p50(), ms.p99(), ms.max());
   }
 

@@ -15,7 +15,7 @@ import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.StandardMix;
 
 /** Some queries standing alone on a cluster for some epochs, and what that cost. */
-final class Watch implements AutoCloseable {
+final class Trial implements AutoCloseable {
   private static final int WARM_UP_EPOCHS = 3;
 
   private final Operators operators;
@@ -26,7 +26,7 @@ final class Watch implements AutoCloseable {
   /** Only the measured epochs' answers are among the dues. */
   record Result(List<Submission> submissions, List<Due> dues, Usage usage) {}
 
-  Watch(Cluster cluster, int switches, List<Query> queries) {
+  Trial(Cluster cluster, int switches, List<Query> queries) {
     operators = new Operators(cluster.apis(), cluster.token());
     gauges = new Gauges(cluster, switches);
     submissions =

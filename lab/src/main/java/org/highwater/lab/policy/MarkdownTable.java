@@ -6,10 +6,10 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** Prints a Markdown table row by row, as a long study finds its results. */
-final class Table {
+final class MarkdownTable {
   private final PrintWriter out;
 
-  Table(PrintWriter out, String... headings) {
+  MarkdownTable(PrintWriter out, String... headings) {
     this.out = out;
     out.println();
     row((Object[]) headings);
@@ -18,7 +18,9 @@ final class Table {
 
   void row(Object... cells) {
     out.println(
-        Arrays.stream(cells).map(Table::text).collect(Collectors.joining(" | ", "| ", " |")));
+        Arrays.stream(cells)
+            .map(MarkdownTable::text)
+            .collect(Collectors.joining(" | ", "| ", " |")));
     out.flush();
   }
 

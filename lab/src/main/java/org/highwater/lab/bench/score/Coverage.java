@@ -14,8 +14,8 @@ import org.highwater.lab.oracle.Oracle.Scope;
  * @param traffic the contributors' share of the records
  * @param busiest the share of the busiest hundredth of the switches
  */
-public record Contribution(double switches, double traffic, double busiest) {
-  static Contribution of(Outcome outcome, List<Due> dues) {
+public record Coverage(double switches, double traffic, double busiest) {
+  static Coverage of(Outcome outcome, List<Due> dues) {
     Map<Scope, Long> scopes =
         dues.stream()
             .filter(due -> !due.isMissing())
@@ -27,22 +27,22 @@ public record Contribution(double switches, double traffic, double busiest) {
     double traffic = 0;
     double busiest = 0;
     for (Map.Entry<Scope, Long> scope : scopes.entrySet()) {
-      Contribution one = of(outcome, scope.getKey().epoch(), scope.getKey().contributors());
+      Coverage one = of(outcome, scope.getKey().epoch(), scope.getKey().contributors());
       switches += one.switches * scope.getValue();
       traffic += one.traffic * scope.getValue();
       busiest += one.busiest * scope.getValue();
     }
-    return new Contribution(switches / dues.size(), traffic / dues.size(), busiest / dues.size());
+    return new Coverage(switches / dues.size(), traffic / dues.size(), busiest / dues.size());
   }
 
-  private static Contribution of(Outcome outcome, long epoch, DeviceSet contributors) {
+  private static Coverage of(Outcome outcome, long epoch, DeviceSet contributors) {
     if (contributors.containsAll(outcome.healthy())) {
-      return new Contribution(1, 1, 1);
+      return new Coverage(1, 1, 1);
     }
     long[] all = records(outcome, epoch, outcome.healthy());
     long[] present = records(outcome, epoch, outcome.healthy().intersect(contributors));
     long busyFrom = all[all.length - Math.max(1, all.length / 100)];
-    return new Contribution(
+    return new Coverage(
         (double) present.length / all.length,
         (Arrays.stream(present).sum() + 1.0) / (Arrays.stream(all).sum() + 1.0),
         (double) Arrays.stream(present).filter(records -> records >= busyFrom).count()
