@@ -56,6 +56,8 @@ with the machine overloaded. On 200 idle switches the median was 0.23 ms.
 
 ## Full links
 
+This was measured before admission had a budget for the processor, which now binds long before the others.
+
 `highwater lab simulate dense --workload dense,seed=1,switches=3 --headroom 1.25 --epochs 1`, three of the
 eight switches: "/24s above 1%" at 0.1 and "over 2,000 destinations" at 0.5 are admitted and `ok`, in 670 kB.
 At 0.05 it is refused, with an offer. The best epsilon is 0.5: the model puts 0.45 at 0.99 MB and 0.25

@@ -39,4 +39,5 @@ The cost is in the design and not in the loops.
 3. Split classifying, sums and pairs over three threads. They share only the counter budget.
 
 None of these was built. Until then a full link carries the two example queries on one core, and little more.
-Admission does not know that: it has no budget for a switch's processor.
+Admission did not know that at first. On `dense` it let in 189 queries, every switch fell behind for good, and every
+answer was `no_data`. It now has a budget for a switch's processor, from the rough costs above.

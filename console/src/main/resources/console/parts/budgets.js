@@ -11,6 +11,7 @@ const NAMES = {
   merge: 'Merging',
   answer_keys: 'Listed keys',
   plan_entries: 'Plan entries',
+  processor: 'Processor',
 };
 
 export const budgetName = (budget) => NAMES[budget] ?? words(budget);

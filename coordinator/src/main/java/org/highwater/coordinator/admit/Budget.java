@@ -13,6 +13,8 @@ public enum Budget {
   ANSWER_KEYS("listed keys an epoch"),
   /** A query is one entry, and so is each prefix and range of its filter. */
   PLAN_ENTRIES("entries in the plan"),
+  /** A switch measures on one core. Costed at its present traffic, without headroom. */
+  PROCESSOR("microseconds an epoch on one switch's core"),
   /** No budget could buy what is asked: the switches' input or the method rules it out. */
   ACCURACY("epsilon");
 
@@ -30,7 +32,7 @@ public enum Budget {
   }
 
   public boolean isPerSwitch() {
-    return this == COUNTERS || this == UPLINK || this == CLOSING_BURST;
+    return this == COUNTERS || this == UPLINK || this == CLOSING_BURST || this == PROCESSOR;
   }
 
   /** The name in JSON and in metrics. */

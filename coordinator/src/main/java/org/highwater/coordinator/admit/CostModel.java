@@ -87,7 +87,8 @@ final class CostModel {
     } else {
       addSums(load, new SumAllowance(query, envelope), matching, growth, wholeGrowth, enrolled);
     }
-    load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
+    Effort.add(load, query, envelope, matching, query.measure().isDistinct() ? PairSampling.neededBy(query).probability(level(query, PairSampling.neededBy(query))) : 0);
+ load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
     return load;
   }
 

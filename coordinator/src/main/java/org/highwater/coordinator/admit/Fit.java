@@ -123,7 +123,10 @@ final class Fit {
     return limits.of(budget) - standing.held.at(budget, place);
   }
 
-  /** Counters that spare uplink can stand in for, and the uplink that is doing so already. */
+  /**
+   * Counters that spare uplink can stand in for, the uplink that is doing so already, and the
+   * processor time that goes on reading records.
+   */
   private double exchanged(Budget budget, int place) {
     return switch (budget) {
       case COUNTERS ->
@@ -135,9 +138,8 @@ final class Fit {
               0,
               unreserved(Budget.COUNTERS, place) * bytesACounter(place)
                   + standing.unmodelledBytes(place));
-      default -> 0;
-    };
-  }
+      case PROCESSOR -> allRecords > 0 ? -Effort.ofReading(standing.survey, place) : 0;
+ default -> 0; }; }
 
   private double bytesACounter(int place) {
     double part = allRecords > 0 ? standing.survey.records[place] / allRecords : 1;

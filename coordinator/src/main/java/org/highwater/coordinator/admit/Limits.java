@@ -20,7 +20,10 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
   /** Bounds the plan on the wire, and the tables that a switch compiles its filters into. */
   private static final int PLAN_ENTRIES = 50_000;
 
-  private static final int MERGERS_A_SHARD = 2;
+  /** Nine tenths of a core. */
+ private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
+
+ private static final int MERGERS_A_SHARD = 2;
 
   long of(Budget budget) {
     return switch (budget) {
@@ -30,7 +33,8 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
       case MERGE -> mergeReports();
       case ANSWER_KEYS -> ANSWER_KEYS;
       case PLAN_ENTRIES -> PLAN_ENTRIES;
-      case ACCURACY -> 0;
+      case PROCESSOR -> PROCESSOR_MICROS;
+ case ACCURACY -> 0;
     };
   }
 
