@@ -12,17 +12,20 @@ public record Cost(
     long mergeReports,
     long answerKeys,
     long planEntries,
- long processorMicros) {
+    long processorMicros) {
   public static final Cost NONE = new Cost(0, 0, 0, 0, 0, 0, 0);
 
   /** The reverse of {@link #toArray}. */
   public static Cost of(long[] amounts) {
-    return new Cost(amounts[0], amounts[1], amounts[2], amounts[3], amounts[4], amounts[5], amounts[6]);
+    return new Cost(
+        amounts[0], amounts[1], amounts[2], amounts[3], amounts[4], amounts[5], amounts[6]);
   }
 
   /** In the order of {@link Budget}. */
   public long[] toArray() {
-    return new long[] {counters, uplinkBytes, closingBytes, mergeReports, answerKeys, planEntries, processorMicros};
+    return new long[] {
+      counters, uplinkBytes, closingBytes, mergeReports, answerKeys, planEntries, processorMicros
+    };
   }
 
   public Cost plus(Cost other) {
@@ -32,7 +35,8 @@ public record Cost(
         closingBytes + other.closingBytes,
         mergeReports + other.mergeReports,
         answerKeys + other.answerKeys,
-        planEntries + other.planEntries, processorMicros + other.processorMicros);
+        planEntries + other.planEntries,
+        processorMicros + other.processorMicros);
   }
 
   public boolean fitsIn(Cost room) {
@@ -41,6 +45,7 @@ public record Cost(
         && closingBytes <= room.closingBytes
         && mergeReports <= room.mergeReports
         && answerKeys <= room.answerKeys
-        && planEntries <= room.planEntries && processorMicros <= room.processorMicros;
+        && planEntries <= room.planEntries
+        && processorMicros <= room.processorMicros;
   }
 }

@@ -87,8 +87,15 @@ final class CostModel {
     } else {
       addSums(load, new SumAllowance(query, envelope), matching, growth, wholeGrowth, enrolled);
     }
-    Effort.add(load, query, envelope, matching, query.measure().isDistinct() ? PairSampling.neededBy(query).probability(level(query, PairSampling.neededBy(query))) : 0);
- load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
+    Effort.add(
+        load,
+        query,
+        envelope,
+        matching,
+        query.measure().isDistinct()
+            ? PairSampling.neededBy(query).probability(level(query, PairSampling.neededBy(query)))
+            : 0);
+    load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
     return load;
   }
 

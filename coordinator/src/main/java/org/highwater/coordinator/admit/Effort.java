@@ -38,7 +38,8 @@ final class Effort {
   /**
    * @param probability of sampling a pair, for a distinct count
    */
-  static void add(Load load, Query query, Envelope envelope, Matching matching, double probability) {
+  static void add(
+      Load load, Query query, Envelope envelope, Matching matching, double probability) {
     Survey survey = matching.survey;
     boolean distinct = query.measure().isDistinct();
     double filtering = query.filter().equals(Filter.ALL) ? 0 : TRY_FILTER;
@@ -51,13 +52,15 @@ final class Effort {
       double counting =
           distinct
               ? probability * (LOOK_UP_PAIR * records + REPORT_PAIR * mass)
-              : UPDATE_TABLE * Math.min(records, UNGATED_PART * records + TIMES_FINAL_GATE * mass / gate);
+              : UPDATE_TABLE
+                  * Math.min(records, UNGATED_PART * records + TIMES_FINAL_GATE * mass / gate);
       load.processorMicros[at] = (filtering * all + OFFER_RECORD * records + counting) / 1e3;
     }
   }
 
   private static double finalGate(Query query, Envelope envelope, Matching matching) {
     SumAllowance allowance = new SumAllowance(query, envelope);
-    return Math.max(1, allowance.gate(allowance.thresholdAtLeast(matching.total, matching.wholeTotal)));
+    return Math.max(
+        1, allowance.gate(allowance.thresholdAtLeast(matching.total, matching.wholeTotal)));
   }
 }

@@ -139,7 +139,9 @@ final class Fit {
               unreserved(Budget.COUNTERS, place) * bytesACounter(place)
                   + standing.unmodelledBytes(place));
       case PROCESSOR -> allRecords > 0 ? -Effort.ofReading(standing.survey, place) : 0;
- default -> 0; }; }
+      default -> 0;
+    };
+  }
 
   private double bytesACounter(int place) {
     double part = allRecords > 0 ? standing.survey.records[place] / allRecords : 1;

@@ -21,9 +21,9 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
   private static final int PLAN_ENTRIES = 50_000;
 
   /** Nine tenths of a core. */
- private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
+  private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
 
- private static final int MERGERS_A_SHARD = 2;
+  private static final int MERGERS_A_SHARD = 2;
 
   long of(Budget budget) {
     return switch (budget) {
@@ -34,7 +34,7 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
       case ANSWER_KEYS -> ANSWER_KEYS;
       case PLAN_ENTRIES -> PLAN_ENTRIES;
       case PROCESSOR -> PROCESSOR_MICROS;
- case ACCURACY -> 0;
+      case ACCURACY -> 0;
     };
   }
 

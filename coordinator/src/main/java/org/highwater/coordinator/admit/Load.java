@@ -5,7 +5,7 @@ final class Load {
   final double[] counters;
   final double[] uplinkBytes;
   final double[] closingBytes;
- final double[] processorMicros;
+  final double[] processorMicros;
 
   /** Taken on every switch whatever its traffic, on top of {@link #counters}. */
   double fixedCounters;
@@ -18,7 +18,7 @@ final class Load {
     counters = new double[switches];
     uplinkBytes = new double[switches];
     closingBytes = new double[switches];
- processorMicros = new double[switches];
+    processorMicros = new double[switches];
   }
 
   Load copy() {
@@ -30,7 +30,7 @@ final class Load {
       counters[at] += times * other.counters[at];
       uplinkBytes[at] += times * other.uplinkBytes[at];
       closingBytes[at] += times * other.closingBytes[at];
- processorMicros[at] += times * other.processorMicros[at];
+      processorMicros[at] += times * other.processorMicros[at];
     }
     fixedCounters += times * other.fixedCounters;
     mergeReports += times * other.mergeReports;
@@ -45,7 +45,7 @@ final class Load {
       counters[at] = Math.max(counters[at], other.counters[at]);
       uplinkBytes[at] = Math.max(uplinkBytes[at], other.uplinkBytes[at]);
       closingBytes[at] = Math.max(closingBytes[at], other.closingBytes[at]);
- processorMicros[at] = Math.max(processorMicros[at], other.processorMicros[at]);
+      processorMicros[at] = Math.max(processorMicros[at], other.processorMicros[at]);
     }
     fixedCounters = Math.max(fixedCounters, other.fixedCounters);
     mergeReports = Math.max(mergeReports, other.mergeReports);
@@ -66,7 +66,7 @@ final class Load {
       case UPLINK -> idle ? 0 : uplinkBytes[place];
       case CLOSING_BURST -> idle ? 0 : closingBytes[place];
       case PROCESSOR -> idle ? 0 : processorMicros[place];
- case MERGE -> mergeReports;
+      case MERGE -> mergeReports;
       case ANSWER_KEYS -> answerKeys;
       case PLAN_ENTRIES -> planEntries;
       case ACCURACY -> 0;
