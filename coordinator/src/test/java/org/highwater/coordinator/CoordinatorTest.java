@@ -141,7 +141,7 @@ class CoordinatorTest {
   private static ServerSocket freePort() {
     while (true) {
       try {
-        return new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 20_000));
+        return new ServerSocket(ThreadLocalRandom.current().nextInt(2_000, 10_000));
       } catch (IOException taken) { // Try another.
       }
     }

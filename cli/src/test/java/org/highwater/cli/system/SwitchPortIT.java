@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -140,8 +143,14 @@ class SwitchPortIT {
     private final Socket socket;
 
     Visitor(Credentials credentials) throws IOException {
-      socket =
-          ((JdkSslContext) credentials.clientContext()).context().getSocketFactory().createSocket();
+      // Only the JDK's TLS gives a plain socket; Netty would pick the native one.
+      SslContext tls =
+          SslContextBuilder.forClient()
+              .sslProvider(SslProvider.JDK)
+              .keyManager(credentials.certificate().toFile(), credentials.key().toFile())
+              .trustManager(credentials.authority().toFile())
+              .build();
+      socket = ((JdkSslContext) tls).context().getSocketFactory().createSocket();
       socket.connect(port);
       socket.setSoTimeout(PATIENCE_MS);
     }
