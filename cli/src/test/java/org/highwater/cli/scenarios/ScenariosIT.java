@@ -30,11 +30,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Small forms of the benchmark's scenarios, on real processes, held to their own criteria. They
- * mostly wait for the clock, so all run at once, on three small clusters.
+ * mostly wait for the clock, so all run at once, on four small clusters.
  */
 class ScenariosIT {
   /** One full link in small: 200,000 address pairs an epoch. */
@@ -42,8 +42,10 @@ class ScenariosIT {
 
   private static final Workload LONE = Workload.parse("demo,seed=1,switches=1,load=10,markers");
 
+  private static final Workload EVENTFUL = Workload.parse("demo,seed=1,switches=16,markers");
+
   /** Equal switches and single packets, so that an attack's share of the total is as planned. */
-  private static final Workload EVENTFUL = Workload.parse("dense,seed=1,load=0.0004,markers");
+  private static final Workload EQUAL = Workload.parse("dense,seed=1,load=0.0004,markers");
 
   @TempDir static Path directory;
 
@@ -58,18 +60,27 @@ class ScenariosIT {
     long startMs = System.currentTimeMillis();
     try (Cluster lone = Cluster.up(spec("lone", LONE));
         Cluster busy = Cluster.up(spec("busy", BUSY).coordinators(1).headroom(1.25))) {
-      // The third cluster is allowed as long to start as these two took.
+      // The other two are allowed as long to start as these two took.
       long start = Epochs.at(2 * System.currentTimeMillis() - startMs) + 6;
       Workload eventful = Scenario.named("before-traffic").plant(EVENTFUL, start);
-      eventful = Scenario.named("spread").plant(eventful, start);
+      eventful = Scenario.named("spread-even").plant(eventful, start);
+      eventful = Scenario.named("spread-scan").plant(eventful, start + 1);
       eventful = Scenario.named("storm-down").plant(eventful, start + 3);
       eventful = Scenario.named("storm-up").plant(eventful, start + 4);
+      Workload equal = Scenario.named("before-traffic").plant(EQUAL, start);
+      equal = Scenario.named("spread").plant(equal, start);
       try (Cluster third = Cluster.up(spec("eventful", eventful).coordinators(1));
+          Cluster fourth = Cluster.up(spec("equal", equal).coordinators(1));
           UplinkCapture started = new UplinkCapture(lone.switchProcesses().get(0), directory)) {
         capture = started;
-        for (String name :
-            List.of("churn", "dense", "before-traffic", "spread", "storm-down", "storm-up")) {
-          Cluster cluster = name.equals("churn") ? lone : name.equals("dense") ? busy : third;
+        for (String name : scenarios()) {
+          Cluster cluster =
+              switch (name) {
+                case "churn" -> lone;
+                case "dense" -> busy;
+                case "spread" -> fourth;
+                default -> third;
+              };
           Bench bench = bench(name, cluster.workload().orElseThrow());
           benches.put(name, bench);
           running.add(
@@ -90,7 +101,7 @@ class ScenariosIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"before-traffic", "spread", "storm-down", "storm-up", "churn", "dense"})
+  @MethodSource("scenarios")
   void passes(String scenario) {
     Scorecard report = REPORTS.get(scenario);
     System.out.println(report.table());
@@ -115,6 +126,18 @@ class ScenariosIT {
     long seen = capture.bytesBetween(fromMs, fromMs + (long) figures.epochs() * Epochs.LENGTH_MS);
     assertThat(figures.usage().upstreamBytesPerEpoch() * figures.epochs())
         .isCloseTo(seen, withinPercentage(20));
+  }
+
+  private static List<String> scenarios() {
+    return List.of(
+        "churn",
+        "dense",
+        "before-traffic",
+        "spread",
+        "spread-even",
+        "spread-scan",
+        "storm-down",
+        "storm-up");
   }
 
   private static LabSpec spec(String name, Workload workload) {

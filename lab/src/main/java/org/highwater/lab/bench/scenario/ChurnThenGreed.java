@@ -31,12 +31,9 @@ final class ChurnThenGreed implements Scenario {
   private static final int EPOCHS_FULL = 4;
   private static final int EPOCHS_TO_RELEASE = 3;
 
-  /** Admission works from a sample of traffic that moves, so the last few may not fit twice. */
-  private static final double SHARE_BACK = 0.9;
-
   private final List<Submission> greedy = new ArrayList<>();
+  private final List<Submission> again = new ArrayList<>();
   private boolean filled;
-  private long readmitted;
 
   @Override
   public Defaults defaults() {
@@ -61,7 +58,7 @@ final class ChurnThenGreed implements Scenario {
     greedy.forEach(operators::cancel);
     Pace.epochs(EPOCHS_TO_RELEASE);
     for (int i = 0; i < greedy.size(); i++) {
-      readmitted += submit(operators, i, greedy.get(i).query()).isAdmitted() ? 1 : 0;
+      again.add(submit(operators, i, greedy.get(i).query()));
     }
     Pace.epochs(2);
   }
@@ -78,12 +75,7 @@ final class ChurnThenGreed implements Scenario {
         Check.of("no standing query degraded", degraded == 0, "%d answers not ok", degraded),
         Criteria.nearlyAllOk(figures),
         Check.of("greedy queries are refused in the end", filled, "%d fitted", greedy.size()),
-        Check.of(
-            "cancelled capacity comes back",
-            readmitted >= Math.max(1, Math.floor(SHARE_BACK * greedy.size())),
-            "%d of %d fitted again",
-            readmitted,
-            greedy.size()));
+        Readmission.check(greedy, again));
   }
 
   private static Submission submit(Operators operators, int n, Query query) {

@@ -1,0 +1,60 @@
+# Tests that were changed after they failed
+
+When a test fails, the system is fixed. If the test is wrong, it is replaced by one as strict, and someone
+who did not write the change checks it. These are those checks.
+
+| change | was the old test wrong? | is the new one as strict? | outcome |
+| --- | --- | --- | --- |
+| `ConsoleFaultsIT`, dbf1b2e | yes | yes | kept |
+| `ScenariosIT`'s traffic, 9f81ccf | yes, for one attack | no | the uneven traffic is back for everything else |
+| "capacity comes back", f7fabe9 | yes, but not in its rounding | no | replaced |
+
+## The console's second fault
+
+The old test killed coordinator 0, froze 1, restarted 0, and expected answers. The promise is about a
+majority of *caught-up* voters, and a restarted one is not that until it knows that its disk is current.
+[Recovery](../docs/recovery.md#limits) lists this very wait, and `RecoveryIT` and `JudgeTest` demand such
+waits. So the test asked for more than is promised. It is a real cost all the same: with three voters, one
+frozen and one restarted is an outage until the frozen one returns or is removed.
+
+The new test keeps every assertion, and still regains its majority with one coordinator frozen. It adds
+one: the console must leave the frozen coordinator *that it is using*. The old one froze coordinator 1,
+whether or not it was in use.
+
+## The spread attack's traffic
+
+The claim was that the proportional attack was not above the threshold on 16 uneven switches. The oracle
+agrees. Over 20 epochs the attack was 0.88 to 1.10 times the threshold on `demo,seed=1,switches=16`, inside
+the band of 0.75 to 1.25 in which a key need not be listed. On the new traffic it was 1.44 to 1.50.
+
+But the changed constant also fed `before-traffic`, both storms and the two other attacks. They went from
+16 uneven switches with heavy-tailed records to 8 equal ones with single packets, and a twelfth of the
+address pairs for each record. That is easier, and a storm that redraws the switches' sizes does little
+where all are alike. They now run on the old traffic again, and pass. `spread` has a cluster of its own.
+
+## Cancelled capacity comes back
+
+Greedy queries fill the network, are cancelled, and are offered again. At first 90% of them had to fit.
+Rounding that down let 4 of 5 pass, or 1 of 2, so it was looser. With the rounding taken out,
+`ScenariosIT` failed with 25 of 28. Six runs of `lab bench churn` on one switch then showed why:
+
+| seed | counters reserved before the greed | after the cancel | fitted again | booked again, of the budget that refused |
+| --- | ---: | ---: | ---: | ---: |
+| 1 | 3,366 | 3,666 | 30 of 30 | none refused |
+| 1 | 3,637 | 3,619 | 29 of 32 | 99.8% |
+| 1 | 5,934 | 5,998 | 28 of 28 | none refused |
+| 4 | 11,495 | 11,642 | **8 of 10** | 97.4% |
+| 5 | 4,749 | 5,151 | 18 of 20 | 99.2% |
+| 6 | 3,661 | 3,688 | 45 of 46 | 91.0% |
+
+Of 60,300 counters, at most 402 more were held afterwards, so nothing leaks. But costs follow the traffic,
+and a query's moved by up to 16% between the two offers. The last to fit are the cheapest, down to a
+thirtieth of the dearest, so a slight rise in price loses several of them. Counting queries was the mistake,
+and rounding did not cure it: 8 of 10 fails either way. It was also too lenient, as one refused query
+passed however much of the capacity it stood for.
+
+`Readmission` now counts cost. A budget may refuse a query the second time only if those that fitted hold at
+least 90% of what all held there the first time, with no rounding. Four of five equal queries fail it, as
+`ReadmissionTest` shows. Its first run in `ScenariosIT` gave 99.5%, with 27 of 29.
+
+This replacement was written by the reviewer, and has not itself had a second reader.

@@ -1,0 +1,42 @@
+package org.highwater.lab.bench.scenario;
+
+import java.util.List;
+import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.score.Check;
+
+/**
+ * Whether queries that filled the network, and were cancelled, got their room back. Costs follow a
+ * sample of moving traffic, so the last few may not fit twice. Some cost a hundred times what
+ * others do, so it is their cost that is counted, not their number.
+ */
+final class Readmission {
+  private static final double SHARE_BACK = 0.9;
+
+  private Readmission() {}
+
+  /** A budget may refuse one only if the others hold nearly as much of it as all did before. */
+  static Check check(List<Submission> first, List<Submission> again) {
+    double leastShare = 1;
+    for (Submission submission : again) {
+      if (!submission.isAdmitted()) {
+        String budget = submission.problem().path("budget").asText();
+        double before = booked(first, budget);
+        leastShare = Math.min(leastShare, before > 0 ? booked(again, budget) / before : 0);
+      }
+    }
+    return Check.of(
+        "cancelled capacity comes back",
+        !first.isEmpty() && leastShare >= SHARE_BACK,
+        "%.1f%% of it; %d of %d fitted again",
+        100 * leastShare,
+        again.stream().filter(Submission::isAdmitted).count(),
+        first.size());
+  }
+
+  private static double booked(List<Submission> submissions, String budget) {
+    return submissions.stream()
+        .filter(Submission::isAdmitted)
+        .mapToDouble(submission -> submission.saved().json().path("cost").path(budget).asDouble())
+        .sum();
+  }
+}
