@@ -47,9 +47,7 @@ final class LateNotLost implements Invariant {
     if (faults.size() == 1 && !Faults.impair(faults, device)) {
       return false;
     }
-    boolean memoryLost =
-        faults.stream().anyMatch(each -> each.kind().kills() && each.failures() > 0);
-    return (memoryLost && Faults.failures(faults) > 1)
+    return Faults.failures(faults.stream().filter(fault -> fault.kind().kills()).toList()) > 1
         || faults.stream().anyMatch(fault -> fault.endMs() > owed.closeMs() + BACK_WITHIN_MS);
   }
 
@@ -57,7 +55,12 @@ final class LateNotLost implements Invariant {
   private static boolean wasKilled(Evidence run, Host device, long startMs, List<Fault> faults) {
     for (Fault kill : run.faults.all()) {
       if (kill.kind().kills() && kill.impaired().contains(device) && kill.startMs() < startMs) {
-        if (faults.stream().anyMatch(other -> other.overlaps(kill.endMs(), kill.endMs() + 2_000))) {
+        List<Fault> atRestart =
+            faults.stream()
+                .filter(other -> other.overlaps(kill.endMs(), kill.endMs() + 2_000))
+                .toList();
+        if (Faults.impair(atRestart, device)
+            || Faults.failures(atRestart) > run.cluster.coordinators.size() / 2) {
           return true;
         }
       }
