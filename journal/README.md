@@ -47,3 +47,4 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Checking answers without disturbing them](oracle.md)
 - [Cutting a lab's network](lab-network.md)
 - [A review of the structure](structure-review.md)
+- [Changes to tests, and what the first whole run found](test-changes.md)

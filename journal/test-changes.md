@@ -58,3 +58,28 @@ least 90% of what all held there the first time, with no rounding. Four of five 
 `ReadmissionTest` shows. Its first run in `ScenariosIT` gave 99.5%, with 27 of 29.
 
 This replacement was written by the reviewer, and has not itself had a second reader.
+
+## What the first whole run of the tests found
+
+Each part's tests had passed on their own. The first run of all of them, with `CI=true` on a 32-core AMD EPYC VM
+whose load average was 60 to 140 from other work, had seven failures and a skip. Two failures looked like timeouts
+from that load. The nodes' logs showed that both were hangs.
+
+### Where the system was wrong
+
+| test | what happened | change |
+| --- | --- | --- |
+| `MembershipIT.aLeaderThatCannotApplyGivesWay` | The jammed leader gave way, but won the next election. Ratis calls a leader ready only once it has applied an entry of its term, and we watched only ready leaders. Nothing was acknowledged again | A leader that is not ready and applies nothing for 1.5 s steps down. A new test forces such an election |
+| `MembershipIT.replacesTheLeaderAndChangesRoles` | A listener hung as it became a voter. Ratis 3.3.0 waits for the old election timer's thread while holding a lock that the thread takes at each tick. We read this from the log and the source; there was no thread dump | `ListenerTimer` ends that thread when a listener starts |
+
+### Where the test was wrong
+
+No limit, timing, workload or seed was changed.
+
+| test | what was wrong | change |
+| --- | --- | --- |
+| `SwitchPortIT`, all four | Its client cast Netty's TLS context to the JDK's, which broke when native TLS came onto the class path | It asks for the JDK's. The assertions are the same |
+| `LabIT.aProcessThatCannotStart...` | It used `-Xnonsense` to keep a JVM from starting. Coordinators now ignore unknown JVM options, since one of theirs exists only on Linux | `-Xmx1k`. The assertions are the same |
+| `SpeedIT` | It prints figures and runs only on request, so it counted as skipped, which `.ci/run` refuses | It is `SpeedBench`, and runs when named |
+| `CoordinatorTest` | Its ports overlapped those of the labs (seen in the code, not as a failure) | Lower ports |
+| `.ci/run` | It excused any skip that mentioned a capture, tcpdump's included | It excuses only `RealCapturesIT` |

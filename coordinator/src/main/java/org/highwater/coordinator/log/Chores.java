@@ -44,6 +44,8 @@ final class Chores {
     if (node.info().isLeaderReady()) {
       handOverIfSlow();
       changeMembers(wanted, polling);
+    } else if (node.info().isLeader()) {
+      stepDownIfStuck();
     } else {
       keptUpNanos = System.nanoTime();
       appliedNanos = keptUpNanos;
@@ -77,17 +79,31 @@ final class Chores {
     if (node.quorum().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
       keptUpNanos = now;
     }
+    if ((stuck(now) || now - keptUpNanos > SLOW_DISK_NANOS) && now - nextHandOverNanos > 0) {
+      LOG.warn("This node is holding up the log, so another is asked to lead");
+      nextHandOverNanos = now + HAND_OVER_GAP_NANOS;
+      node.handOver();
+    }
+  }
+
+  /** A node that cannot apply can still win an election, and would then serve nobody. */
+  private void stepDownIfStuck() throws IOException {
+    long now = System.nanoTime();
+    keptUpNanos = now;
+    if (stuck(now) && node.quorum().successor().isPresent()) {
+      LOG.warn("This node was elected but cannot apply the log, so it steps down");
+      appliedNanos = now;
+      node.handOver();
+    }
+  }
+
+  private boolean stuck(long now) {
     long applied = node.info().getLastAppliedIndex();
     if (applied != lastApplied || applied >= node.commitIndex()) {
       lastApplied = applied;
       appliedNanos = now;
     }
-    if ((now - appliedNanos > STUCK_NANOS || now - keptUpNanos > SLOW_DISK_NANOS)
-        && now - nextHandOverNanos > 0) {
-      LOG.warn("This node is holding up the log, so another is asked to lead");
-      nextHandOverNanos = now + HAND_OVER_GAP_NANOS;
-      node.handOver();
-    }
+    return now - appliedNanos > STUCK_NANOS;
   }
 
   private void changeMembers(RaftMembers wanted, Callable<Poll> polling) throws Exception {

@@ -84,6 +84,7 @@ final class RaftNode implements AutoCloseable {
     this.division = server.getDivision(LogDisk.GROUP);
     try {
       server.start();
+      ListenerTimer.end(division);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -151,7 +152,8 @@ final class RaftNode implements AutoCloseable {
     if (!info().isLeader() || successor.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    RaftPeerId next = RaftPeerId.valueOf(successor.get().name());
+    // Until it has applied its first entry, Ratis lets a leader step down but name no successor.
+    RaftPeerId next = info().isLeaderReady() ? RaftPeerId.valueOf(successor.get().name()) : null;
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(
             client, id, LogDisk.GROUP, lastCall.incrementAndGet(), next, HAND_OVER_MS));

@@ -42,6 +42,7 @@ class MembershipIT {
       voter.voter = false;
       change(cluster, members, steady);
       cluster.assertNothingLost();
+      assertTimerEndedBeforePromotion(listener.output());
 
       // The promoted one must now be able to make up a majority.
       steady.kill();
@@ -77,6 +78,36 @@ class MembershipIT {
       awaitWaitingFor(jammed, "to catch up");
       jammed.ask("jam false").join();
       cluster.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aNodeThatCannotApplyDoesNotKeepALeadThatItWins() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node sound = cluster.leader();
+      List<Node> jammed = cluster.others(sound);
+      jammed.forEach(node -> node.ask("jam true").join());
+      cluster.write(sound, 5, 0);
+
+      sound.freeze();
+      Cluster.await(
+          "a jammed leader",
+          () -> jammed.stream().anyMatch(node -> node.ask("leader").join().equals(node.name)));
+      sound.thaw();
+      cluster.write(sound, 5, 0);
+
+      jammed.forEach(node -> node.ask("jam false").join());
+      cluster.assertNothingLost();
+    }
+  }
+
+  /** Otherwise a promotion hangs now and then: see {@link ListenerTimer}. */
+  private static void assertTimerEndedBeforePromotion(String output) {
+    int promoted = output.indexOf("LISTENER to FOLLOWER");
+    // It has no such line if it happened to start between its removal and its addition.
+    if (promoted >= 0) {
+      assertThat(output.substring(output.lastIndexOf("startAsListener", promoted), promoted))
+          .contains("FollowerState was interrupted");
     }
   }
 
