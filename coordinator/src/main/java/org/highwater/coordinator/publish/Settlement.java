@@ -17,9 +17,17 @@ public final class Settlement {
   /** Epochs stay open to revisions for this many after their own: 40 s from their close. */
   private static final int REVISABLE_EPOCHS = 8;
 
+  /** An epoch that lacks answers when this many more have begun was caught in an outage. */
+  private static final int OUTAGE_EPOCHS = 4;
+
+  /** The window reaches back no further for revisions, so that the newest epochs stay in it. */
+  private static final int OLDEST_REVISABLE = Long.SIZE - 2 * REVISABLE_EPOCHS;
+
   private final AnswerLog log;
   private long windowStart;
   private long firstOpenEpoch;
+  private long outageStart;
+  private long outageRevisableUntil = Long.MIN_VALUE;
 
   /** For each epoch of the window: who is in its answers, or null if some are not published. */
   private DeviceSet[] included = {};
@@ -35,9 +43,25 @@ public final class Settlement {
       first = unpublished <= query.lastEpoch() ? Math.min(first, unpublished) : first;
     }
     firstOpenEpoch = first;
-    windowStart = Math.min(first, currentEpoch - REVISABLE_EPOCHS);
+    windowStart = Math.min(first, firstRevisable(currentEpoch));
     included = new DeviceSet[(int) Math.min(Long.SIZE, currentEpoch - windowStart)];
     Arrays.setAll(included, offset -> includedIn(catalog, windowStart + offset));
+  }
+
+  /**
+   * The epochs of an outage are published before the fleet's backlog is all in, as that is
+   * rationed. So their time for revisions counts from the outage's end, not from their close.
+   */
+  private long firstRevisable(long currentEpoch) {
+    if (currentEpoch - firstOpenEpoch > OUTAGE_EPOCHS) {
+      boolean known = currentEpoch <= outageRevisableUntil;
+      outageStart = known ? Math.min(outageStart, firstOpenEpoch) : firstOpenEpoch;
+      outageRevisableUntil = currentEpoch + REVISABLE_EPOCHS;
+    }
+    long usual = currentEpoch - REVISABLE_EPOCHS;
+    return currentEpoch > outageRevisableUntil
+        ? usual
+        : Math.min(usual, Math.max(outageStart, currentEpoch - OLDEST_REVISABLE));
   }
 
   /** A switch with an old plan is missing from some answers for good, so any in a shard will do. */
