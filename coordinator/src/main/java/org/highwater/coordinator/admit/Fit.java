@@ -37,6 +37,9 @@ final class Fit {
   final Envelope envelope;
   final Load added;
 
+  /** What it would hold if it shared its measurement with no other. */
+  private final Load alone;
+
   private final Query query;
   private final Reservations standing;
   private final Limits limits;
@@ -60,11 +63,8 @@ final class Fit {
     }
     double growth = Math.max(survey.growth, matching.growthWithin(envelope));
     Load shared = standing.heldBy(measurement);
-    added =
-        model
-            .of(query, envelope, matching, growth, survey.growth, enrolled)
-            .share(shared)
-            .add(shared, -1);
+    alone = model.of(query, envelope, matching, growth, survey.growth, enrolled);
+    added = alone.copy().share(shared).add(shared, -1);
   }
 
   /**
@@ -89,7 +89,21 @@ final class Fit {
         }
       }
     }
-    return worst == null ? null : described(worst);
+    return worst == null ? amongOverrunPairs() : described(worst);
+  }
+
+  /** Sharing a measurement is free, but no use while a switch has to coarsen that measurement. */
+  private Shortage amongOverrunPairs() {
+    double most = standing.survey.growth * limits.of(Budget.UPLINK);
+    for (int place = 0; place < alone.places(Budget.UPLINK); place++) {
+      double needed = alone.at(Budget.UPLINK, place);
+      if (query.measure().isDistinct()
+          && needed >= 1
+          && standing.pairs.at(Budget.UPLINK, place) > most) {
+        return described(new Shortage(Budget.UPLINK, needed, 0, where(Budget.UPLINK, place)));
+      }
+    }
+    return null;
   }
 
   /** The least room at any place once this query is in. */

@@ -117,6 +117,15 @@ class AssessorTest {
   }
 
   @Test
+  void aMeasurementThatIsOverrunTakesNoMoreQueries() {
+    network.carry(5_000);
+    assertThat(network.submit(spreaders(0.1))).isTrue();
+    network.carry(2_000_000);
+    Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.15));
+    assertThat(refused.budget()).isEqualTo(Budget.UPLINK);
+  }
+
+  @Test
   void trafficCostsOnlyWhereItEnters() {
     network.carry(1_000_000);
     IntFunction<IntFunction<Query>> at =
