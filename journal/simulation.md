@@ -44,16 +44,19 @@ No seed showed these.
 
 ## Where the test was wrong
 
-Each of these changed the test and not the system. They have not had a second reader.
+Each of these changed the test and not the system. A second reader, who wrote none of them, asked of each
+whether it left the test as strict.
 
-- A switch whose clock was 10 s fast was expected to be healthy 5 s after it was set right. It has by then
-  measured the next 10 s, without any query added since. The contract lets such a clock cost contributors.
-- The modelled log let a node with round trips of up to 1.4 s stay leader, which made answers late. With
-  election timeouts of at most 300 ms Ratis should replace it, and now the model does. That is reasoned,
-  not measured.
-- A process that was killed while paused came back paused.
-- `LateNotLost` demanded epochs of a switch that restarted while no coordinator could give it a plan, or
-  that restarted with a wrong clock.
+| change | second reading |
+| --- | --- |
+| A switch whose clock was 10 s fast was expected to be healthy 5 s after it was set right. It has by then measured the next 10 s, without any query added since, so the fault now lasts 10 s longer | Right: the contract lets such a clock cost contributors, and bounds and totals are still checked. Slightly looser, as the longer fault also counts where an invariant asks for a single one. Kept |
+| The modelled log let a node with round trips of up to 1.4 s stay leader, which made answers late. Now one with 300 ms or more cannot lead | Not as strict: `OnTime` is unchanged, but never meets a slow leader. 300 ms is Ratis's longest election timeout here, but that Ratis then replaces the leader is reasoned, not measured. Kept as an assumption; only `slow-link` in `lab chaos` tries it for real |
+| A process that was killed while paused came back paused | Right, and stricter: the process is back sooner, and no excuse changed |
+| `LateNotLost` demanded epochs of a switch that restarted while no coordinator could give it a plan, or with a wrong clock | The reason is right, but the code excused a restart during *any* other fault. Mended: that fault must hit the switch itself, or a majority |
+| `LateNotLost` excused the death of two coordinators. For seed 6857 that became one death and any other failure | Not as strict, and the test had been right: it hid the limit below. Undone |
+
+With both mended, seeds 1 to 1,000 pass, with 158,357 checks of `LateNotLost` (155,163 with only the first
+mended). Of seeds 5,001 to 8,000 one fails: 6857, as it should.
 
 ## A limit that remains
 
@@ -61,7 +64,7 @@ Reports are held in memory, and a switch lets go of an epoch once it is in the a
 a shard then lose their copy, or one loses it and the other never had all of it (seed 6857), no revision
 can be a superset, and a late report is never added. The answers stay true. This falls short of the
 contract, which promises the revision without conditions; `LateReportsRevised` asks for it only through one
-coordinator's failure, and `LateNotLost` was narrowed for that seed. When `LateReportsRevised` was instead
+coordinator's failure, and `LateNotLost` excuses two deaths but fails on that seed. When `LateReportsRevised` was instead
 applied to every report that arrived with no fault in the 10 s after it, 2 of 1,000 seeds failed, both
 after all coordinators had been killed. Closing the gap means that switches keep settled epochs and the
 whole fleet resends on request, or that mergers copy 40 s of reports to one that returns. Both add load
@@ -92,5 +95,6 @@ acknowledgements have a unit test too.
 
 With all the fixes, `./highwater lab sim --seeds 9001-22000` had no failure in 13,000 seeds that had played no
 part in finding them: 38,842 faults and 241 hours of virtual time, in two batches on successive commits.
+That was with the narrowed `LateNotLost`, and those seeds have not been run since it was restored.
 On a 32-core AMD EPYC VM, shared with other work, the build's 1,000 seeds took 28 s on 12 threads, and
 250 seeds took 46 s on two cores.
