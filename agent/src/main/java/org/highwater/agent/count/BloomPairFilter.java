@@ -9,7 +9,7 @@ import org.highwater.core.flow.Hashing;
  * wiped in turn whenever it would pass {@link PairSampling#COMPACT}'s limit.
  */
 final class BloomPairFilter implements PairFilter {
-  private static final int PAIRS_PER_WORD = 6;
+  static final int PAIRS_PER_WORD = 6;
   private static final double FULL_WORD = 0x1p30;
 
   private long[] words = {};

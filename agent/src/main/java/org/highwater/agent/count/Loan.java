@@ -13,6 +13,7 @@ final class Loan {
   private final Totals own;
   private Lending terms = Lending.NONE;
   private boolean light;
+  private boolean swept;
   private boolean wasShort;
   private boolean isShort;
   private long toldLight;
@@ -32,10 +33,15 @@ final class Loan {
     light = own.records < Lending.LIGHT_RECORDS;
     wasShort = isShort;
     isShort = false;
+    swept = false;
     toldLight = 0;
     toldShort = 0;
     weightedBytes = 0;
     settledBytes = 0;
+  }
+
+  void noteSweep() {
+    swept = true;
   }
 
   void noteShortOfCounters() {
@@ -62,11 +68,11 @@ final class Loan {
   }
 
   /**
-   * What its credit is multiplied by. A borrower's is the mean over its traffic so far, since
-   * credit that fell back would stall the sweeps.
+   * What its credit is multiplied by. Once it has spent some on a sweep, that is the mean over its
+   * traffic so far, since credit that fell back would stall the sweeps.
    */
   double factor() {
-    if (light) {
+    if (light && !swept) {
       return terms.lenderKeeps();
     }
     settle();
@@ -78,7 +84,8 @@ final class Loan {
   }
 
   private void settle() {
-    weightedBytes += (own.bytes - settledBytes) * (borrows() ? terms.borrowerGets() : 1);
+    double factor = light ? terms.lenderKeeps() : borrows() ? terms.borrowerGets() : 1;
+    weightedBytes += (own.bytes - settledBytes) * factor;
     settledBytes = own.bytes;
   }
 }

@@ -76,8 +76,7 @@ public final class Meter {
           previousPairs[slot] < 0 ? -1 : lastSums + previousPairs[slot];
     }
     int[] handicaps = pairs.handicaps();
-    long recordsLastEpoch = totals.records;
-    pairs.expectRepeats((double) recordsLastEpoch / Math.max(1, flows.pairs()));
+    pairs.expect(totals.records, flows.pairs());
     reporter.uplink.open(previous, this::isCoarsened, Budgets.REPORT_BYTES_PER_EPOCH);
     reporter.observe(0, 0);
 
@@ -96,13 +95,7 @@ public final class Meter {
     outlook.open(epoch, next, previousSums, plan.switches());
     totals.open(next.filters);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
-    pairs.open(
-        next,
-        previousPairs,
-        epochSecret,
-        handicaps,
-        sums.sweeps() > 0 ? sums.needed() : 0,
-        recordsLastEpoch);
+    pairs.open(next, previousPairs, epochSecret, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums);
     pairs.suspendHandicaps(previousPairs);
   }

@@ -25,6 +25,9 @@ final class PairSampler {
   /** With a new measurement, a filter starts at a counter for so many of last epoch's records. */
   private static final int RECORDS_A_COUNTER = 30;
 
+  /** A new measurement with a filter is taken to match this part of the pairs. */
+  private static final double FILTERED_PART = 0.15;
+
   /** Kept from the filters for each sum, as a start from idle shows no need in advance. */
   private static final int COUNTERS_A_SUM = 500;
 
@@ -57,6 +60,8 @@ final class PairSampler {
   private long salt;
   private int filterLimit;
   private double filterPart;
+  private long recordsLastEpoch;
+  private long pairsLastEpoch;
   private int reported;
   private int sinceHalving;
 
@@ -117,13 +122,7 @@ final class PairSampler {
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  void open(
-      Program next,
-      int[] previousSlot,
-      long epochSecret,
-      int[] handicaps,
-      int sumsNeed,
-      long recordsLastEpoch) {
+  void open(Program next, int[] previousSlot, long epochSecret, int[] handicaps, int sumsNeed) {
     short[] nextLevels = new short[next.pairs.length];
     for (int slot = 0; slot < nextLevels.length; slot++) {
       int before = previousSlot[slot];
@@ -147,23 +146,25 @@ final class PairSampler {
     salt = random.nextLong();
     reported = 0;
     sinceHalving = BYTES_PER_HALVING;
-    sizeFilters(sumsNeed, previousSlot, recordsLastEpoch);
+    sizeFilters(sumsNeed, previousSlot);
   }
 
-  /** Sets how much of the pool the filters keep against the sums, from the records of a pair. */
-  void expectRepeats(double recordsAPair) {
+  /** Takes last epoch's traffic, by which the next epoch's filters are sized. */
+  void expect(long records, long addressPairs) {
+    pairsLastEpoch = addressPairs;
+    recordsLastEpoch = records;
     // A pair that a full filter forgets is resent with its next record, and again after that.
-    filterPart = recordsAPair > MANY_REPEATS ? 0.5 : 0.3;
+    filterPart = records > MANY_REPEATS * Math.max(1, addressPairs) ? 0.5 : 0.3;
   }
 
-  private void sizeFilters(int sumsNeed, int[] previousSlot, long recordsLastEpoch) {
+  private void sizeFilters(int sumsNeed, int[] previousSlot) {
     int pool = budget.pool();
     int forSums =
         Math.min(
             (int) (pool * (1 - filterPart)),
             Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
     filterLimit = pool - Math.max(pool / 5, forSums);
-    long guess = Math.min((long) (filterPart * pool), recordsLastEpoch / RECORDS_A_COUNTER);
+    long guess = (long) Math.min(filterPart * pool, countersForNew(previousSlot));
     int[] sizes = new int[filters.length];
     for (int slot = 0; slot < slots.length; slot++) {
       int kind = slots[slot].sampling().ordinal();
@@ -173,10 +174,26 @@ final class PairSampler {
       sizes[kind] = Math.max(sizes[kind], LEAST_FILTER + (int) Math.min(pool, wanted));
     }
     double scale = Math.min(1, (double) filterLimit / (sizes[0] + sizes[1] + 8));
-    for (int kind = 0; kind < filters.length; kind++) {
-      filters[kind].reset(sizes[kind] == 0 ? 0 : Math.max(4, (int) (sizes[kind] * scale)));
-    }
+    // A counter remembers six pairs in the compact filter and one in the exact, which so yields.
+    int compact = (int) Math.max(sizes[0] * scale, Math.min(sizes[0], filterLimit * 7 / 8));
+    int exact = Math.min(sizes[1], filterLimit - 8 - compact);
+    filters[0].reset(sizes[0] == 0 ? 0 : Math.max(4, compact));
+    filters[1].reset(sizes[1] == 0 ? 0 : Math.max(4, exact));
     budget.holdFilters(filters[0].counters() + filters[1].counters());
+  }
+
+  /** A guess at what the measurements that begin in this epoch will put in the compact filter. */
+  private double countersForNew(int[] previousSlot) {
+    double sampled = 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (previousSlot[slot] < 0 && slots[slot].sampling() == PairSampling.COMPACT) {
+        double matching = slots[slot].filter() == program.unfiltered ? 1 : FILTERED_PART;
+        sampled += matching * PairSampling.COMPACT.probability(slots[slot].level());
+      }
+    }
+    double pairs = pairsLastEpoch * sampled;
+    return Math.max(
+        (double) recordsLastEpoch / RECORDS_A_COUNTER, pairs / BloomPairFilter.PAIRS_PER_WORD);
   }
 
   /** Enlarges a crowded filter, with counters that the sums were lent. */

@@ -163,6 +163,7 @@ final class SumCounter {
   private void sweep(int newLimit) {
     budget.holdEntries(size());
     sweeps++;
+    outlook.loan.noteSweep();
     int[] survivors = chooseThresholds();
     int target = (int) (FULL_AFTER_SWEEP * newLimit);
     int left = Arrays.stream(survivors).sum();

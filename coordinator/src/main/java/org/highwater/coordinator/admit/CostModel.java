@@ -45,8 +45,14 @@ final class CostModel {
   /** Of the light keys in the table, this part outlasts the rounding at the close. */
   private static final double TAIL_PART = 0.1;
 
-  /** What is left of sampled pairs' bytes after sorting and packing, with some resends. */
-  private static final double PACKED_PART = 0.68;
+  /**
+   * What is left of sampled pairs' bytes after sorting and packing. All measurements share one
+   * batch, so only one with very many pairs has enough in it for keys to repeat.
+   */
+  private static final double PACKED_PART_OF_FEW = 0.9;
+
+  private static final double PACKED_PART_OF_MANY = 0.68;
+  private static final double MANY_PAIRS = 60_000;
 
   /**
    * A table that overflows is reported early. With fewer records an epoch than this that takes
@@ -160,14 +166,16 @@ final class CostModel {
     PairSampling sampling = PairSampling.neededBy(query);
     int level = level(query, sampling);
     double sampled = sampling.probability(level) * growth;
-    double reportBytes = PACKED_PART * (matching.keyBytes + sampling.couponBytes(level));
+    double reportBytes = matching.keyBytes + sampling.couponBytes(level);
     double countersEach = sampling == PairSampling.EXACT ? 1 : FILTER_BITS_A_PAIR / Long.SIZE;
     for (int at = 0; at < matching.mass.length; at++) {
       double reports = matching.mass[at] * sampled;
       double present = Math.min(1, matching.draws[at] * growth);
       load.counters[at] = reports * countersEach;
       load.closingBytes[at] = SUMMARY_BYTES * present;
-      load.uplinkBytes[at] = reports * reportBytes + load.closingBytes[at];
+      double many = Math.min(1, matching.mass[at] * sampling.probability(level) / MANY_PAIRS);
+      double packed = PACKED_PART_OF_FEW + many * (PACKED_PART_OF_MANY - PACKED_PART_OF_FEW);
+      load.uplinkBytes[at] = reports * packed * reportBytes + load.closingBytes[at];
       load.mergeReports += reports + present;
     }
   }

@@ -125,7 +125,11 @@ final class Fit {
    */
   private double free(Budget budget, int place) {
     double free = unreserved(budget, place) + exchanged(budget, place);
-    double freeForPairs = limits.ofDistinct(budget) - standing.pairs.at(budget, place);
+    Survey survey = standing.survey;
+    boolean surveyed = budget.isPerSwitch() && place < survey.switches();
+    double addressPairs = surveyed ? survey.addressPairs[place] : Double.POSITIVE_INFINITY;
+    double freeForPairs =
+        limits.ofDistinct(budget, addressPairs) - standing.pairs.at(budget, place);
     return Math.max(
         0,
         query.measure().isDistinct()

@@ -23,6 +23,9 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
   /** Nine tenths of a core. */
   private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
 
+  /** With so many address pairs, a single unfiltered distinct count needs most of an uplink. */
+  private static final double MANY_PAIRS = 150_000;
+
   private static final int MERGERS_A_SHARD = 2;
 
   long of(Budget budget) {
@@ -41,9 +44,12 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
   /**
    * How much distinct counts may hold together. A few of them could take everything, and lock out
    * hundreds of sums that cost next to nothing.
+   *
+   * @param addressPairs of the switch in an epoch
    */
-  double ofDistinct(Budget budget) {
-    return of(budget) * (budget == Budget.UPLINK ? 0.9 : budget == Budget.COUNTERS ? 0.45 : 1);
+  double ofDistinct(Budget budget, double addressPairs) {
+    double uplink = 0.7 + 0.2 * Math.min(1, addressPairs / MANY_PAIRS);
+    return of(budget) * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? 0.45 : 1);
   }
 
   /** With one coordinator down, the others must still merge every shard twice. */

@@ -106,7 +106,8 @@ final class Matching {
     double[] pairs = new double[draws.length];
     for (int at = 0; at < pairs.length; at++) {
       double most = addressesOnly ? survey.addressPairs[at] : survey.flows[at];
-      pairs[at] = Math.min(most, diversity.keysIn(draws[at]));
+      double estimate = diversity.keysIn(draws[at]) * survey.pairCorrection[at];
+      pairs[at] = Math.min(most, Math.min(draws[at], estimate));
     }
     return pairs;
   }

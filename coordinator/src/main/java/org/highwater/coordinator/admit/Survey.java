@@ -13,6 +13,9 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.Lending;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.time.Epochs;
 
 /**
@@ -41,6 +44,12 @@ final class Survey {
   final double[] addressPairs;
   final Sample recordSample;
   final Sample flowSample;
+
+  /**
+   * A switch's own count of its address pairs, over what the flow sample makes of them; at least 1.
+   * The sample is mostly of light switches, and falls short for a busy one.
+   */
+  final double[] pairCorrection;
 
   /** The switches whose input is itself a sample. */
   final List<SwitchCensus> sampledInputs;
@@ -74,6 +83,7 @@ final class Survey {
     epoch = bySwitch.stream().mapToLong(all -> all.get(0).epoch()).max().orElse(-1);
     recordSample = pool(bySwitch, SwitchCensus::sample, false);
     flowSample = pool(bySwitch, SwitchCensus::flowSample, true);
+    pairCorrection = pairCorrection();
     growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
   }
 
@@ -122,6 +132,15 @@ final class Survey {
     bytes[at] = Math.max(bytes[at], census.bytes());
     flows[at] = Math.max(flows[at], census.flows());
     addressPairs[at] = Math.max(addressPairs[at], census.addressPairs());
+  }
+
+  private double[] pairCorrection() {
+    KeyShape pair = new KeyShape(List.of(KeyPart.whole(Field.SRC_IP), KeyPart.whole(Field.DST_IP)));
+    Diversity sampled = new Diversity(flowSample, flowSample.select(Filter.ALL), pair, 1);
+    double[] corrections = new double[switches()];
+    Arrays.setAll(
+        corrections, at -> Math.max(1, addressPairs[at] / Math.max(1, sampled.keysIn(flows[at]))));
+    return corrections;
   }
 
   private void imagine(ExpectedLoad expected) {
