@@ -1,7 +1,7 @@
 # The baseline
 
-The baseline is commit `6eb0c89`, tagged `baseline`: the first version that did the whole job on real processes.
-Later versions are measured against it, so the workload, the mix and the scoring of `lab bench` must stay as they are.
+The baseline is commit `6eb0c89b23daab0a4cbb5780fc04af5ceddcf27b`, tagged `baseline`: the first version that did the
+main job from start to finish. Later versions are measured against it, so the workload, the mix and the scoring of `lab bench` must stay as they are.
 
 ## Its figures on `wide`
 

@@ -12,6 +12,9 @@ import org.highwater.wire.frame.KeyLayout;
 /**
  * Adds up a number for each packed key, exactly. A key of up to seven bytes is its own code; a
  * longer key's code is a hash, and its bytes are kept and compared too.
+ *
+ * <p>Additions wait in a queue, so that their cache misses can overlap however few keys each block
+ * brings. Nothing shows them until {@link #settle}.
  */
 final class KeyTable {
   private static final int SHORT_KEY_BYTES = 7;
@@ -24,6 +27,10 @@ final class KeyTable {
   private static final long V6 = 1L << 57;
   private static final long ODD = 0x9e3779b97f4a7c15L;
 
+  private static final int QUEUE = 128;
+  private static final int LONG_QUEUE = 32;
+  private static final int KEY_BYTES = 8 * MOST_KEY_WORDS;
+
   private final KeyLayout layout;
   private final long seed;
 
@@ -34,10 +41,23 @@ final class KeyTable {
   private long[] cells;
 
   private int[] offsets;
-  private byte[] longKeys = new byte[0];
+  private byte[] longKeys = new byte[1];
   private int longKeyBytes;
   private int shift;
   private int size;
+
+  /** Code and amount, side by side. Short and long keys queue apart, as they take other paths. */
+  private final long[] shortQueue = new long[2 * QUEUE];
+
+  private final long[] longQueue = new long[2 * LONG_QUEUE];
+  private final byte[] queuedKeys = new byte[LONG_QUEUE * KEY_BYTES];
+  private final int[] homes = new int[QUEUE];
+  private int shortQueued;
+  private int longQueued;
+
+  /** Keeps the reads that warm the cache from being optimised away. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
 
   KeyTable(KeyLayout layout, int expectedKeys, long seed) {
     this.layout = layout;
@@ -71,40 +91,100 @@ final class KeyTable {
     return (int) (Hashing.fold(code ^ seed, ODD) * ODD >>> shift);
   }
 
-  /** Reads the key's first cell, so that it is in the cache by the time it is needed. */
-  long touch(long code) {
-    return cells[2 * home(code)];
-  }
-
   void add(long code, byte[] bytes, int at, int length, long amount) {
-    long[] table = cells;
-    int mask = table.length / 2 - 1;
-    int cell = home(code);
-    for (long found; (found = table[2 * cell]) != 0; cell = cell + 1 & mask) {
-      if (found == code && (code > 0 || sameBytes(cell, bytes, at, length))) {
-        table[2 * cell + 1] = Math.min(table[2 * cell + 1] + amount, MOST);
-        return;
+    if (code > 0) {
+      shortQueue[2 * shortQueued] = code;
+      shortQueue[2 * shortQueued + 1] = amount;
+      if (++shortQueued == QUEUE) {
+        settleShort();
+      }
+    } else {
+      longQueue[2 * longQueued] = code;
+      longQueue[2 * longQueued + 1] = amount;
+      System.arraycopy(bytes, at, queuedKeys, longQueued * KEY_BYTES, length);
+      if (++longQueued == LONG_QUEUE) {
+        settleLong();
       }
     }
-    table[2 * cell] = code;
-    table[2 * cell + 1] = amount;
-    if (code < 0) {
-      keepBytes(cell, bytes, at, length);
-    }
-    if (++size > table.length / 3) {
+  }
+
+  /** Makes every addition so far. */
+  void settle() {
+    settleShort();
+    settleLong();
+  }
+
+  /** Makes room for the queued keys, finds their first cells, and reads those into the cache. */
+  private void approach(long[] queue, int count) {
+    while (size + count > cells.length / 3) {
       grow();
     }
+    for (int i = 0; i < count; i++) {
+      homes[i] = home(queue[2 * i]);
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += cells[2 * homes[i]];
+    }
+    touched += sum;
   }
 
-  private boolean sameBytes(int cell, byte[] bytes, int at, int length) {
-    return Arrays.equals(longKeys, offsets[cell], offsets[cell] + length, bytes, at, at + length);
+  private void settleShort() {
+    approach(shortQueue, shortQueued);
+    long[] table = cells;
+    int mask = table.length - 1;
+    int added = 0;
+    for (int i = 0; i < shortQueued; i++) {
+      long code = shortQueue[2 * i];
+      int at = 2 * homes[i];
+      // One test for "this key or none", since which of the two it is cannot be predicted.
+      while ((-table[at] & -(table[at] ^ code) | table[at]) < 0) {
+        at = at + 2 & mask;
+      }
+      added += (int) (table[at] - 1 >>> 63);
+      table[at] = code;
+      table[at + 1] = Math.min(table[at + 1] + shortQueue[2 * i + 1], MOST);
+    }
+    size += added;
+    shortQueued = 0;
   }
 
-  private void keepBytes(int cell, byte[] bytes, int at, int length) {
+  private void settleLong() {
+    approach(longQueue, longQueued);
+    long sum = 0;
+    for (int i = 0; i < longQueued; i++) {
+      sum += longKeys[offsets[homes[i]]];
+    }
+    touched += sum;
+    int mask = cells.length / 2 - 1;
+    for (int i = 0; i < longQueued; i++) {
+      long code = longQueue[2 * i];
+      int length = layout.bytes((code & V6) != 0);
+      int cell = homes[i];
+      while (cells[2 * cell] != 0
+          && !(cells[2 * cell] == code && sameBytes(cell, i * KEY_BYTES, length))) {
+        cell = cell + 1 & mask;
+      }
+      if (cells[2 * cell] == 0) {
+        cells[2 * cell] = code;
+        keepBytes(cell, i * KEY_BYTES, length);
+        size++;
+      }
+      cells[2 * cell + 1] = Math.min(cells[2 * cell + 1] + longQueue[2 * i + 1], MOST);
+    }
+    longQueued = 0;
+  }
+
+  private boolean sameBytes(int cell, int at, int length) {
+    return Arrays.equals(
+        longKeys, offsets[cell], offsets[cell] + length, queuedKeys, at, at + length);
+  }
+
+  private void keepBytes(int cell, int at, int length) {
     if (longKeyBytes + length > longKeys.length) {
       longKeys = Arrays.copyOf(longKeys, 2 * longKeys.length + 1024);
     }
-    System.arraycopy(bytes, at, longKeys, longKeyBytes, length);
+    System.arraycopy(queuedKeys, at, longKeys, longKeyBytes, length);
     offsets[cell] = longKeyBytes;
     longKeyBytes += length;
   }

@@ -37,6 +37,9 @@ public final class ShardMerge {
    */
   public record Top(long cutoff, List<Observed> keys) {}
 
+  /** Frames whose cache misses are overlapped. */
+  private static final int READ_AHEAD = 32;
+
   private final int shard;
   private final Map<Long, Measurement> measurements;
   private final Map<Long, Size> expected;
@@ -217,7 +220,11 @@ public final class ShardMerge {
 
     void merge(List<Piece> pieces) {
       Block block = new Block();
-      for (Piece piece : pieces) {
+      for (int i = 0; i < pieces.size(); i++) {
+        if (i % READ_AHEAD == 0) {
+          touch(pieces.subList(i, Math.min(i + READ_AHEAD, pieces.size())));
+        }
+        Piece piece = pieces.get(i);
         try {
           block.open(piece.frame(), shard);
           while (block.next()) {
@@ -229,6 +236,13 @@ public final class ShardMerge {
         } catch (BadFrameException e) {
           damaged.set(piece.from().index());
         }
+      }
+      tallies.values().forEach(tally -> tally.keys.settle());
+    }
+
+    private void touch(List<Piece> pieces) {
+      for (Piece piece : pieces) {
+        chunk.touched += piece.frame().touch(shard) + piece.from().device();
       }
     }
   }

@@ -18,7 +18,6 @@ final class Tally {
    */
   static final class Chunk {
     final long[] codes = new long[CHUNK];
-    final long[] numbers = new long[CHUNK];
     final int[] positions = new int[CHUNK];
 
     /** For distinct counts, whose keys must be put together again. */
@@ -96,23 +95,13 @@ final class Tally {
     byte[] bytes = source.array();
     int length = layout.bytes(v6);
     int read = 0;
-    int kept = 0;
-    long touched = 0;
     for (; read < most && source.remaining() > 0; read++) {
       int at = source.skip(length);
       long code = keys.code(bytes, at, length, v6);
-      chunk.codes[kept] = code;
-      chunk.positions[kept] = at;
-      chunk.numbers[kept] = amount(source.varint(), quantum);
-
-      kept += parts == 1 || isOwn(Hashing.mix(code ^ seed, ~seed)) ? 1 : 0;
-    }
-    for (int i = 0; i < kept; i++) {
-      touched += keys.touch(chunk.codes[i]);
-    }
-    chunk.touched += touched;
-    for (int i = 0; i < kept; i++) {
-      keys.add(chunk.codes[i], bytes, chunk.positions[i], length, chunk.numbers[i]);
+      long amount = amount(source.varint(), quantum);
+      if (parts == 1 || isOwn(Hashing.mix(code ^ seed, ~seed))) {
+        keys.add(code, bytes, at, length, amount);
+      }
     }
     return read;
   }
@@ -165,9 +154,6 @@ final class Tally {
     long touched = 0;
     for (int i = 0; i < pairCount; i++) {
       touched += pairs.touch(chunk.pairs[i]);
-    }
-    for (int key = 0; key < keyCount; key++) {
-      touched += keys.touch(chunk.codes[key]);
     }
     chunk.touched += touched;
     for (int key = 0, i = 0; key < keyCount; key++) {

@@ -68,6 +68,21 @@ public final class ByteSource {
 
   /** Never negative. */
   public long varint() {
+    if (position + 8 > bytes.length) {
+      return varintByBytes();
+    }
+    // Without a branch on the length, which cannot be predicted.
+    long word = (long) LONGS.get(bytes, position);
+    long stops = ~word & 0x80808080L;
+    if (stops == 0) {
+      return varintByBytes();
+    }
+    skip(Long.numberOfTrailingZeros(stops) + 1 >>> 3);
+    word &= stops ^ stops - 1;
+    return word & 0x7f | word >>> 1 & 0x7f << 7 | word >>> 2 & 0x7f << 14 | word >>> 3 & 0x7f << 21;
+  }
+
+  private long varintByBytes() {
     long value = 0;
     for (int shift = 0; shift < 63; shift += 7) {
       byte next = bytes[skip(1)];

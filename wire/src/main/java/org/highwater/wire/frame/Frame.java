@@ -127,6 +127,16 @@ public final class Frame {
     return starts[index + 1] - starts[index];
   }
 
+  /**
+   * Reads the first cache lines and the last of a section that exists, so that they are in the
+   * cache when needed.
+   */
+  public int touch(int shard) {
+    int index = indexOf(shard);
+    int last = starts[index + 1] - 1;
+    return bytes[starts[index]] + bytes[Math.min(starts[index] + 64, last)] + bytes[last];
+  }
+
   private int indexOf(int shard) {
     return Long.bitCount(present & ~(-1L << shard));
   }
