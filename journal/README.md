@@ -15,6 +15,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 ## Merging and publishing
 
 - [Mergers keep frames, and the second one waits](merge-from-frames.md)
+- [Merging faster](merging.md)
 - [An overload that fed itself](overload-feeds-itself.md)
 - [From the mergers to the clients](answer-path.md)
 - [The ledger: time, repeats and lost histories](ledger.md)

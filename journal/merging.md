@@ -1,0 +1,43 @@
+# Merging faster
+
+The target is 20 million reports a second on one core, decoding included. The merge does 18.6 million.
+
+    java -cp 'cli/target/lib/*' org.openjdk.jmh.Main MergeBench -wi 2 -i 4
+
+One operation merges an epoch of `wide` with the standard mix, about 30 million reports, from frames in memory. It does
+not include TLS, forwarding or making answers. The machine was a 32-core AMD EPYC VM that ran nothing else.
+
+## The problem
+
+The baseline merged 13.1 million a second (12.3 to 14.5 in three runs). A flight recording of the same loops put the most
+samples on three things: the loop that reads a table's cells ahead, the varint decoder, and the branch on what a probe found.
+
+The read-ahead worked within one block, which is one switch's reports for one measurement in one frame. Our
+explanation, not measured, was that most blocks are too small for many cache misses to overlap.
+
+## What was changed
+
+- Each key table queues its additions across blocks, 128 short keys or 32 long ones, and reads all their cells at once.
+- A short key's probe has one exit for "this key" and "no key", and the same stores follow both.
+- Varints of up to four bytes are decoded from one word, without a branch on their length.
+- The sections of 32 frames are read into the cache before the first is decoded.
+
+| millions of reports a second, alternately | 1 | 2 | 3 | 4 | median |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | 14.5 | 13.7 | 13.8 | 15.2 | 14.2 |
+| after | 18.5 | 18.2 | 18.8 | 18.8 | 18.6 |
+
+The four were measured only together, so any one of them may be worth nothing. Both rows use transparent huge pages, as
+coordinators do. The benchmark had lacked that flag, which is why "before" is not comparable with the baseline's
+figure. In six side-by-side pairs of runs the flag gained 9 to 15% five times and lost 9% once.
+
+## What did not help, and what is left
+
+On a machine shared with other work, the same benchmark gave 7 million with an error as large as the figure, and could
+not tell the versions apart.
+
+Gathering each measurement's blocks first, so that one table at a time stays in the cache, was considered and not
+tried: it reads every frame twice, and a merger that works ahead on frames as they arrive has little to gather.
+
+The key table's misses and probes still lead the profile. Next come the sets of pairs, which still read ahead only within
+a block. A shard that is split into parts now branches on whether a key is its own; the benchmark does not split shards.
