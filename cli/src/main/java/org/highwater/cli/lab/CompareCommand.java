@@ -6,12 +6,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.highwater.cli.exit.CommandException;
 import org.highwater.lab.compare.BytesComparison;
 import org.highwater.lab.compare.Rivals;
+import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -60,8 +63,18 @@ final class CompareCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", description = "Default: a new temporary one.")
   Path directory;
 
+  @Option(
+      names = "--cluster",
+      paramLabel = "CLUSTER_JSON",
+      description = "For bytes: use this running cluster, and the workload in the file.")
+  Path clusterFile;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (clusterFile != null) {
+      compareOnRunningCluster();
+      return 0;
+    }
     if (generated.profile == null) {
       generated.profile =
           subject == Subject.BYTES ? "wide" : "wide,switches=200,spread-proportional,spread-scan";
@@ -85,5 +98,19 @@ final class CompareCommand implements Callable<Integer> {
       rivals.print(out);
     }
     return 0;
+  }
+
+  private void compareOnRunningCluster() throws IOException, InterruptedException {
+    if (subject != Subject.BYTES) {
+      throw new CommandException(ExitCode.USAGE, "only bytes can be compared on a running cluster");
+    }
+    Cluster cluster =
+        Cluster.open(
+            Files.isDirectory(clusterFile) ? clusterFile : clusterFile.toRealPath().getParent());
+    Workload workload =
+        cluster
+            .workload()
+            .orElseThrow(() -> new CommandException("that cluster plays traces, not a workload"));
+    new BytesComparison(workload, sets).run(cluster, epochs, spec.commandLine().getOut());
   }
 }
