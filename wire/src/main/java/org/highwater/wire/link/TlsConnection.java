@@ -73,7 +73,13 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
                 })
             .connect(Addresses.hostAndPort(address));
     channel = connecting.channel();
-    channel.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
+    if (channel.isOpen()) {
+      channel.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
+    } else {
+      // With no descriptor left, Netty hands out a channel that has no thread and never closes.
+      closed = true;
+      owner.execute(() -> listener.closed(this));
+    }
     return this;
   }
 
@@ -151,6 +157,9 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void close() {
     closed = true;
+    if (!channel.isOpen()) {
+      return;
+    }
     if (isBackedUp() && channel.eventLoop().inEventLoop() && channel.pipeline().first() != null) {
       // From below TLS, which would first write all that it is holding back.
       channel.pipeline().firstContext().close();
