@@ -59,7 +59,7 @@ public final class Assessor {
         shortage.budget(),
         shortage.needed(),
         shortage.available(),
-        shortage.sentence() + offerSentence(epsilon, threshold),
+        shortage.sentence() + offerSentence(query, epsilon, threshold),
         epsilon,
         threshold);
   }
@@ -106,10 +106,12 @@ public final class Assessor {
     return highest;
   }
 
-  private static String offerSentence(OptionalDouble epsilon, OptionalDouble threshold) {
+  private static String offerSentence(
+      Query query, OptionalDouble epsilon, OptionalDouble threshold) {
     List<String> offers = new ArrayList<>();
     epsilon.ifPresent(value -> offers.add("an epsilon of " + plain(value)));
-    threshold.ifPresent(value -> offers.add("a threshold of " + plain(value)));
+    String kind = query.threshold().isShare() ? "a share of " : "a threshold of ";
+    threshold.ifPresent(value -> offers.add(kind + plain(value)));
     return offers.isEmpty()
         ? " No other epsilon or threshold would fit."
         : " It would fit with " + String.join(", or with ", offers) + ".";

@@ -209,7 +209,7 @@ final class Fit {
           Budget.COUNTERS,
           counters,
           Limits.COUNTERS,
-          "So small a share needs about %,.0f counters on any busy switch, and there are %,.0f.");
+          "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
     }
     if (added.answerKeys > usable * Listing.MAX_KEYS) {
       return shortage(
