@@ -34,6 +34,7 @@ public final class SwitchHost implements AutoCloseable {
   private final EventLoopGroup threads;
   private final Clock clock;
   private final PlanCompiler compiler = new PlanCompiler();
+  private final DialLog dials = new DialLog();
   private final CompletableFuture<Throwable> allStopped = new CompletableFuture<>();
   private final AtomicInteger running;
 
@@ -69,7 +70,8 @@ public final class SwitchHost implements AutoCloseable {
     Connection.Dialer dialer =
         (address, listener) ->
             new TlsConnection(listener, thread)
-                .dial(address, tls, thread, pipeline -> pipeline.addLast(counter));
+                .dial(address, tls, thread, pipeline -> pipeline.addLast(counter))
+                .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
     return new Switch(
         settings.id(),
         settings.coordinators(),

@@ -17,6 +17,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +45,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final Executor owner;
   private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
+  private final CompletableFuture<Void> established = new CompletableFuture<>();
   private volatile Channel channel;
   private volatile ChannelFuture lastWrite;
   private volatile boolean closed;
@@ -72,6 +75,12 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
                   }
                 })
             .connect(Addresses.hostAndPort(address));
+    connecting.addListener(
+        done -> {
+          if (!done.isSuccess()) {
+            established.completeExceptionally(done.cause());
+          }
+        });
     channel = connecting.channel();
     if (channel.isOpen()) {
       channel.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
@@ -80,6 +89,19 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       closed = true;
       owner.execute(() -> listener.closed(this));
     }
+    return this;
+  }
+
+  /** Tells whether the dial got through its handshake, or why not. A hang-up is neither. */
+  public TlsConnection whenDialled(Runnable reached, Consumer<Throwable> failed) {
+    established.whenComplete(
+        (ignored, cause) -> {
+          if (cause == null) {
+            reached.run();
+          } else if (!(cause instanceof ClosedChannelException)) {
+            failed.accept(cause);
+          }
+        });
     return this;
   }
 
@@ -171,7 +193,12 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event)
       throws SSLPeerUnverifiedException {
-    if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (!handshake.isSuccess()) {
+        established.completeExceptionally(handshake.cause());
+        return;
+      }
+      established.complete(null);
       Identity peer = Identity.of(context.pipeline().get(SslHandler.class).engine().getSession());
       deliver(() -> listener.opened(this, peer));
     }
