@@ -28,9 +28,47 @@ beside the byte-wise grouping, against which it was not compared directly. A key
 table, and dropping each key's first sampled pair against a declared slack, were only reasoned about. The
 second looks worth about half of the pairs' bytes where few switches are busy, and is the next thing to try.
 
+## One busy switch was overbooked
+
+Fault tests on `wide,seed=101,switches=25,load=0.25` had degraded distinct counts in most epochs. In the
+simulator its busy switch used 897 kB where 819 were reserved, twofold headroom included. I suspected the
+exact duplicate filter. Printing modelled and real bytes for each measurement showed that it was a small part:
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The flow sample undercounts a busy switch's pairs | 34,000 to 41,000 for 50,000 | scale by the switch's own count |
+| Packing was fitted to one large measurement, but many share a batch | 5.9 bytes a pair modelled, 7.0 to 7.6 real | the saving depends on the measurement's pairs |
+| The compact filter was crowded, or grew in a first epoch, and so forgot | on `demo,load=2.5`, 76,000 reports in the first epoch and 54,000 in the next | size it from last epoch's pairs, and before the exact filter |
+| When lending began in mid-epoch, a lender lost credit that it had spent, and could not sweep | 515 kB of early reports from a switch of 88,000 records | it lends on later traffic only; none early |
+
+"Over 2,000 destinations" there is now modelled at 122 kB and uses 113; it was 80 and 121 to 151.
+
+Three things went wrong on the way. With true costs, distinct counts filled their 90% of the uplink and `demo`
+fell from 472 admitted to 330, so their part now starts at 70%. I then blamed lenders for being too large.
+Halving the size up to which a switch lends degraded 19 answers on `demo`, and cut 200 `wide` switches from
+193 admitted to 156. Lending less and less with size gave 172, and left 5 degraded on `demo,load=2.5`. Both
+were dropped.
+
+| W | admitted before, after | not `ok` before, after | first epoch's uplink kB used before, after |
+| --- | --- | --- | --- |
+| `wide,seed=101,switches=25,load=0.25` | 259, 243 | 0, 0 | 897, 457 |
+| `wide,seed=3,switches=200` | 193, 193 | 0, 0 | 619, 622 |
+| `kestrel,seed=1,switches=60` | 156, 151 | 0, 0 | 417, 369 |
+| `demo,seed=1` | 472, 470 | 0, 0 | 616, 563 |
+| `demo,seed=1,load=2.5` | 250, 286 | 3, 0 | 1,172, 525 |
+
+**The fault test that found this still failed afterwards**, with degraded answers in 10 of 12 epochs
+(`highwater lab chaos --dir D --isolate --seed 101 --kinds cut-inbound --faults 4`). It has a fifth cause.
+Its clients began 0.3 s after the first epoch of traffic closed, before any census. Admission took the
+network for idle, and gave that query an envelope of 177 pairs at a switch that has 50,000. On the same
+traffic and real processes, with no faults and the clients started 14 s after `lab up`
+(`lab chaos --cluster`), all 2,016 answers of 10 epochs were `ok`. Admission could wait for the first
+census when it knows that traffic flows; that is not built.
+
 ## Where it stands
 
-`highwater lab simulate admission --workload W --epochs 1`, headroom 2:
+`highwater lab simulate admission --workload W --epochs 1`, headroom 2, before the changes of the last
+section, which has the newer figures. `wide` at full size and the idle start were not run again.
 
 | W | mix admitted | not `ok` in 4 epochs | counters reserved, needed | uplink kB reserved, used |
 | --- | --- | --- | --- | --- |
@@ -68,4 +106,5 @@ their first epoch, which breaks the promise. Later epochs were not run.
 
 The oracle caught one under the fixed-threshold policy, in the product's own code. A measurement whose
 credit does not grow was doubled at every sweep, until its slack wrapped around and was reported as none.
-It now saturates. `highwater lab simulate policies --policy fixed --epochs 1` showed it.
+It now saturates. `highwater lab simulate policies --policy fixed --epochs 1` showed it, and
+`SumCreditTest` guards it.
