@@ -83,3 +83,5 @@ No limit, timing, workload or seed was changed.
 | `SpeedIT` | It prints figures and runs only on request, so it counted as skipped, which `.ci/run` refuses | It is `SpeedBench`, and runs when named |
 | `CoordinatorTest` | Its ports overlapped those of the labs (seen in the code, not as a failure) | Lower ports |
 | `.ci/run` | It excused any skip that mentioned a capture, tcpdump's included | It excuses only `RealCapturesIT` |
+
+Each of the two new checks fails with its fix taken out. The changes to tests in this section have not had a second reader.
