@@ -107,6 +107,9 @@ final class SendBuffer {
 
   /** Lets go of settled epochs, and queues again those that were published without this switch. */
   void settle(Downstream news, long nowMs) {
+    // A repeat is only a guess that frames were lost, so it waits for those that were never sent.
+    boolean behind =
+        epochs.values().stream().anyMatch(held -> held.sealed && held.sent < held.frames.size());
     for (Iterator<Map.Entry<Long, Held>> all = epochs.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Long, Held> entry = all.next();
       Held held = entry.getValue();
@@ -120,7 +123,7 @@ final class SendBuffer {
           || held.acknowledged < held.frames.size()
           || (news.getLacking() & bit) == 0) {
         held.quietSinceMs = nowMs;
-      } else if ((held.orphaned || nowMs - held.quietSinceMs > REPEAT_AFTER_MS)
+      } else if ((held.orphaned || (!behind && nowMs - held.quietSinceMs > REPEAT_AFTER_MS))
           && held.repeats++ < MAX_REPEATS) {
         held.orphaned = false;
         held.quietSinceMs = nowMs;

@@ -99,7 +99,8 @@ public final class Publisher {
       if (first == current || (first == current - 1 && waitedEnough)) {
         workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
       }
-      for (long epoch : List.copyOf(store.epochs().headMap(current).keySet())) {
+      // Newest first: revisions are rationed, and only recent epochs are owed one in time.
+      for (long epoch : List.copyOf(store.epochs().headMap(current, false).descendingKeySet())) {
         if (settlement.isFinal(epoch, catalog.enrolled())) {
           store.forget(epoch);
           epochs.remove(epoch);
