@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Recovery from empty, old and corrupt disks](log-recovery.md)
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside, and a checker that knows only the contract](fault-tests.md)
+- [Faults on separate machines](faults-on-separate-machines.md)
 - [How a client notices a silent coordinator](client-failover.md)
 
 ## Traffic and the switch process

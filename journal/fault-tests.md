@@ -154,6 +154,6 @@ so that few frames arrive twice; it now gets ten faults that cause resends.
 
 ## Not tested here
 
-Power loss, a destroyed machine, and repeated or reordered packets need separate machines; the kernel
+Power loss, a destroyed machine, and repeated or reordered packets need [separate machines](faults-on-separate-machines.md); the kernel
 had no netem, so delay is only a queue's. A clock is set at a restart, and never steps in a running
 process. Budgets are read from the switches' own meters.

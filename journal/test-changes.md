@@ -15,7 +15,7 @@ The old test killed coordinator 0, froze 1, restarted 0, and expected answers. T
 majority of *caught-up* voters, and a restarted one is not that until it knows that its disk is current.
 [Recovery](../docs/recovery.md#limits) lists this very wait, and `RecoveryIT` and `JudgeTest` demand such
 waits. So the test asked for more than is promised. It is a real cost all the same: with three voters, one
-frozen and one restarted is an outage until the frozen one returns or is removed.
+frozen and one restarted is an outage until the frozen one returns, or an operator forces a start.
 
 The new test keeps every assertion, and still regains its majority with one coordinator frozen. It adds
 one: the console must leave the frozen coordinator *that it is using*. The old one froze coordinator 1,

@@ -6,8 +6,8 @@ import org.highwater.lab.bench.score.Check;
 
 /**
  * Whether queries that filled the network, and were cancelled, got their room back. Costs follow a
- * sample of moving traffic, so the last few may not fit twice. Some cost a hundred times what
- * others do, so it is their cost that is counted, not their number.
+ * sample of moving traffic, so the last few may not fit twice. Some cost thirty times what others
+ * do, so it is their cost that is counted, not their number.
  */
 final class Readmission {
   private static final double SHARE_BACK = 0.9;
