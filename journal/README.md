@@ -28,6 +28,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside, and a checker that knows only the contract](fault-tests.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
+- [Tests that were changed after they failed](test-changes.md)
 - [How a client notices a silent coordinator](client-failover.md)
 
 ## Traffic and the switch process
@@ -48,5 +49,4 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Traffic that is a function of its seed](generated-traffic.md)
 - [Checking answers without disturbing them](oracle.md)
 - [Cutting a lab's network](lab-network.md)
-- [A review of the structure](structure-review.md)
-- [Changes to tests, and what the first whole run found](test-changes.md)
+- [A review of the structure, by someone who wrote none of it](structure-review.md)

@@ -19,6 +19,10 @@ epoch of 80, in thread CPU time, and small differences mean little.
 | table probes without branches, a round for the whole list | 365 (best) | kept |
 | transparent huge pages | 359 (best) | kept for coordinators and packed switches |
 
+**On a quiet machine, with the same harness on both sides, all of that is worth little:** 1.70 to 1.89 million records a second with 500
+queries, and 11.7 to 21.2 with one. Part of the fall in the table came from changing the harness and the statistic. In between, the gates were
+also made finer to gain capacity, and the pair hash stronger; we did not separate those from the gains.
+
 ## Wrong guesses
 
 - **That mispredicted branches were the bottleneck.** One costs 7.7 ns here, and the first version had dozens a record.

@@ -84,4 +84,6 @@ No limit, timing, workload or seed was changed.
 | `CoordinatorTest` | Its ports overlapped those of the labs (seen in the code, not as a failure) | Lower ports |
 | `.ci/run` | It excused any skip that mentioned a capture, tcpdump's included | It excuses only `RealCapturesIT` |
 
-Each of the two new checks fails with its fix taken out. The changes to tests in this section have not had a second reader.
+Each of the two new checks fails with its fix taken out. A second reader, who wrote none of them, found the changes to `SwitchPortIT`,
+`LabIT`, `CoordinatorTest` and `.ci/run` as strict as before, or stricter. The same reader went through `Readmission`: it fails if nothing
+was admitted, or if any refusal leaves over a tenth of the short budget unused, so it is as strict as the count that it replaced.
