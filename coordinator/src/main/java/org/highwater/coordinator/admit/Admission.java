@@ -70,6 +70,10 @@ public final class Admission implements AutoCloseable {
         return;
       }
       List<SwitchCensus> recent = fleet.recentCensus();
+      if (recent.isEmpty() && sawTraffic) {
+        // Idle switches send a census too. None at all means that this node was paused or cut off.
+        return;
+      }
       boolean traffic = recent.stream().anyMatch(census -> census.records() > 0);
       // An idle network admits anything, so its first traffic is not left waiting for the round.
       if (round != studiedRound || traffic) {

@@ -86,6 +86,8 @@ public final class Audience implements AnswerListener {
   private void widen(int operator, List<Submission> more) {
     Follower follower = followers.computeIfAbsent(operator, unused -> new Follower());
     follower.queries.removeIf(query -> query.lastEpoch() < Pace.epoch() - LINGER_EPOCHS);
+    // With nothing left to follow, the old stream's last event may be past the retention.
+    boolean carriesOn = !follower.queries.isEmpty();
     follower.queries.addAll(more);
     long firstEpoch =
         follower.queries.stream().mapToLong(q -> q.saved().firstEpoch()).min().orElseThrow();
@@ -96,7 +98,7 @@ public final class Audience implements AnswerListener {
     if (old != null) {
       // A position is safe only if it lies before the newcomers' first answers.
       boolean newcomersAhead = more.stream().allMatch(q -> q.saved().firstEpoch() >= Pace.epoch());
-      position = newcomersAhead ? old.lastEventId() : null;
+      position = carriesOn && newcomersAhead ? old.lastEventId() : null;
       CompletableFuture.delayedExecutor(OVERLAP_MS, TimeUnit.MILLISECONDS).execute(old::close);
     }
     StreamStart start = StreamStart.fromEpoch(firstEpoch).onlyQuery(ids).after(position);
