@@ -5,6 +5,7 @@ checker (`lab.history`) was written by someone who had not read the switch, the 
 from the contract and the API's description alone. The code was read only afterwards, to find causes.
 It uses the lab's oracle, and the product's JSON parsers for queries and answers.
 
+[The final check](final-check.md) has later results.
 [How to run it](../docs/how-to/fault-tests.md) lists the 39 kinds of fault and what each excuses.
 
 **Choices** (reasoned, not compared).
