@@ -4,12 +4,13 @@ Someone who wrote neither the system nor its checker listed the promises afresh,
 and `docs/`, held that list against `lab check`, and repeated [the fault campaign](fault-tests.md).
 
 **Nothing was lost, changed, counted twice, outside its bound or late. But all eight runs failed**, on
-contributors, revisions or `ok`. Those failures are not fixed.
+contributors, revisions or `ok`. No fix for them has been shown to work.
 
 ## The run
 
 `sudo lab/campaign DIR 4 101 8 12` at commit **74a5a3e**, once. Seeds 101 to 106 are the earlier ones, and 107 and
-108 are new. One later commit to the system, 3b57bf9 (the order of revisions and repeats), is not covered.
+108 are new. Two later commits to the system are not covered: 3b57bf9 (the order of revisions and repeats) and
+9fca4b5 (admission after a pause).
 
 - Each run had only the first 12 faults of its seed, where the earlier campaign had 39: 96 in all, with every
   kind at least once. So most of the earlier faults were not repeated, and the two campaigns are not like for like.
@@ -67,8 +68,9 @@ An epoch counts for every fault that touches it.
    pause of 66 s, one admitted the greedy query that was refused on every other try. It stated an envelope of 825
    pairs, where the others saw over 200,000, and an uplink cost of 0. A busy switch's uplink then overran, and all 22 of
    that run's epochs that were not `ok` came afterwards. The greedy query was outside its stated envelope, but that
-   envelope was not the recent traffic, as promised. The first queries of a run get such envelopes too. The cure,
-   not built, is a 503 until a coordinator has a fresh census of the connected switches.
+   envelope was not the recent traffic, as promised. The first queries of a run get such envelopes too. Commit
+   9fca4b5 keeps the last survey through a pause, but has no test and was not put through the campaign. A
+   coordinator that has just started is still blind; a 503 until it has a census should cure that.
 2. **Eight more epochs were not `ok`.** Going by the first failure in each: three came straight after a storm, with
    up to 20 answers; in two, a share lacked a third of the switches; in two, a query had outgrown its envelope, which
    is allowed. In the last (seed 101), 23 of 25 degraded answers were not over their envelopes; the blind admission
