@@ -34,4 +34,19 @@ all for their form and planted keys.
 - **Admitting more made things worse.** `f1eb625` admits twice as many queries, and filled the machine in every run.
   Answers came up to 76 s late, and the coordinators grew to 16 GB each. Runs with 200 switches had shown none of this.
 
-[Performance](../docs/performance.md) has the latest comparison.
+## The same again, against `662f7b9`
+
+| version | run | admitted | `ok` | switches contributing | wait p50 / p99 / max, ms | coordinator CPU, s | switch CPU, s | upstream, MB | waited for the host, s |
+| --- | ---: | ---: | ---: | ---: | --- | ---: | ---: | ---: | ---: |
+| `6eb0c89` | 1 | 154 | 96.3% | 30% | 3,409 / inf / inf | 27.8 | 128.0 | 428 | 19 |
+| `6eb0c89` | 2 | 141 | 100% | 100% | 222 / 371 / 467 | 13.7 | 61.5 | 55 | 4 |
+| `6eb0c89` | 3 | 155 | 100% | 100% | 254 / 454 / 512 | 13.8 | 66.2 | 56 | 2 |
+| `662f7b9` | 1 | 197 | 100% | 100% | 351 / 545 / 661 | 16.1 | 73.4 | 78 | 40 |
+| `662f7b9` | 2 | 191 | 100% | 100% | 308 / 499 / 506 | 14.4 | 67.0 | 78 | 1 |
+| `662f7b9` | 3 | 181 | 100% | 100% | 335 / 575 / 657 | 17.3 | 74.3 | 74 | 13 |
+
+`662f7b9` never filled the machine. It [damps overloads](overload-feeds-itself.md), but it also admitted 120 fewer queries
+than `f1eb625`, and these runs cannot say which mattered. In one of its runs a reply to a query took 8 s; we did not find why.
+
+Both of the baseline's overloads came in the first run on a fresh VM, which the later version never had. That order may
+favour the later version. [Performance](../docs/performance.md#against-the-baseline) has the medians.
