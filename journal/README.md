@@ -28,8 +28,8 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside, and a checker that knows only the contract](fault-tests.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
-- [Tests that were changed after they failed](test-changes.md)
 - [The promises, checked again after the last fix](final-check.md)
+- [Tests that were changed after they failed](test-changes.md)
 - [How a client notices a silent coordinator](client-failover.md)
 
 ## Traffic and the switch process

@@ -87,3 +87,9 @@ No limit, timing, workload or seed was changed.
 Each of the two new checks fails with its fix taken out. A second reader, who wrote none of them, found the changes to `SwitchPortIT`,
 `LabIT`, `CoordinatorTest` and `.ci/run` as strict as before, or stricter. The same reader went through `Readmission`: it fails if nothing
 was admitted, or if any refusal leaves over a tenth of the short budget unused, so it is as strict as the count that it replaced.
+
+## The soak's clients
+
+The [soak](../docs/performance.md#an-hours-soak) failed with 410s, because `Audience` resumed an idle operator's stream from an event past the
+retention. It now starts such a stream from its new queries' first epoch. A second reader found it as strict: what is due still follows from the
+submissions, and an undelivered answer still counts as missing. The soak has not been repeated.
