@@ -3,6 +3,8 @@ package org.highwater.agent;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.agent.count.Forecast;
+import org.highwater.agent.count.Glance;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.report.Events;
@@ -62,7 +64,10 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final IdealLink idealLink = new IdealLink();
   private final Uplink uplink;
   private final Meter meter;
+  private final Forecast forecast = new Forecast();
   private final long incarnation;
+  private final long startedMs;
+  private final SplittableRandom random;
 
   /** Spreads the fleet's periodic work over time. */
   private final int jitterMs;
@@ -79,6 +84,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private int flushed;
   private int countersPeak;
   private Census.Builder census;
+  private Census.Builder dueForecast;
+  private Glance glance;
 
   /**
    * @param random secret
@@ -100,18 +107,23 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     jitterMs = random.nextInt(200);
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, events);
     meter = new Meter(this::enqueue, random.split(), source.maySample());
-    skipTo(Epochs.at(clock.unixMs()) + 1);
+    this.random = random.split();
+    startedMs = clock.unixMs();
+    skipTo(Epochs.at(startedMs) + 1);
+    source.skipTo(startedMs);
   }
 
   /** Does what is due, and returns the milliseconds until it should be called again. */
   public long poll() {
     long pause = measure(clock.unixMs());
     sendCensus();
+    sendForecast();
     return uplink.poll() ? Math.min(pause, FASTEST_POLL_MS) : pause;
   }
 
   private long measure(long now) {
     if (!open && !tryToOpen(now)) {
+      glanceAhead(now);
       return Math.max(FASTEST_POLL_MS, Math.min(SLOWEST_POLL_MS, opensAtMs() - now));
     }
     long closeMs = Epochs.closeMs(epoch);
@@ -128,7 +140,22 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return Math.max(0, opensAtMs() - now);
     }
     reportProgress();
+    keep(forecast.due(measuredUntilMs, meter::census));
     return pauseUntilNextRead(closeMs - now);
+  }
+
+  private void glanceAhead(long now) {
+    if (plan != Plan.NONE && epoch == Epochs.at(startedMs) + 1) {
+      if (glance == null) {
+        glance = new Glance(source, startedMs, plan.switches(), forecast, random);
+      }
+      row = glance.read(batch, row, now);
+      keep(glance.forecast());
+    }
+  }
+
+  private void keep(Census.Builder newer) {
+    dueForecast = newer == null ? dueForecast : newer;
   }
 
   private void enqueue(long ofEpoch, byte[] frame, boolean sealed) {
@@ -152,6 +179,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (epoch < earliest) {
       events.count("epochs_skipped", earliest - epoch);
       skipTo(earliest);
+      source.skipTo(measuredUntilMs);
       return false;
     }
     // After a pause its plan may lack queries of the epochs that it slept through.
@@ -163,6 +191,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     } else {
       waitingSinceMs = Long.MAX_VALUE;
     }
+    if (countersPeak == 0) {
+      source.skipTo(measuredUntilMs);
+    }
+    glance = null;
+    forecast.open(epoch, countersPeak > 0);
     meter.open(epoch, plan, compiler.compile(plan, epoch));
     open = true;
     progressSent = 0;
@@ -174,7 +207,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter.abstain(firstEpoch - 1);
     epoch = firstEpoch;
     measuredUntilMs = Epochs.startMs(epoch);
-    source.skipTo(measuredUntilMs);
   }
 
   /** Measures the records stamped before the limit; false if there are more of them. */
@@ -194,6 +226,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         row++;
       }
       if (row > from) {
+        forecast.sawRecord(batch.timeMs[from]);
         meter.measure(batch, from, row);
         advanceTo(batch.timeMs[row - 1]);
       } else if (batch.timeMs[row] >= limitMs) {
@@ -291,6 +324,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       if (uplink.offer(Upstream.newBuilder().setCensus(census).build())) {
         census = null;
       }
+    }
+  }
+
+  private void sendForecast() {
+    if (dueForecast != null && uplink.offer(Upstream.newBuilder().setCensus(dueForecast).build())) {
+      dueForecast = null;
     }
   }
 

@@ -1,6 +1,8 @@
 package org.highwater.coordinator.admit;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -9,6 +11,7 @@ import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.catalog.Fleet;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.query.Query;
+import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +28,9 @@ public final class Admission implements AutoCloseable {
 
   private static final int POLL_MS = 100;
 
+  /** Traffic that has changed by this part is not left waiting for the epoch's study. */
+  private static final double NOTABLE_CHANGE = 0.2;
+
   private final Assessor assessor;
   private final Fleet fleet;
   private final Supplier<Catalog> catalog;
@@ -36,8 +42,12 @@ public final class Admission implements AutoCloseable {
             return daemon;
           });
 
+  private final Coverage coverage = new Coverage();
   private long studiedRound = -1;
-  private boolean sawTraffic;
+  private double studiedWeight;
+
+  /** Monotonic. Guarded by this. */
+  private long trustedUntilMs = Long.MIN_VALUE;
 
   private Admission(AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
     assessor = new Assessor(settings);
@@ -54,6 +64,24 @@ public final class Admission implements AutoCloseable {
     return admission;
   }
 
+  /** Whether the survey is fresh and whole, which a verdict needs if it is to mean anything. */
+  public synchronized boolean hasSurvey() {
+    return nowMs() <= trustedUntilMs;
+  }
+
+  /** As {@link #hasSurvey}, but blocks for as long as one can take to arrive. */
+  public synchronized boolean awaitSurvey() {
+    long deadlineMs = nowMs() + Coverage.CONNECTING_MS + Coverage.PATIENCE_MS;
+    try {
+      for (long now = nowMs(); now > trustedUntilMs && now < deadlineMs; now = nowMs()) {
+        wait(deadlineMs - now);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return hasSurvey();
+  }
+
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
   public Verdict assess(Query query, Catalog catalog) {
     return assessor.assess(query, catalog);
@@ -65,25 +93,44 @@ public final class Admission implements AutoCloseable {
 
   private void poll() {
     try {
-      long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
-      if (round == studiedRound && sawTraffic) {
-        return;
-      }
-      List<SwitchCensus> recent = fleet.recentCensus();
-      if (recent.isEmpty() && sawTraffic) {
-        // Idle switches send a census too. None at all means that this node was paused or cut off.
-        return;
-      }
-      boolean traffic = recent.stream().anyMatch(census -> census.records() > 0);
-      // An idle network admits anything, so its first traffic is not left waiting for the round.
-      if (round != studiedRound || traffic) {
-        studiedRound = round;
-        sawTraffic = traffic;
-        assessor.study(recent, catalog.get());
+      Optional<List<SwitchCensus>> whole = coverage.look(fleet, nowMs());
+      if (whole.isPresent()) {
+        studyIfDue(whole.get());
+        trustUntil(nowMs() + Coverage.TRUSTED_MS);
+      } else if (coverage.lacksSwitches()) {
+        trustUntil(Long.MIN_VALUE);
+        studiedRound = -1;
       }
     } catch (RuntimeException e) {
-      LOG.error("Could not study the last epoch's traffic; admitting by the one before", e);
+      LOG.error("Could not study the traffic", e);
     }
+  }
+
+  private void studyIfDue(List<SwitchCensus> censuses) {
+    long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
+    double weight = weight(censuses);
+    if (round != studiedRound
+        || Math.abs(weight - studiedWeight) > NOTABLE_CHANGE * Math.min(weight, studiedWeight)) {
+      studiedRound = round;
+      studiedWeight = weight;
+      assessor.study(censuses, catalog.get());
+    }
+  }
+
+  /** Flows, on which most costs depend, in each switch's busiest epoch. */
+  private static double weight(List<SwitchCensus> censuses) {
+    Int2LongOpenHashMap peaks = new Int2LongOpenHashMap(censuses.size());
+    censuses.forEach(census -> peaks.mergeLong(census.device(), census.flows(), Math::max));
+    return peaks.values().longStream().asDoubleStream().sum();
+  }
+
+  private synchronized void trustUntil(long monotonicMs) {
+    trustedUntilMs = monotonicMs;
+    notifyAll();
+  }
+
+  private static long nowMs() {
+    return Clock.SYSTEM.monotonicMs();
   }
 
   @Override

@@ -138,7 +138,7 @@ final class Reservations {
     Load error = new Load(survey.switches());
     for (int at = 0; at < survey.switches(); at++) {
       SwitchCensus census = survey.newest[at];
-      if (census == null || census.epoch() < survey.epoch - 1) {
+      if (census == null || census.forecast() || census.epoch() < survey.epoch - 1) {
         continue;
       }
       // A table fills whatever it is lent, so only a switch that had to coarsen proves a need.

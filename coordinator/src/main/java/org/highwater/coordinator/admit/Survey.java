@@ -60,7 +60,10 @@ final class Survey {
   Survey(List<SwitchCensus> recent, DeviceSet enrolled, AdmissionSettings settings) {
     List<List<SwitchCensus>> bySwitch = newestFirst(recent, enrolled);
     sampledInputs =
-        bySwitch.stream().map(all -> all.get(0)).filter(one -> one.samplingRate() > 1).toList();
+        bySwitch.stream()
+            .flatMap(all -> all.stream().filter(one -> !one.forecast()).limit(1))
+            .filter(one -> one.samplingRate() > 1)
+            .toList();
     bySwitch.removeIf(all -> all.stream().allMatch(one -> one.records() == 0));
     ExpectedLoad expected = settings.expectedLoad();
     boolean imagined = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
@@ -80,7 +83,11 @@ final class Survey {
         takePeak(at, census);
       }
     }
-    epoch = bySwitch.stream().mapToLong(all -> all.get(0).epoch()).max().orElse(-1);
+    epoch =
+        bySwitch.stream()
+            .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
+            .max()
+            .orElse(-1);
     recordSample = pool(bySwitch, SwitchCensus::sample, false);
     flowSample = pool(bySwitch, SwitchCensus::flowSample, true);
     pairCorrection = pairCorrection();

@@ -50,7 +50,7 @@ final class Submissions {
         return repeated(earlier.get(), query);
       }
       if (catalog != assessed || verdict instanceof Verdict.Admitted) {
-        verdict = backend.admission().assess(query, catalog);
+        verdict = backend.assess(query, catalog);
         assessed = catalog;
       }
       if (verdict instanceof Verdict.Admitted admitted) {
@@ -74,7 +74,7 @@ final class Submissions {
     Query query = QueryBody.parse(call);
     backend.catchUp();
     Catalog catalog = backend.ledger().catalog();
-    Verdict verdict = backend.admission().assess(query, catalog);
+    Verdict verdict = backend.assess(query, catalog);
     ObjectNode json = QueryViews.verdict(query, verdict);
     if (verdict instanceof Verdict.Refused) {
       return Reply.json(json.put("verdict", "does_not_fit"));

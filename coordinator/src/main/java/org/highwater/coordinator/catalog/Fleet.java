@@ -32,8 +32,8 @@ public interface Fleet {
 
   List<Peer> peers();
 
-  /** Every switch's census for the last few closed epochs, oldest epoch first. */
-  List<SwitchCensus> recentCensus();
+  /** Each switch's last few censuses, however old, in no order. */
+  List<SwitchCensus> censuses();
 
   /**
    * Unix milliseconds by the median of the coordinators' clocks, which one bad clock can't move.

@@ -150,6 +150,7 @@ public final class ReportNode {
       heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
       newCensuses.moveTo(heartbeat);
       roster.hear(name, heartbeat.build());
+      roster.askForCensuses(heartbeat);
     }
     mesh.sendHeartbeats(heartbeat);
     if (heartbeats % SETTLE_EVERY == 0) {
@@ -166,6 +167,7 @@ public final class ReportNode {
 
   private void hear(String peer, PeerHeartbeat heartbeat) {
     roster.hear(peer, heartbeat);
+    roster.retell(name, heartbeat, newCensuses::addUnlessWaiting);
     heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
     if (heartbeat.hasProgress()) {
       tuner.hearPeer(peer, heartbeat.getProgress());

@@ -2,14 +2,13 @@ package org.highwater.coordinator.report;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.catalog.Fleet;
@@ -19,7 +18,6 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.CensusCodec;
 import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PeerHeartbeat;
 
@@ -31,19 +29,18 @@ final class Roster implements Fleet {
   private static final int EXPECT_MS = 1_400;
 
   private static final int CONNECTED_MS = 1_500;
-  private static final int CENSUS_EPOCHS = 3;
+  private static final int ASK_EVERY_MS = 500;
 
   private record Homes(BitSet switches, long heardMs) {}
 
   private record Vouched(BitSet switches, long heardMs) {}
 
-  private record Heard(Census raw, SwitchCensus decoded) {}
-
   private final Clock clock;
   private final LongSupplier clusterTimeMs;
   private final Deque<Vouched> vouched = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
-  private final Map<Integer, List<Heard>> censuses = new ConcurrentHashMap<>();
+  private final Censuses censuses = new Censuses();
+  private long askAtMs = Long.MIN_VALUE;
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
 
@@ -61,17 +58,31 @@ final class Roster implements Fleet {
         vouched.poll();
       }
     }
-    for (Census census : heartbeat.getCensusList()) {
-      List<Heard> earlier = censuses.getOrDefault(census.getDevice(), List.of());
-      List<Heard> kept =
-          new ArrayList<>(
-              earlier.subList(Math.max(0, earlier.size() - CENSUS_EPOCHS + 1), earlier.size()));
-      kept.add(
-          new Heard(
-              census.toBuilder().clearSample().clearFlowSample().build(),
-              CensusCodec.decode(census)));
-      censuses.put(census.getDevice(), kept);
+    heartbeat.getCensusList().forEach(censuses::add);
+  }
+
+  /** Names the connected switches whose census this node has missed, as it does when it is down. */
+  void askForCensuses(PeerHeartbeat.Builder heartbeat) {
+    long now = clock.monotonicMs();
+    if (now < askAtMs) {
+      return;
     }
+    BitSet wanted = new BitSet();
+    homes.keySet().forEach(name -> wanted.or(switchesAt(name)));
+    // A node that has just started does not wait to ask about the first switches that it hears of.
+    askAtMs = wanted.isEmpty() ? now : now + ASK_EVERY_MS;
+    long epoch = Epochs.at(clusterTimeMs());
+    for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
+      wanted.set(id, !censuses.of(id).isFreshIn(epoch));
+    }
+    heartbeat.setCensusWanted(ByteString.copyFrom(wanted.toByteArray()));
+  }
+
+  /** Passes on what a peer asks for, of the switches whose home is {@code self}. */
+  void retell(String self, PeerHeartbeat asking, Consumer<Census> to) {
+    BitSet wanted = bits(asking.getCensusWanted());
+    wanted.and(switchesAt(self));
+    wanted.stream().forEach(id -> censuses.retell(id, Epochs.at(clusterTimeMs()), to));
   }
 
   private static BitSet bits(ByteString bytes) {
@@ -86,7 +97,7 @@ final class Roster implements Fleet {
 
   void refresh(Catalog catalog, Mesh mesh) {
     enrolled = catalog.enrolled();
-    censuses.keySet().removeIf(device -> !enrolled.contains(device));
+    censuses.keepOnly(enrolled);
     peers =
         catalog.members().stream()
             .map(Member::name)
@@ -115,19 +126,17 @@ final class Roster implements Fleet {
   }
 
   private Device device(int id, String home) {
-    List<Heard> heard = censuses.get(id);
-    Heard last =
-        heard == null ? new Heard(Census.getDefaultInstance(), null) : heard.get(heard.size() - 1);
+    Censuses.Heard heard = censuses.of(id);
     return new Device(
         id,
         home != null,
         home,
-        last.raw().getClockOffsetMs(),
-        last.raw().getCountersPeakEver(),
-        last.raw().getUpstreamBitsPerSecondPeak(),
-        last.raw().getUpstreamBytesTotal(),
-        last.decoded(),
-        last.raw().getEventsMap());
+        heard.last().getClockOffsetMs(),
+        heard.last().getCountersPeakEver(),
+        heard.last().getUpstreamBitsPerSecondPeak(),
+        heard.last().getUpstreamBytesTotal(),
+        heard.lastSealed(),
+        heard.last().getEventsMap());
   }
 
   @Override
@@ -136,14 +145,8 @@ final class Roster implements Fleet {
   }
 
   @Override
-  public List<SwitchCensus> recentCensus() {
-    long current = Epochs.at(clusterTimeMs());
-    return censuses.values().stream()
-        .flatMap(List::stream)
-        .map(Heard::decoded)
-        .filter(census -> census.epoch() < current && census.epoch() >= current - CENSUS_EPOCHS - 1)
-        .sorted(Comparator.comparingLong(SwitchCensus::epoch))
-        .toList();
+  public List<SwitchCensus> censuses() {
+    return censuses.upTo(Epochs.at(clusterTimeMs()) + 1);
   }
 
   @Override

@@ -82,7 +82,8 @@ final class Network {
         reportBytes,
         0,
         0,
-        samplingRate);
+        samplingRate,
+        false);
   }
 
   Verdict assess(Query query) {

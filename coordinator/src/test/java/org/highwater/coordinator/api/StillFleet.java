@@ -4,6 +4,9 @@ import java.util.List;
 import java.util.Map;
 import org.highwater.coordinator.catalog.Fleet;
 import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.CensusCodec;
+import org.highwater.wire.message.Census;
 
 /** An idle network, whose time moves only when a test moves it. */
 final class StillFleet implements Fleet {
@@ -12,7 +15,7 @@ final class StillFleet implements Fleet {
   @Override
   public List<Device> devices() {
     SwitchCensus census =
-        new SwitchCensus(0, 1, 1, 0, 0, 0, List.of(), List.of(), 0, 0, 10, 5, 90, 0, 0, 1);
+        new SwitchCensus(0, 1, 1, 0, 0, 0, List.of(), List.of(), 0, 0, 10, 5, 90, 0, 0, 1, false);
     return List.of(
         new Device(0, true, "a", 3, 10, 8_000, 1_000, census, Map.of("resends", 2L)),
         new Device(1, false, null, 0, 0, 0, 0, null, Map.of()));
@@ -24,8 +27,13 @@ final class StillFleet implements Fleet {
   }
 
   @Override
-  public List<SwitchCensus> recentCensus() {
-    return List.of();
+  public List<SwitchCensus> censuses() {
+    return List.of(idle(0), idle(1));
+  }
+
+  private SwitchCensus idle(int device) {
+    return CensusCodec.decode(
+        Census.newBuilder().setDevice(device).setEpoch(Epochs.at(nowMs)).build());
   }
 
   @Override

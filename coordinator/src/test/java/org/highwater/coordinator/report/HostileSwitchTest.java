@@ -96,7 +96,7 @@ class HostileSwitchTest {
     Census.Builder census = Census.newBuilder().setEpoch(Victims.EPOCH - 1).setBytes(-1);
     cluster.hostile.receive(Messages.control(Upstream.newBuilder().setCensus(census).build()));
     cluster.finish();
-    assertThat(cluster.nodes.get("b").fleet().recentCensus()).isEmpty();
+    assertThat(cluster.nodes.get("b").fleet().censuses()).isEmpty();
   }
 
   @Test

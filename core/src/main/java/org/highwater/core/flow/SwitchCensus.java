@@ -16,6 +16,7 @@ import java.util.List;
  * @param sampledPairs pairs reported for distinct counts
  * @param throttled how many measurements were coarsened to keep a budget
  * @param samplingRate 1 if the switch sees every packet; n if its input is a 1 in n sample
+ * @param forecast whether it is scaled up from part of the epoch, and says nothing of budgets
  */
 public record SwitchCensus(
     int device,
@@ -33,4 +34,12 @@ public record SwitchCensus(
     int reportBytes,
     int sampledPairs,
     int throttled,
-    int samplingRate) {}
+    int samplingRate,
+    boolean forecast) {
+  private static final int FRESH_EPOCHS = 4;
+
+  /** Whether it still describes the switch. */
+  public boolean isFreshIn(long currentEpoch) {
+    return epoch >= currentEpoch - FRESH_EPOCHS;
+  }
+}

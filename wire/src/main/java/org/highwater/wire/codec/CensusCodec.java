@@ -58,7 +58,8 @@ public final class CensusCodec {
         census.getReportBytes(),
         census.getSampledPairs(),
         census.getThrottled(),
-        census.getSamplingRate());
+        census.getSamplingRate(),
+        census.getForecast());
   }
 
   private static List<SampledRecord> flowSample(Census census) {

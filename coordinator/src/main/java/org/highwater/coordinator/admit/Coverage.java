@@ -1,0 +1,105 @@
+package org.highwater.coordinator.admit;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.highwater.coordinator.catalog.Fleet;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Decides whether the censuses that this coordinator holds are a whole picture of the network: one
+ * with a fresh census from every connected switch. A switch that has gone silent stays in it with
+ * its last ones, since its traffic is likely to return.
+ */
+final class Coverage {
+  /** A whole picture is trusted for so long, through a pause or a cut. */
+  static final int TRUSTED_MS = 15_000;
+
+  /** After a start or a long silence, switches that are alive have connected by then. */
+  static final int CONNECTING_MS = 1_000;
+
+  /** A connected switch that has sent no census in an epoch and a bit is behind, or broken. */
+  static final int PATIENCE_MS = 6_500;
+
+  private static final int SILENT_EPOCHS = 60;
+
+  /** A few switches that join or lag do not hold up admission for all the others. */
+  private static final double NEGLIGIBLE_PART = 0.1;
+
+  private Map<Integer, Long> awaitedSinceMs = Map.of();
+  private boolean listening;
+  private long listeningSinceMs;
+  private long inTouchMs;
+  private boolean wasWhole;
+
+  /**
+   * Call it several times a second.
+   *
+   * @param nowMs monotonic
+   * @return the censuses to survey, or nothing while they are not whole
+   */
+  Optional<List<SwitchCensus>> look(Fleet fleet, long nowMs) {
+    List<Fleet.Peer> peers = fleet.peers();
+    if (2 * peers.stream().filter(Fleet.Peer::reachable).count() < Math.max(1, peers.size())) {
+      return Optional.empty();
+    }
+    if (!listening || nowMs - inTouchMs > TRUSTED_MS) {
+      listening = true;
+      listeningSinceMs = nowMs;
+      awaitedSinceMs = Map.of();
+      wasWhole = false;
+    }
+    inTouchMs = nowMs;
+    long epoch = Epochs.at(fleet.clusterTimeMs());
+    List<SwitchCensus> held = fleet.censuses();
+    BitSet fresh = new BitSet();
+    held.stream().filter(one -> one.isFreshIn(epoch)).forEach(one -> fresh.set(one.device()));
+    List<SwitchCensus> surveyed = surveyed(held, fresh, epoch);
+    BitSet known = (BitSet) fresh.clone();
+    if (wasWhole) {
+      // This coordinator has been listening, so an old census is the switch's own doing.
+      surveyed.forEach(one -> known.set(one.device()));
+    }
+    wasWhole = isWhole(fleet.devices(), known, nowMs);
+    return wasWhole ? Optional.of(surveyed) : Optional.empty();
+  }
+
+  /** Whether the picture is known to be partial, as opposed to merely out of touch for now. */
+  boolean lacksSwitches() {
+    return !wasWhole;
+  }
+
+  private boolean isWhole(List<Fleet.Device> devices, BitSet known, long nowMs) {
+    Map<Integer, Long> lacking = new HashMap<>();
+    int connected = 0;
+    boolean anyAbsent = false;
+    for (Fleet.Device device : devices) {
+      connected += device.connected() ? 1 : 0;
+      if (!known.get(device.id())) {
+        anyAbsent |= !device.connected();
+        if (device.connected()) {
+          lacking.put(device.id(), awaitedSinceMs.getOrDefault(device.id(), nowMs));
+        }
+      }
+    }
+    awaitedSinceMs = lacking;
+    long awaited = lacking.values().stream().filter(since -> nowMs - since < PATIENCE_MS).count();
+    return awaited <= (wasWhole ? NEGLIGIBLE_PART * connected : 0)
+        && !(anyAbsent && nowMs - listeningSinceMs < CONNECTING_MS);
+  }
+
+  private static List<SwitchCensus> surveyed(List<SwitchCensus> held, BitSet fresh, long epoch) {
+    boolean idle =
+        !fresh.isEmpty()
+            && held.stream().noneMatch(one -> one.isFreshIn(epoch) && one.records() > 0);
+    return held.stream()
+        .filter(
+            one ->
+                one.isFreshIn(epoch)
+                    || (!idle && !fresh.get(one.device()) && one.epoch() >= epoch - SILENT_EPOCHS))
+        .toList();
+  }
+}
