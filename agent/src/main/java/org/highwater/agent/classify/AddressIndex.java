@@ -5,12 +5,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
 
-/** The classifier's row for any address: the filters' prefixes cut each family into intervals. */
-final class AddressIndex {
-  private static final int V4_BUCKET_SHIFT = 16;
+/** The row for any address: the filters' prefixes cut each family into intervals. */
+final class AddressIndex implements FieldIndex {
+  private static final int HOST_BITS = 8;
+  private static final int NETWORKS = 1 << 32 - HOST_BITS;
 
   /** Ordered as signed numbers, for which both halves have their top bit flipped. */
   private record Point(long high, long low) implements Comparable<Point> {
@@ -24,38 +27,45 @@ final class AddressIndex {
     }
   }
 
+  private final Rows rows = new Rows();
+  private final boolean source;
   private final long[] v4Starts;
   private final int[] v4Rows;
 
-  /** For each /16: its row if it lies in one interval, or else ~ its first interval. */
-  private final int[] v4Buckets = new int[1 << 32 - V4_BUCKET_SHIFT];
+  /** For each /24: its row if it lies in one interval, or else ~ its first interval. */
+  private final PagedTable v4Networks;
 
   private final long[] v6Highs;
   private final long[] v6Lows;
   private final int[] v6Rows;
 
-  AddressIndex(List<List<Prefix>> constraints, RowTable table) {
+  AddressIndex(List<List<Prefix>> constraints, boolean source) {
+    this.source = source;
     Point[] v4 = starts(constraints, false);
     v4Starts = Arrays.stream(v4).mapToLong(point -> point.low ^ Long.MIN_VALUE).toArray();
-    v4Rows = table.offsetsOf(rows(constraints, false, v4));
-    for (int at = 0; at < v4.length; at++) {
-      // The buckets that begin inside this interval; the last of them may run past its end.
-      long end = at + 1 < v4.length ? v4Starts[at + 1] : 1L << 32;
-      int first = bucketFrom(v4Starts[at]);
-      Arrays.fill(v4Buckets, first, bucketFrom(end), v4Rows[at]);
-      if (first < bucketFrom(end) && end % (1 << V4_BUCKET_SHIFT) != 0) {
-        v4Buckets[bucketFrom(end) - 1] = ~at;
-      }
-    }
+    v4Rows = rows.numbersOf(rowsOf(constraints, false, v4));
+    int[] networks =
+        Arrays.stream(v4Starts)
+            .flatMap(start -> LongStream.of(start, start + (1 << HOST_BITS) - 1))
+            .mapToInt(address -> (int) (address >>> HOST_BITS))
+            .filter(network -> network < NETWORKS)
+            .sorted()
+            .distinct()
+            .toArray();
+    v4Networks =
+        new PagedTable(NETWORKS, networks, Arrays.stream(networks).map(this::ofNetwork).toArray());
     Point[] v6 = starts(constraints, true);
     v6Highs = Arrays.stream(v6).mapToLong(Point::high).toArray();
     v6Lows = Arrays.stream(v6).mapToLong(Point::low).toArray();
-    v6Rows = table.offsetsOf(rows(constraints, true, v6));
+    v6Rows = rows.numbersOf(rowsOf(constraints, true, v6));
   }
 
-  /** The first bucket that begins at the address or after it. */
-  private static int bucketFrom(long address) {
-    return (int) (address + (1 << V4_BUCKET_SHIFT) - 1 >>> V4_BUCKET_SHIFT);
+  private int ofNetwork(int network) {
+    long first = (long) network << HOST_BITS;
+    int found = Arrays.binarySearch(v4Starts, first);
+    int at = found < 0 ? ~found - 1 : found;
+    boolean split = at + 1 < v4Starts.length && v4Starts[at + 1] < first + (1 << HOST_BITS);
+    return split ? ~at : v4Rows[at];
   }
 
   private static Point[] starts(List<List<Prefix>> constraints, boolean v6) {
@@ -81,8 +91,8 @@ final class AddressIndex {
     return Point.of(low == 0 ? high + 1 : high, low);
   }
 
-  private static BitSet[] rows(List<List<Prefix>> constraints, boolean v6, Point[] starts) {
-    BitSet[] rows = RowTable.freeRows(constraints, starts.length);
+  private static BitSet[] rowsOf(List<List<Prefix>> constraints, boolean v6, Point[] starts) {
+    BitSet[] rows = Rows.free(constraints, starts.length);
     for (int filter = 0; filter < constraints.size(); filter++) {
       for (Prefix prefix : constraints.get(filter)) {
         if (prefix.v6() == v6) {
@@ -97,26 +107,39 @@ final class AddressIndex {
     return rows;
   }
 
-  /** One table read settles most records; the others are listed in {@code rest}, and searched. */
-  void lookUp(long[] headers, long[] highs, long[] lows, int from, int to, int[] rows, int[] rest) {
+  @Override
+  public Rows rows() {
+    return rows;
+  }
+
+  /** The table settles most records; the others are listed in {@code rest}, and searched. */
+  @Override
+  public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
+    long[] headers = batch.header;
+    long[] highs = source ? batch.srcHigh : batch.dstHigh;
+    long[] lows = source ? batch.srcLow : batch.dstLow;
     int count = 0;
     for (int row = from; row < to; row++) {
-      int bucket = v4Buckets[(int) lows[row] >>> V4_BUCKET_SHIFT];
-      rows[row] = bucket;
+      int number = v4Networks.get((int) lows[row] >>> HOST_BITS);
+      numbers[row] = number;
       rest[count] = row;
-      count += bucket >>> 31 | Header.family(headers[row]);
+      count += number >>> 31 | Header.family(headers[row]);
     }
+    int v6 = 0;
     for (int i = 0; i < count; i++) {
       int row = rest[i];
-      rows[row] =
-          Header.isV6(headers[row])
-              ? rowOfV6(highs[row], lows[row])
-              : rowOfV4(lows[row], ~rows[row]);
+      if (Header.isV6(headers[row])) {
+        rest[v6++] = row;
+        numbers[row] = 0;
+      } else {
+        numbers[row] = rowOfV4(lows[row], ~numbers[row]);
+      }
     }
+    searchV6(highs, lows, rest, v6, numbers);
   }
 
   private int rowOfV4(long address, int firstInterval) {
-    // Gallop first: a /16 usually holds only a few intervals.
+    // Gallop first: a /24 usually holds only a few intervals.
     int at = firstInterval;
     int step = 1;
     while (at + step < v4Starts.length && v4Starts[at + step] <= address) {
@@ -129,17 +152,26 @@ final class AddressIndex {
     return v4Rows[at];
   }
 
-  private int rowOfV6(long addressHigh, long addressLow) {
-    long high = addressHigh ^ Long.MIN_VALUE;
-    long low = addressLow ^ Long.MIN_VALUE;
-    int at = 0;
+  /** All searches go in step, on 63 bits so that a subtraction can stand in for a branch. */
+  private void searchV6(long[] highs, long[] lows, int[] listed, int count, int[] numbers) {
     for (int span = v6Highs.length; span > 1; span -= span / 2) {
-      int middle = at + span / 2;
-      at = v6Highs[middle] <= high ? middle : at;
+      int half = span / 2;
+      for (int i = 0; i < count; i++) {
+        int row = listed[i];
+        int at = numbers[row];
+        long beyond = ((highs[row] ^ Long.MIN_VALUE) >> 1) - (v6Highs[at + half] >> 1) >> 63;
+        numbers[row] = at + (half & ~(int) beyond);
+      }
     }
-    while (v6Highs[at] == high && v6Lows[at] > low) {
-      at--;
+    for (int i = 0; i < count; i++) {
+      int row = listed[i];
+      long high = highs[row] ^ Long.MIN_VALUE;
+      long low = lows[row] ^ Long.MIN_VALUE;
+      int at = numbers[row];
+      while (v6Highs[at] > high || (v6Highs[at] == high && v6Lows[at] > low)) {
+        at--;
+      }
+      numbers[row] = v6Rows[at];
     }
-    return v6Rows[at];
   }
 }

@@ -1,135 +1,128 @@
 package org.highwater.agent.classify;
 
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Filter;
 
 /**
- * Finds every filter that each record of a batch matches.
+ * Sorts records into <em>classes</em>: sets of filters that match together. A record is in at most
+ * one class of each {@link Group}, so however many filters it matches, it is dealt with a few
+ * times. The standard mix has three groups: sources, destinations and services.
  *
- * <p>Each field's values fall into classes, and a class has a row with one bit for each filter that
- * it satisfies; a record matches the AND of its six rows (Lakshman and Stiliadis). The work goes a
- * word of 64 filters at a time, down the whole batch, and reads only the fields that those filters
- * constrain. No branch depends on what matched. Immutable.
+ * <p>The work goes a field at a time down the whole batch, and no branch depends on what matched.
+ * Immutable.
  */
 public final class Classifier {
-  private static final int FIELDS = 6;
+  private static final int PROTOCOL = 0;
+  private static final int SRC_PORT = 1;
+  private static final int DST_PORT = 2;
+  private static final int SRC = 3;
+  private static final int DST = 4;
+  private static final int FIELDS = 5;
 
-  /** Receives matches, at most a batch's worth at a time, each as {@code filter << 8 | row}. */
+  /** Classes take counters, so there are at most so many more than five for every four filters. */
+  private static final int SPARE_CLASSES = 192;
+
+  /** Receives matches, at most a batch's worth at a time, each as {@code class << 8 | row}. */
   public interface Sink {
     void matched(int[] hits, int count);
   }
 
   /** Working space for one caller. It holds nothing between calls. */
   public static final class Scratch {
-    private final int[][] rowsOfField = new int[FIELDS][RecordBatch.CAPACITY];
-    private final long[] bits = new long[RecordBatch.CAPACITY];
-    private final int[] rows = new int[RecordBatch.CAPACITY + 1];
+    private final int[][] numbersOfField = new int[FIELDS][RecordBatch.CAPACITY];
+    private final int[] states = new int[RecordBatch.CAPACITY];
     private final int[] hits = new int[RecordBatch.CAPACITY];
   }
 
-  private final AddressIndex src;
-  private final AddressIndex dst;
-  private final ValueIndex srcPort;
-  private final ValueIndex dstPort;
-  private final ValueIndex proto;
-  private final ValueIndex flags;
-  private final long[] table;
+  /** Null for a field that no filter constrains. */
+  private final FieldIndex[] indexes = new FieldIndex[FIELDS];
 
-  /** For each word, the fields that some filter in it constrains; at least one. */
-  private final int[][] fieldsOfWord;
+  private final List<Group> groups = new ArrayList<>();
+  private final List<int[]> filtersOfClass = new ArrayList<>();
+  private int spareClasses;
 
-  /** Filters that constrain the same fields should be neighbours in the list. */
   public Classifier(List<Filter> filters) {
-    RowTable rows = new RowTable(filters.size());
-    src = new AddressIndex(filters.stream().map(Filter::srcIp).toList(), rows);
-    dst = new AddressIndex(filters.stream().map(Filter::dstIp).toList(), rows);
-    srcPort = ValueIndex.ofRanges(filters.stream().map(Filter::srcPort).toList(), 1 << 16, rows);
-    dstPort = ValueIndex.ofRanges(filters.stream().map(Filter::dstPort).toList(), 1 << 16, rows);
-    proto = ValueIndex.ofRanges(filters.stream().map(Filter::proto).toList(), 1 << 8, rows);
-    flags = ValueIndex.ofFlags(filters, rows);
-    table = rows.build();
-    int[] used = new int[rows.words()];
+    spareClasses = SPARE_CLASSES + filters.size() / 4;
+    // Addresses are independent of each other and of services, so their classes would multiply.
+    Map<Integer, List<Integer>> kinds = new TreeMap<>();
     for (int filter = 0; filter < filters.size(); filter++) {
-      used[filter / Long.SIZE] |= constrainedFields(filters.get(filter));
+      int fields = constrainedFields(filters.get(filter));
+      int kind = fields >>> SRC << 1 | (fields % (1 << SRC) == 0 ? 0 : 1);
+      kinds.computeIfAbsent(kind, unused -> new ArrayList<>()).add(filter);
     }
-    fieldsOfWord = new int[used.length][];
-    Arrays.setAll(
-        fieldsOfWord,
-        word -> BitSet.valueOf(new long[] {Math.max(1, used[word])}).stream().toArray());
+    kinds.values().forEach(members -> group(members, filters));
   }
 
-  /** A bit for each field, in the order of {@link #lookUp}. */
-  public static int constrainedFields(Filter filter) {
-    return (filter.srcPort().isEmpty() ? 0 : 1)
-        | (filter.dstPort().isEmpty() ? 0 : 2)
-        | (filter.proto().isEmpty() ? 0 : 4)
-        | (filter.flagMask() == 0 && filter.flagValue() == 0 ? 0 : 8)
-        | (filter.srcIp().isEmpty() ? 0 : 16)
-        | (filter.dstIp().isEmpty() ? 0 : 32);
+  /** A bit for each field; at least one. */
+  private static int constrainedFields(Filter filter) {
+    boolean flags = filter.flagMask() != 0 || filter.flagValue() != 0;
+    int fields =
+        (filter.proto().isEmpty() && !flags ? 0 : 1 << PROTOCOL)
+            | (filter.srcPort().isEmpty() ? 0 : 1 << SRC_PORT)
+            | (filter.dstPort().isEmpty() ? 0 : 1 << DST_PORT)
+            | (filter.srcIp().isEmpty() ? 0 : 1 << SRC)
+            | (filter.dstIp().isEmpty() ? 0 : 1 << DST);
+    return fields == 0 ? 1 << PROTOCOL : fields;
+  }
+
+  /** Makes one group of the members if that is small enough, or else tries each half. */
+  private void group(List<Integer> members, List<Filter> filters) {
+    BitSet set = new BitSet();
+    members.forEach(set::set);
+    int used = set.stream().map(i -> constrainedFields(filters.get(i))).reduce(0, (a, b) -> a | b);
+    int[] fields = IntStream.range(0, FIELDS).filter(field -> (used >> field & 1) != 0).toArray();
+    for (int field : fields) {
+      indexes[field] = indexes[field] == null ? index(field, filters) : indexes[field];
+    }
+    Group group = Group.of(set, fields, indexes, classes(), members.size() + spareClasses);
+    if (group == null) {
+      group(members.subList(0, members.size() / 2), filters);
+      group(members.subList(members.size() / 2, members.size()), filters);
+      return;
+    }
+    groups.add(group);
+    spareClasses -= group.classes() - members.size();
+    IntStream.range(0, group.classes()).mapToObj(group::filtersOf).forEach(filtersOfClass::add);
+  }
+
+  private static FieldIndex index(int field, List<Filter> filters) {
+    return switch (field) {
+      case PROTOCOL -> new ProtocolIndex(filters);
+      case SRC_PORT ->
+          new PortIndex(filters.stream().map(Filter::srcPort).toList(), Header.SRC_PORT_SHIFT);
+      case DST_PORT ->
+          new PortIndex(filters.stream().map(Filter::dstPort).toList(), Header.DST_PORT_SHIFT);
+      case SRC -> new AddressIndex(filters.stream().map(Filter::srcIp).toList(), true);
+      default -> new AddressIndex(filters.stream().map(Filter::dstIp).toList(), false);
+    };
+  }
+
+  public int classes() {
+    return filtersOfClass.size();
+  }
+
+  /** The filters' places in the list that it was made from. */
+  public IntStream filtersOf(int someClass) {
+    return IntStream.of(filtersOfClass.get(someClass));
   }
 
   public void classify(RecordBatch batch, int from, int to, Scratch scratch, Sink sink) {
-    if (fieldsOfWord.length > 0) {
-      lookUp(batch, from, to, scratch);
-    }
-    for (int word = 0; word < fieldsOfWord.length; word++) {
-      Arrays.fill(scratch.bits, from, to, -1L);
-      for (int field : fieldsOfWord[word]) {
-        and(scratch.rowsOfField[field], word, scratch.bits, from, to);
-      }
-      for (int left = withBits(scratch, from, to); left > 0; ) {
-        int count = left;
-        left = takeLowestBits(scratch, word, count);
-        sink.matched(scratch.hits, count);
+    for (int field = 0; field < FIELDS; field++) {
+      if (indexes[field] != null) {
+        indexes[field].lookUp(batch, from, to, scratch.numbersOfField[field], scratch.hits);
       }
     }
-  }
-
-  private void lookUp(RecordBatch batch, int from, int to, Scratch scratch) {
-    int[][] of = scratch.rowsOfField;
-    srcPort.lookUp(batch.header, Header.SRC_PORT_SHIFT, from, to, of[0]);
-    dstPort.lookUp(batch.header, Header.DST_PORT_SHIFT, from, to, of[1]);
-    proto.lookUp(batch.header, Header.PROTO_SHIFT, from, to, of[2]);
-    flags.lookUp(batch.header, Header.FLAGS_SHIFT, from, to, of[3]);
-    src.lookUp(batch.header, batch.srcHigh, batch.srcLow, from, to, of[4], scratch.rows);
-    dst.lookUp(batch.header, batch.dstHigh, batch.dstLow, from, to, of[5], scratch.rows);
-  }
-
-  private void and(int[] rowOfRecord, int word, long[] bits, int from, int to) {
-    for (int row = from; row < to; row++) {
-      bits[row] &= table[rowOfRecord[row] + word];
+    for (int i = 0; i < groups.size(); i++) {
+      int count =
+          groups.get(i).classify(scratch.numbersOfField, from, to, scratch.states, scratch.hits);
+      sink.matched(scratch.hits, count);
     }
-  }
-
-  private static int withBits(Scratch scratch, int from, int to) {
-    int count = 0;
-    for (int row = from; row < to; row++) {
-      scratch.rows[count] = row;
-      count += isNotZero(scratch.bits[row]);
-    }
-    return count;
-  }
-
-  /** Makes a hit of each listed row's lowest bit, and returns how many rows have more. */
-  private static int takeLowestBits(Scratch scratch, int word, int count) {
-    int left = 0;
-    for (int i = 0; i < count; i++) {
-      int row = scratch.rows[i];
-      long bits = scratch.bits[row];
-      scratch.hits[i] = word * Long.SIZE + Long.numberOfTrailingZeros(bits) << 8 | row;
-      bits &= bits - 1;
-      scratch.bits[row] = bits;
-      scratch.rows[left] = row;
-      left += isNotZero(bits);
-    }
-    return left;
-  }
-
-  private static int isNotZero(long bits) {
-    return (int) ((bits | -bits) >>> 63);
   }
 }

@@ -1,2 +1,2 @@
-/** Finds the filters that each record matches. */
+/** Sorts records into classes, by the filters that they match. */
 package org.highwater.agent.classify;

@@ -23,7 +23,8 @@ final class CounterBudget {
             + sampleCounters
             // A sweep marks, with a bit each, the sums that it reports early.
             + program.sums.length / Long.SIZE
-            + Budgets.COUNTERS_PER_FILTER * program.filters
+            // A class has three totals, and a byte for each of its two least gates.
+            + (13 * program.classes + 3) / 4
             + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);
     filters = 0;
     entries = 0;

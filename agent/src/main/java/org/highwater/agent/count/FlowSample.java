@@ -19,15 +19,16 @@ final class FlowSample {
 
   private static final int SKETCH_COUNTERS = (1 << PRECISION) / Long.BYTES;
 
-  /** With this many pairs, the sketches do as well on one pair in {@link #THINNING}. */
-  private static final int MANY_PAIRS = 200_000;
+  /** The sketches see only some of the pairs: at least so many, if the traffic stays as it was. */
+  private static final int ENOUGH_PAIRS = 6_000;
 
-  private static final int THINNING = 16;
+  private static final int MOST_THINNING = 32;
   private static final int WORDS = CensusCodec.FLOW_WORDS;
 
   private final SplittableRandom random;
   private final UltraLogLog flows = UltraLogLog.create(PRECISION);
   private final UltraLogLog pairs = UltraLogLog.create(PRECISION);
+  private final byte[] rows = new byte[RecordBatch.CAPACITY];
   private long seedA;
   private long seedB;
   private long thinMask;
@@ -42,7 +43,7 @@ final class FlowSample {
   }
 
   void open(int capacity) {
-    thinMask = estimate(pairs) >= MANY_PAIRS ? THINNING - 1 : 0;
+    thinMask = Long.highestOneBit(Math.min(MOST_THINNING, estimate(pairs) / ENOUGH_PAIRS) | 1) - 1;
     flows.reset();
     pairs.reset();
     seedA = random.nextLong();
@@ -58,17 +59,22 @@ final class FlowSample {
   }
 
   void offer(RecordBatch batch, int from, int to) {
+    int count = 0;
     for (int row = from; row < to; row++) {
-      long src = batch.srcLow[row] + batch.srcHigh[row] * seedB;
-      long dst = batch.dstLow[row] + batch.dstHigh[row] * seedA;
-      long pair = Hashing.mix(src ^ seedA, dst ^ seedB);
-      if ((pair & thinMask) == 0) {
-        take(pair, batch, row);
-      }
+      long src = batch.srcLow[row] + batch.srcHigh[row];
+      long dst = batch.dstLow[row] + batch.dstHigh[row];
+      rows[count] = (byte) row;
+      count += (int) ((Hashing.fold(src ^ seedB, dst ^ seedA) >>> 32 & thinMask) - 1 >>> 63);
+    }
+    for (int i = 0; i < count; i++) {
+      take(batch, rows[i] & 0xff);
     }
   }
 
-  private void take(long pair, RecordBatch batch, int row) {
+  private void take(RecordBatch batch, int row) {
+    long src = batch.srcLow[row] + batch.srcHigh[row] * seedB;
+    long dst = batch.dstLow[row] + batch.dstHigh[row] * seedA;
+    long pair = Hashing.mix(src ^ seedA, dst ^ seedB);
     long flow = Hashing.mix(pair ^ seedB, batch.header[row] ^ seedA);
     pairs.add(pair);
     flows.add(flow);

@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import org.highwater.agent.plan.Program;
-import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.wire.codec.LogScale;
 
@@ -22,7 +21,9 @@ final class Gate {
 
   private static final int WEIGHT_BITS = (1 << SLOT_SHIFT) - 1;
   private static final int ROWS = RecordBatch.CAPACITY;
-  private static final long CLOSED = 1L << 62;
+
+  /** A gate that nothing reaches. */
+  private static final long CLOSED = LogScale.value(LogScale.MAX_CODE);
 
   /** Receives the items that passed. */
   interface Sink {
@@ -47,8 +48,11 @@ final class Gate {
   private Program program;
   private long[] gates;
 
-  /** The least gate of each list in {@link Program#sumsOfFilter}. */
-  private long[] leastGates;
+  /** The {@link LogScale} code of the least gate of each list in {@link Program#sumsOfClass}. */
+  private byte[] leastCodes;
+
+  /** By unit: the slots without a filter, from the lowest gate up. */
+  private final int[][] unfiltered = new int[2][];
 
   Gate(SplittableRandom random, Sink sink) {
     this.random = random;
@@ -58,21 +62,40 @@ final class Gate {
   void open(Program next) {
     program = next;
     gates = new long[next.sums.length];
-    leastGates = new long[next.sumsOfFilter.length];
+    leastCodes = new byte[next.sumsOfClass.length];
+    Arrays.setAll(unfiltered, unit -> next.sumsOfClass[2 * (next.classes - 1) + unit].clone());
     raise(slot -> 0);
   }
 
   /** Gates only ever rise, in steps that a summary can state exactly. */
   void raise(IntToDoubleFunction allowed) {
-    Arrays.fill(leastGates, CLOSED);
     for (int slot = 0; slot < gates.length; slot++) {
       double gate = allowed.applyAsDouble(slot);
       if (gate > 1.19 * gates[slot]) {
         gates[slot] = LogScale.value(LogScale.floor((long) Math.min(gate, 0x1p50)));
       }
-      SumSlot sum = program.sums[slot];
-      int list = 2 * sum.filter() + (sum.countsBytes() ? 0 : 1);
-      leastGates[list] = Math.min(leastGates[list], gates[slot]);
+    }
+    for (int list = 0; list < leastCodes.length; list++) {
+      long least = CLOSED;
+      for (int slot : program.sumsOfClass[list]) {
+        least = Math.min(least, gates[slot]);
+      }
+      leastCodes[list] = (byte) LogScale.floor(least);
+    }
+    for (int[] slots : unfiltered) {
+      sortByGate(slots);
+    }
+  }
+
+  /** By insertion, as the order seldom changes. */
+  private void sortByGate(int[] slots) {
+    for (int sorted = 1; sorted < slots.length; sorted++) {
+      int slot = slots[sorted];
+      int at = sorted;
+      for (; at > 0 && gates[slots[at - 1]] > gates[slot]; at--) {
+        slots[at] = slots[at - 1];
+      }
+      slots[at] = slot;
     }
   }
 
@@ -91,7 +114,7 @@ final class Gate {
     return (item & WEIGHT_BITS) >>> 1;
   }
 
-  /** Draws each record's luck, and offers it to the measurements that have no filter. */
+  /** Draws each record's luck. */
   void begin(RecordBatch batch, int from, int to) {
     for (int row = from; row < to; row++) {
       double stretch = 0x1p53 / ((random.nextLong() >>> 11) + 1);
@@ -100,31 +123,43 @@ final class Gate {
       reach[2 * row] = Math.min((long) (batch.bytes[row] * stretch), CLOSED / 2) + 1;
       reach[2 * row + 1] = Math.min((long) (batch.packets[row] * stretch), CLOSED / 2) + 1;
     }
+  }
+
+  /** Offers records to the measurements without a filter: to each, those that passed the last. */
+  void offerAll(int from, int to) {
     for (int unit = 0; unit < 2; unit++) {
-      int list = 2 * program.unfiltered + unit;
+      long least = least(leastCodes.length - 2 + unit);
       int count = 0;
       for (int at = 2 * from + unit; at < 2 * to; at += 2) {
         candidates[count] = at;
-        count += below(leastGates[list], reach[at]);
+        count += below(least, reach[at]);
       }
-      for (int slot : program.sumsOfFilter[list]) {
-        passAll(slot, count);
+      for (int i = 0; i < unfiltered[unit].length && count > 0; i++) {
+        count = narrow(unfiltered[unit][i], count);
       }
     }
   }
 
-  private void passAll(int slot, int count) {
+  private int narrow(int slot, int count) {
     makeRoom(count);
     long gate = gates[slot];
-    int end = passedCount;
+    int start = passedCount;
+    int left = 0;
     for (int i = 0; i < count; i++) {
-      passed[end] = slot << SLOT_SHIFT | candidates[i];
-      end += below(gate, reach[candidates[i]]);
+      int at = candidates[i];
+      passed[start + left] = slot << SLOT_SHIFT | at;
+      candidates[left] = at;
+      left += below(gate, reach[at]);
     }
-    passedCount = end;
+    passedCount = start + left;
+    return left;
   }
 
-  /** Offers records to the measurements of the filters that they matched. */
+  private long least(int list) {
+    return LogScale.value(leastCodes[list] & 0xff);
+  }
+
+  /** Offers records to the measurements of their classes. */
   void offer(int[] hits, int count) {
     if (candidateCount + 2 * count >= candidates.length) {
       walkCandidates();
@@ -135,9 +170,9 @@ final class Gate {
       int list = 2 * (hits[i] >>> 8);
       int at = 2 * (hits[i] & 0xff);
       candidates[end] = starts[list] << SLOT_SHIFT | at;
-      end += below(leastGates[list], reach[at]);
+      end += below(least(list), reach[at]);
       candidates[end] = starts[list + 1] << SLOT_SHIFT | at + 1;
-      end += below(leastGates[list + 1], reach[at + 1]);
+      end += below(least(list + 1), reach[at + 1]);
     }
     candidateCount = end;
   }

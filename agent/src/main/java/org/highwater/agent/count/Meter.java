@@ -93,7 +93,7 @@ public final class Meter {
         next,
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairBatch.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
-    totals.open(next.filters);
+    totals.open(next);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
     pairs.open(next, previousPairs, epochSecret, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums);

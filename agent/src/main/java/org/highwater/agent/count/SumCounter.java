@@ -102,6 +102,7 @@ final class SumCounter {
   void begin(RecordBatch next, int from, int to) {
     batch = next;
     gate.begin(next, from, to);
+    gate.offerAll(from, to);
   }
 
   private void count(int[] items, int count) {

@@ -1,45 +1,56 @@
 package org.highwater.agent.count;
 
+import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.flow.RecordBatch;
 
-/** Exact traffic so far in the epoch: the switch's whole, and what passed each filter. */
+/**
+ * Exact traffic so far in the epoch: the switch's whole, and each class's. What passed a filter is
+ * added up from its classes when somebody asks.
+ */
 final class Totals {
+  private static final int BYTES = 0;
+  private static final int PACKETS = 1;
+  private static final int RECORDS = 2;
   private static final int STRIDE = 3;
 
   long records;
   long packets;
   long bytes;
-  private long[] matched = {};
+  private int[][] classesOfFilter;
+  private long[] ofClass = {};
 
-  void open(int filters) {
+  void open(Program program) {
     records = 0;
     packets = 0;
     bytes = 0;
-    matched = new long[STRIDE * filters];
+    classesOfFilter = program.classesOfFilter;
+    ofClass = new long[STRIDE * program.classes];
   }
 
-  /** Adds records to the whole, and to the filter that passes everything, which is the last. */
+  /** Adds records to the whole, and to the class of all records, which is the last. */
   void addAll(int count, long allBytes, long allPackets) {
     records += count;
     bytes += allBytes;
     packets += allPackets;
-    matched[matched.length - STRIDE] = bytes;
-    matched[matched.length - STRIDE + 1] = packets;
-    matched[matched.length - STRIDE + 2] = records;
+    ofClass[ofClass.length - STRIDE + BYTES] = bytes;
+    ofClass[ofClass.length - STRIDE + PACKETS] = packets;
+    ofClass[ofClass.length - STRIDE + RECORDS] = records;
   }
 
   void add(RecordBatch batch, int[] hits, int count) {
+    long[] all = ofClass;
     for (int i = 0; i < count; i++) {
       int at = STRIDE * (hits[i] >>> 8);
-      matched[at] += batch.bytes[hits[i] & 0xff];
-      matched[at + 1] += batch.packets[hits[i] & 0xff];
-      matched[at + 2]++;
+      int row = hits[i] & 0xff;
+      all[at + BYTES] += batch.bytes[row];
+      all[at + PACKETS] += batch.packets[row];
+      all[at + RECORDS]++;
     }
   }
 
   long matched(SumSlot slot) {
-    return matched[STRIDE * slot.filter() + (slot.countsBytes() ? 0 : 1)];
+    return ofFilter(slot.filter(), slot.countsBytes() ? BYTES : PACKETS);
   }
 
   long whole(SumSlot slot) {
@@ -47,6 +58,14 @@ final class Totals {
   }
 
   long matchedRecords(int filter) {
-    return matched[STRIDE * filter + 2];
+    return ofFilter(filter, RECORDS);
+  }
+
+  private long ofFilter(int filter, int what) {
+    long sum = 0;
+    for (int someClass : classesOfFilter[filter]) {
+      sum += ofClass[STRIDE * someClass + what];
+    }
+    return sum;
   }
 }

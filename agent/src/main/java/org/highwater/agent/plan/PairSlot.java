@@ -10,4 +10,10 @@ import org.highwater.wire.frame.KeyLayout;
  * @param level the sampling level that its strictest query needs
  */
 public record PairSlot(
-    long id, int filter, KeyLayout key, KeyLayout pair, PairSampling sampling, int level) {}
+    long id, int filter, KeyLayout key, KeyLayout pair, PairSampling sampling, int level) {
+
+  /** The cut of a level, on the top 62 bits of a hash. */
+  public long cut(int atLevel) {
+    return sampling.cut(atLevel) << 62 - sampling.couponBits();
+  }
+}

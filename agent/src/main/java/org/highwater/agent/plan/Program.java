@@ -2,11 +2,11 @@ package org.highwater.agent.plan;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import org.highwater.agent.classify.Classifier;
 import org.highwater.core.bound.PairSampling;
@@ -34,15 +34,19 @@ public final class Program {
   public final SumSlot[] sums;
   public final PairSlot[] pairs;
 
-  /** For filter {@code f}: the slots that count its bytes at {@code 2f}, its packets at 2f + 1. */
-  public final int[][] sumsOfFilter;
+  /** The classifier's classes, and last that of all records. */
+  public final int classes;
 
-  public final int[][] pairsOfFilter;
+  public final int[][] classesOfFilter;
+
+  /** For class {@code c}: the slots that count its bytes at {@code 2c}, its packets at 2c + 1. */
+  public final int[][] sumsOfClass;
 
   /** The same lists, flat. */
   public final SlotLists sumLists;
 
   public final SlotLists pairLists;
+  public final PairShapes shapes;
 
   /** The sums' ids, then the distinct counts'. */
   private final long[] ids;
@@ -56,7 +60,6 @@ public final class Program {
             .map(planned -> planned.query().filter())
             .filter(filter -> !filter.equals(Filter.ALL))
             .distinct()
-            .sorted(Comparator.comparingInt(Classifier::constrainedFields))
             .toList();
     Map<Filter, Integer> indexOf = new HashMap<>();
     distinctFilters.forEach(filter -> indexOf.put(filter, indexOf.size()));
@@ -71,8 +74,8 @@ public final class Program {
     }
     List<SumSlot> sumSlots = new ArrayList<>();
     List<PairSlot> pairSlots = new ArrayList<>();
-    sumsOfFilter = new int[2 * filters][0];
-    pairsOfFilter = new int[filters][0];
+    int[][] sumsOfFilter = new int[2 * filters][0];
+    int[][] pairsOfFilter = new int[filters][0];
     for (List<PlannedQuery> sharing : served.values()) {
       Measurement measurement = sharing.get(0).measurement();
       int filter = indexOf.get(measurement.filter());
@@ -86,10 +89,24 @@ public final class Program {
         sumSlots.add(slot);
       }
     }
-    sumLists = SlotLists.of(sumsOfFilter);
-    pairLists = SlotLists.of(pairsOfFilter);
     sums = sumSlots.toArray(SumSlot[]::new);
     pairs = pairSlots.toArray(PairSlot[]::new);
+    classes = classifier.classes() + 1;
+    classesOfFilter = new int[filters][0];
+    sumsOfClass = new int[2 * classes][];
+    int[][] pairsOfClass = new int[classes][];
+    for (int at = 0; at < classes; at++) {
+      int[] own = at + 1 < classes ? classifier.filtersOf(at).toArray() : new int[] {unfiltered};
+      for (int filter : own) {
+        append(classesOfFilter, filter, at);
+      }
+      sumsOfClass[2 * at] = join(own, filter -> sumsOfFilter[2 * filter]);
+      sumsOfClass[2 * at + 1] = join(own, filter -> sumsOfFilter[2 * filter + 1]);
+      pairsOfClass[at] = join(own, filter -> pairsOfFilter[filter]);
+    }
+    sumLists = SlotLists.of(sumsOfClass);
+    pairLists = SlotLists.of(pairsOfClass);
+    shapes = new PairShapes(pairs, pairsOfFilter[unfiltered], pairsOfClass);
     ids = new long[sums.length + pairs.length];
     Arrays.setAll(ids, i -> i < sums.length ? sums[i].id() : pairs[i - sums.length].id());
   }
@@ -127,6 +144,10 @@ public final class Program {
         new KeyLayout(both),
         PairSampling.of(measurement.exactPairs()),
         level);
+  }
+
+  private static int[] join(int[] filters, IntFunction<int[]> slotsOf) {
+    return Arrays.stream(filters).flatMap(filter -> Arrays.stream(slotsOf.apply(filter))).toArray();
   }
 
   private static void append(int[][] lists, int list, int value) {

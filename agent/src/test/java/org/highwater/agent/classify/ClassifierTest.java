@@ -77,6 +77,7 @@ class ClassifierTest {
     for (int count : new int[] {0, 1, 64, 65, 400, 4_200}) {
       List<Filter> filters = Stream.generate(this::filter).limit(count).toList();
       Classifier classifier = new Classifier(filters);
+      assertThat(classifier.classes()).isLessThanOrEqualTo(192 + count * 5 / 4);
       Classifier.Scratch scratch = new Classifier.Scratch();
       for (int trial = 0; trial < 2_000; trial++) {
         boolean v6 = random.nextBoolean();
@@ -88,7 +89,7 @@ class ClassifierTest {
         batch.add(0, word() & high, word() & low, word() & high, word() & low, header, 1, 1);
 
         BitSet found = new BitSet();
-        classifier.classify(batch, 0, 1, scratch, (hits, size) -> found.flip(hits[0] >>> 8));
+        classifier.classify(batch, 0, 1, scratch, (hits, size) -> IntStream.of(hits).limit(size).flatMap(hit -> classifier.filtersOf(hit >>> 8)).forEach(found::flip));
         int[] actual = found.stream().toArray();
         assertThat(actual)
             .isEqualTo(

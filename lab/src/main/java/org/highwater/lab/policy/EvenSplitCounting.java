@@ -71,7 +71,7 @@ final class EvenSplitCounting implements Counting {
       records++;
       packets += batch.packets[row];
       bytes += batch.bytes[row];
-      take(batch, program.unfiltered, row);
+      take(batch, program.classes - 1, row);
     }
     program.classifier.classify(
         batch, from, to, scratch, (hits, count) -> take(batch, hits, count));
@@ -83,11 +83,11 @@ final class EvenSplitCounting implements Counting {
     }
   }
 
-  private void take(RecordBatch batch, int filter, int row) {
-    for (int slot : program.sumsOfFilter[2 * filter]) {
+  private void take(RecordBatch batch, int someClass, int row) {
+    for (int slot : program.sumsOfClass[2 * someClass]) {
       count(slot, batch, row, batch.bytes[row]);
     }
-    for (int slot : program.sumsOfFilter[2 * filter + 1]) {
+    for (int slot : program.sumsOfClass[2 * someClass + 1]) {
       count(slot, batch, row, batch.packets[row]);
     }
   }

@@ -1,0 +1,121 @@
+package org.highwater.agent.classify;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Filters that are decided together, by a chain of tables with one for each field that they
+ * constrain. A record's state after each is the set of filters that it still satisfies (Gupta and
+ * McKeown's recursive flow classification), and the last state is its class.
+ */
+final class Group {
+  /** Bounds a table, and with it the time that a plan takes to compile. */
+  private static final int MOST_CELLS = 1 << 16;
+
+  private static final int CELLS_A_FILTER = 256;
+
+  /** Bounds how often a filter's measurements are listed. */
+  private static final int MOST_CLASSES = 512;
+
+  /**
+   * @param columns by the number of the field's row
+   * @param next by state plus column. A state is where its cells begin in the following table
+   */
+  private record Step(int field, char[] columns, char[] next, int width) {}
+
+  private final Step[] steps;
+
+  /** The filters of each last state. The first has none. */
+  private final Rows classes;
+
+  private final int firstClass;
+
+  private Group(Step[] steps, Rows classes, int firstClass) {
+    this.steps = steps;
+    this.classes = classes;
+    this.firstClass = firstClass;
+  }
+
+  /**
+   * Null if the filters cross each other too much, which a single one never does.
+   *
+   * @param fields at least one, and all that the filters constrain
+   */
+  static Group of(
+      BitSet filters, int[] fields, FieldIndex[] indexes, int firstClass, int mostClasses) {
+    List<Step> steps = new ArrayList<>();
+    Rows states = new Rows();
+    states.numberOf(filters);
+    BitSet both = new BitSet();
+    for (int field : fields) {
+      Rows all = indexes[field].rows();
+      Rows own = new Rows();
+      char[] columns = new char[all.size()];
+      for (int row = 0; row < columns.length; row++) {
+        columns[row] = (char) own.numberOf(and(all.get(row), filters, both));
+      }
+      long cells = (long) states.size() * own.size();
+      if (cells >= Math.min(MOST_CELLS, CELLS_A_FILTER * filters.cardinality())) {
+        return null;
+      }
+      Rows after = new Rows();
+      after.numberOf(new BitSet());
+      char[] next = new char[(int) cells];
+      for (int cell = 0; cell < cells; cell++) {
+        BitSet state = states.get(cell / own.size());
+        next[cell] = (char) after.numberOf(and(state, own.get(cell % own.size()), both));
+      }
+      steps.add(new Step(field, columns, next, own.size()));
+      states = after;
+    }
+    for (int step = 0; step + 1 < steps.size(); step++) {
+      char[] next = steps.get(step).next;
+      for (int cell = 0; cell < next.length; cell++) {
+        next[cell] = (char) (next[cell] * steps.get(step + 1).width);
+      }
+    }
+    boolean fits = states.size() - 1 <= Math.min(MOST_CLASSES, mostClasses);
+    return fits ? new Group(steps.toArray(Step[]::new), states, firstClass) : null;
+  }
+
+  private static BitSet and(BitSet a, BitSet b, BitSet into) {
+    into.clear();
+    into.or(a);
+    into.and(b);
+    return into;
+  }
+
+  int classes() {
+    return classes.size() - 1;
+  }
+
+  /** Of its own classes, counted from 0. */
+  int[] filtersOf(int ownClass) {
+    return classes.get(ownClass + 1).stream().toArray();
+  }
+
+  /** Lists the records that match any of its filters, and returns how many they are. */
+  int classify(int[][] numbersOfField, int from, int to, int[] states, int[] hits) {
+    Arrays.fill(states, from, to, 0);
+    for (int step = 0; step + 1 < steps.length; step++) {
+      advance(steps[step], numbersOfField[steps[step].field], from, to, states);
+    }
+    Step last = steps[steps.length - 1];
+    int[] numbers = numbersOfField[last.field];
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      int state = last.next[states[row] + last.columns[numbers[row]]];
+      hits[count] = firstClass - 1 + state << 8 | row;
+      count += -state >>> 31;
+    }
+    return count;
+  }
+
+  private static void advance(Step step, int[] numbers, int from, int to, int[] states) {
+    for (int row = from; row < to; row++) {
+      states[row] = step.next[states[row] + step.columns[numbers[row]]];
+    }
+  }
+}
