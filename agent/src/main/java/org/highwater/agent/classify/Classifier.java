@@ -13,7 +13,7 @@ import org.highwater.core.query.Filter;
 /**
  * Sorts records into <em>classes</em>: sets of filters that match together. A record is in at most
  * one class of each {@link Group}, so however many filters it matches, it is dealt with a few
- * times. The standard mix has three groups: sources, destinations and services.
+ * times. The standard mix has four groups: one for each address, and two for services.
  *
  * <p>The work goes a field at a time down the whole batch, and no branch depends on what matched.
  * Immutable.
@@ -50,11 +50,11 @@ public final class Classifier {
 
   public Classifier(List<Filter> filters) {
     spareClasses = SPARE_CLASSES + filters.size() / 4;
-    // Addresses are independent of each other and of services, so their classes would multiply.
+    // Filters on different addresses or ports cross each other, so their classes would multiply.
     Map<Integer, List<Integer>> kinds = new TreeMap<>();
     for (int filter = 0; filter < filters.size(); filter++) {
       int fields = constrainedFields(filters.get(filter));
-      int kind = fields >>> SRC << 1 | (fields % (1 << SRC) == 0 ? 0 : 1);
+      int kind = fields >>> DST_PORT << 1 | (fields % (1 << SRC) == 0 ? 0 : 1);
       kinds.computeIfAbsent(kind, unused -> new ArrayList<>()).add(filter);
     }
     kinds.values().forEach(members -> group(members, filters));

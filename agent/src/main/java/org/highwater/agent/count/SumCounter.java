@@ -47,6 +47,7 @@ final class SumCounter {
   private final Entitlements counters = new Entitlements();
 
   private SumSlot[] slots = {};
+  private long[] keyMasks;
   private int limit;
   private int needed;
   private int sweeps;
@@ -80,6 +81,7 @@ final class SumCounter {
     counters.open(previousSlot, this::isCoarsened, budget.pool() / 2);
 
     slots = next.sums;
+    keyMasks = next.sumKeyMasks;
     gate.open(next);
     credit.open(slots);
     reports.open(slots);
@@ -111,24 +113,28 @@ final class SumCounter {
         sweep(limit);
       }
       int to = Math.min(count, from + Math.min(SumTable.STAGED, limit - size()));
-      int v4Updates = 0;
-      int v6Updates = 0;
-      for (; from < to; from++) {
-        int item = items[from];
-        int slot = item >>> Gate.SLOT_SHIFT;
-        int row = Gate.rowOf(item);
-        KeyLayout key = slots[slot].key();
-        long header = batch.header[row] & key.headerMask;
-        long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & key.v4Mask;
-        v4.stageV4(v4Updates, SumTable.tag(slot, header), addresses, gate.weightOf(item));
-        v6Items[v6Updates] = item;
-        int isV6 = Header.family(header);
-        v4Updates += 1 - isV6;
-        v6Updates += isV6;
-      }
-      v4.apply(v4Updates, held);
+      int v6Updates = stageV4(items, from, to);
+      v4.apply(to - from - v6Updates, held);
       countV6(v6Updates);
+      from = to;
     }
+  }
+
+  /** Lists the IPv6 items instead, and returns how many they are. */
+  private int stageV4(int[] items, int from, int to) {
+    long[] masks = keyMasks;
+    int v6Updates = 0;
+    for (int i = from; i < to; i++) {
+      int item = items[i];
+      int slot = item >>> Gate.SLOT_SHIFT;
+      int row = Gate.rowOf(item);
+      long header = batch.header[row] & masks[2 * slot];
+      long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
+      v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, gate.weightOf(item));
+      v6Items[v6Updates] = item;
+      v6Updates += Header.family(header);
+    }
+    return v6Updates;
   }
 
   private void countV6(int count) {

@@ -13,8 +13,8 @@ import org.highwater.wire.frame.KeyLayout;
  * {@code tag, address words, count}, where the tag is the masked header and the slot; a separate
  * index finds them, so that a sweep is one pass over memory.
  *
- * <p>Updates are staged, and then applied a probe at a time for the whole list, with no branch on
- * what a probe found. That way the processor has many cache misses in flight and mispredicts none.
+ * <p>Updates are staged, and then applied a step at a time for the whole list. That way the
+ * processor has many cache misses in flight, and only a new key can cost it a mispredicted branch.
  */
 final class SumTable {
   /** The most updates that may be staged. */
@@ -23,8 +23,13 @@ final class SumTable {
   private static final int SLOT_SHIFT = 40;
   private static final int FIRST_CAPACITY = 2 * STAGED;
 
-  /** Cells of the index for each entry that there is room for. */
+  /** Cells of the index for each entry, as long as it is no larger than a part of the cache. */
   private static final int SPARSENESS = 4;
+
+  private static final int MOST_CELLS = 1 << 17;
+
+  /** The tag of the first entry while there is none. */
+  private static final long NO_TAG = -1;
 
   private final int stride;
   private final long seedA;
@@ -39,8 +44,14 @@ final class SumTable {
   /** Staged updates, laid out as entries. */
   private final long[] staged;
 
-  /** For those not applied yet: {@code cell of the index << 8 | number of the update}. */
-  private final int[] probes = new int[STAGED];
+  /** By update: its home cell of the index, and where the entry in that cell begins. */
+  private final int[] homes = new int[STAGED];
+
+  private final int[] found = new int[STAGED];
+
+  /** Keeps the compiler from dropping the reads that only fetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
 
   /**
    * @param addressWords 1 for IPv4, 4 for IPv6
@@ -52,6 +63,7 @@ final class SumTable {
     entries = new long[FIRST_CAPACITY * stride];
     index = new char[SPARSENESS * FIRST_CAPACITY];
     staged = new long[STAGED * stride];
+    entries[0] = NO_TAG;
   }
 
   static long tag(int slot, long maskedHeader) {
@@ -79,20 +91,24 @@ final class SumTable {
    * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
    */
   void apply(int count, int[] held) {
-    if ((size + count + 1) * stride > entries.length) {
+    makeRoom(size + count + 1);
+    for (int update = 0; update < count; update++) {
+      homes[update] = home(staged, update * stride);
+    }
+    fetch(count);
+    int missed = stride == 3 ? addV4(count) : addV6(count);
+    for (int i = 0; i < missed; i++) {
+      insert(found[i], held);
+    }
+  }
+
+  private void makeRoom(int needed) {
+    if (needed * stride > entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
+    }
+    if (needed * SPARSENESS > index.length && index.length < MOST_CELLS) {
       index = new char[2 * index.length];
       reindex();
-    }
-    int before = size;
-    for (int update = 0; update < count; update++) {
-      probes[update] = home(staged, update * stride) << 8 | update;
-    }
-    while (count > 0) {
-      count = stride == 3 ? probeV4(count) : probeV6(count);
-    }
-    for (int entry = before; entry < size; entry++) {
-      held[slot(entry)]++;
     }
   }
 
@@ -106,67 +122,88 @@ final class SumTable {
   }
 
   /**
-   * Each update is written past the last entry, where an empty cell then finds it. Returns how many
-   * met another key, and must try the next cell.
+   * Finds the entry in each update's home cell, or else the first, and touches it. The shorter a
+   * loop, the more of its cache misses the processor has in flight at once.
    */
-  private int probeV4(int count) {
-    long[] all = entries;
+  private void fetch(int count) {
     char[] cells = index;
-    int end = size;
-    int left = 0;
-    for (int i = 0; i < count; i++) {
-      int probe = probes[i];
-      int from = 3 * (probe & 0xff);
-      int cell = probe >>> 8 & cells.length - 1;
-      long tag = staged[from];
-      long addresses = staged[from + 1];
-      all[3 * end] = tag;
-      all[3 * end + 1] = addresses;
-      all[3 * end + 2] = 0;
-      int empty = cells[cell] - 1 >> 31;
-      end -= empty;
-      int found = cells[cell] | end & empty;
-      cells[cell] = (char) found;
-      int at = 3 * found - 3;
-      long difference = all[at] ^ tag | all[at + 1] ^ addresses;
-      long other = (difference | -difference) >> 63;
-      all[at + 2] += staged[from + 2] & ~other;
-      probes[left] = probe + (1 << 8);
-      left -= (int) other;
+    for (int update = 0; update < count; update++) {
+      int entry = cells[homes[update] & cells.length - 1] - 1;
+      found[update] = (entry & ~(entry >> 31)) * stride;
     }
-    size = end;
-    return left;
+    long[] all = entries;
+    long sum = 0;
+    for (int update = 0; update < count; update++) {
+      sum += all[found[update] + 1];
+    }
+    touched = sum;
   }
 
-  private int probeV6(int count) {
+  /** Adds the updates whose key was found, and lists the others in {@link #found}. */
+  private int addV4(int count) {
     long[] all = entries;
-    char[] cells = index;
-    int end = size;
-    int left = 0;
-    for (int i = 0; i < count; i++) {
-      int probe = probes[i];
-      int from = 6 * (probe & 0xff);
-      int cell = probe >>> 8 & cells.length - 1;
-      for (int word = 0; word < 5; word++) {
-        all[6 * end + word] = staged[from + word];
-      }
-      all[6 * end + 5] = 0;
-      int empty = cells[cell] - 1 >> 31;
-      end -= empty;
-      int found = cells[cell] | end & empty;
-      cells[cell] = (char) found;
-      int at = 6 * found - 6;
-      long difference = 0;
-      for (int word = 0; word < 5; word++) {
-        difference |= all[at + word] ^ staged[from + word];
-      }
+    int missed = 0;
+    for (int update = 0; update < count; update++) {
+      int at = found[update];
+      int from = 3 * update;
+      long difference = all[at] ^ staged[from] | all[at + 1] ^ staged[from + 1];
+      long other = (difference | -difference) >> 63;
+      all[at + 2] += staged[from + 2] & ~other;
+      found[missed] = update;
+      missed -= (int) other;
+    }
+    return missed;
+  }
+
+  private int addV6(int count) {
+    long[] all = entries;
+    int missed = 0;
+    for (int update = 0; update < count; update++) {
+      int at = found[update];
+      int from = 6 * update;
+      long difference = difference(at, from);
       long other = (difference | -difference) >> 63;
       all[at + 5] += staged[from + 5] & ~other;
-      probes[left] = probe + (1 << 8);
-      left -= (int) other;
+      found[missed] = update;
+      missed -= (int) other;
     }
-    size = end;
-    return left;
+    return missed;
+  }
+
+  private long difference(int at, int from) {
+    long[] all = entries;
+    long bits = all[at] ^ staged[from] | all[at + 1] ^ staged[from + 1];
+    if (stride != 3) {
+      bits |= all[at + 2] ^ staged[from + 2] | all[at + 3] ^ staged[from + 3];
+      bits |= all[at + 4] ^ staged[from + 4];
+    }
+    return bits;
+  }
+
+  /** Most often the home cell is empty. */
+  private void insert(int update, int[] held) {
+    long[] all = entries;
+    char[] cells = index;
+    int from = update * stride;
+    int cell = homes[update] & cells.length - 1;
+    for (; cells[cell] != 0; cell = cell + 1 & cells.length - 1) {
+      int at = (cells[cell] - 1) * stride;
+      if (difference(at, from) == 0) {
+        all[at + stride - 1] += staged[from + stride - 1];
+        return;
+      }
+    }
+    int at = size * stride;
+    all[at] = staged[from];
+    all[at + 1] = staged[from + 1];
+    all[at + 2] = staged[from + 2];
+    if (stride != 3) {
+      all[at + 3] = staged[from + 3];
+      all[at + 4] = staged[from + 4];
+      all[at + 5] = staged[from + 5];
+    }
+    cells[cell] = (char) ++size;
+    held[(int) (staged[from] >>> SLOT_SHIFT)]++;
   }
 
   int size() {
@@ -234,12 +271,14 @@ final class SumTable {
       kept += stride & (int) (-left >> 63);
     }
     size = kept / stride;
+    all[kept] = NO_TAG;
     Arrays.fill(index, (char) 0);
     reindex();
   }
 
   void clear() {
     size = 0;
+    entries[0] = NO_TAG;
     Arrays.fill(index, (char) 0);
   }
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
 import org.highwater.agent.classify.Classifier;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
@@ -33,6 +34,9 @@ public final class Program {
 
   public final SumSlot[] sums;
   public final PairSlot[] pairs;
+
+  /** For sum {@code s}: its key's mask over a header at {@code 2s}, and for IPv4 at 2s + 1. */
+  public final long[] sumKeyMasks;
 
   /** The classifier's classes, and last that of all records. */
   public final int classes;
@@ -91,6 +95,10 @@ public final class Program {
     }
     sums = sumSlots.toArray(SumSlot[]::new);
     pairs = pairSlots.toArray(PairSlot[]::new);
+    sumKeyMasks =
+        Arrays.stream(sums)
+            .flatMapToLong(sum -> LongStream.of(sum.key().headerMask, sum.key().v4Mask))
+            .toArray();
     classes = classifier.classes() + 1;
     classesOfFilter = new int[filters][0];
     sumsOfClass = new int[2 * classes][];

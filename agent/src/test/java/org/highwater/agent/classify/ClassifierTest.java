@@ -89,7 +89,16 @@ class ClassifierTest {
         batch.add(0, word() & high, word() & low, word() & high, word() & low, header, 1, 1);
 
         BitSet found = new BitSet();
-        classifier.classify(batch, 0, 1, scratch, (hits, size) -> IntStream.of(hits).limit(size).flatMap(hit -> classifier.filtersOf(hit >>> 8)).forEach(found::flip));
+        classifier.classify(
+            batch,
+            0,
+            1,
+            scratch,
+            (hits, size) ->
+                IntStream.of(hits)
+                    .limit(size)
+                    .flatMap(hit -> classifier.filtersOf(hit >>> 8))
+                    .forEach(found::flip));
         int[] actual = found.stream().toArray();
         assertThat(actual)
             .isEqualTo(
