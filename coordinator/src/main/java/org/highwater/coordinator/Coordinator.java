@@ -32,6 +32,7 @@ import org.highwater.coordinator.ledger.Proposals;
 import org.highwater.coordinator.ledger.Upkeep;
 import org.highwater.coordinator.log.LogSettings;
 import org.highwater.coordinator.log.RatisLog;
+import org.highwater.coordinator.monitor.HeapSweeper;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.report.ReportPath;
 import org.highwater.coordinator.store.Store;
@@ -124,6 +125,8 @@ public final class Coordinator implements AutoCloseable {
     owned(ApiServer.start(new Backend(config, ledger, log, clerk, fleet, admission, metrics)));
     owned(Alerter.start(config.name(), ledger, log, this::clusterTimeMs, metrics));
     owned(Monitor.start(ledger, log::recovered, fleet, admission, metrics));
+
+    owned(new HeapSweeper());
 
     Upkeep upkeep = new Upkeep(config, ledger, log, this::clusterTimeMs);
     var repeating =

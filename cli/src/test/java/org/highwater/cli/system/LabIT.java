@@ -90,7 +90,7 @@ class LabIT {
 
   @Test
   void aProcessThatCannotStartGetsOneLineAndLeavesNothing() throws Exception {
-    assertThat(up("--coordinator-jvm=-Xmx1k").endsWith(1)).contains("ended with code 1", ".log");
+    assertThat(up("--coordinator-jvm=-XX:+UseNonsense").endsWith(1)).contains("ended with code 1", ".log");
     assertThat(Shell.processesOf(lab)).isEmpty();
   }
 

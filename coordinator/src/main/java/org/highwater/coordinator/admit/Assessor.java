@@ -3,8 +3,8 @@ package org.highwater.coordinator.admit;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.highwater.coordinator.admit.Fit.Shortage;
 import org.highwater.coordinator.catalog.Catalog;
@@ -14,9 +14,6 @@ import org.highwater.core.query.Query;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
 public final class Assessor {
-  /** An offer leaves some room, so that it still fits after the next epoch's sample. */
-  private static final double OFFERED_PART = 0.9;
-
   private final AdmissionSettings settings;
   private final CostModel model = new CostModel();
   private Reservations reservations;
@@ -40,19 +37,28 @@ public final class Assessor {
     }
   }
 
+  /** Nothing if it does not fit. Quicker than a refusal, which has to search for offers. */
+  public Optional<Verdict.Admitted> admit(Query query, Catalog catalog) {
+    Reservations standing = standing(catalog);
+    Fit fit = new Fit(query, standing, model, limits(catalog));
+    return fit.shortage(1) == null ? Optional.of(admitted(fit, standing)) : Optional.empty();
+  }
+
+  private static Verdict.Admitted admitted(Fit fit, Reservations standing) {
+    Booking booking = new Booking(standing.plan.version(), fit.added.highest(), fit.roomLeft());
+    return new Verdict.Admitted(fit.envelope, booking);
+  }
+
   public Verdict assess(Query query, Catalog catalog) {
     Reservations standing = standing(catalog);
-    Limits limits = limits(catalog);
-    Fit fit = new Fit(query, standing, model, limits);
+    Fit fit = new Fit(query, standing, model, limits(catalog));
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
-      Booking booking = new Booking(standing.plan.version(), fit.added.highest(), fit.roomLeft());
-      return new Verdict.Admitted(fit.envelope, booking);
+      return admitted(fit, standing);
     }
-    Predicate<Query> fits =
-        other -> new Fit(other, standing, model, limits).shortage(OFFERED_PART) == null;
-    OptionalDouble epsilon = Offers.epsilon(query, fits);
-    OptionalDouble threshold = Offers.threshold(query, fits);
+    Offers offers = new Offers(query, fit);
+    OptionalDouble epsilon = offers.epsilon();
+    OptionalDouble threshold = offers.threshold();
     return new Verdict.Refused(
         fit.envelope,
         fit.added.highest(),

@@ -77,6 +77,7 @@ final class CostModel {
    * @param growth how many times the surveyed matching traffic to assume
    * @param wholeGrowth the same for all other traffic
    * @param enrolled how many switches there are, idle ones too
+   * @param places the switches to work it out for
    */
   Load of(
       Query query,
@@ -84,8 +85,9 @@ final class CostModel {
       Matching matching,
       double growth,
       double wholeGrowth,
-      int enrolled) {
-    Load load = new Load(matching.mass.length);
+      int enrolled,
+      int[] places) {
+    Load load = new Load(matching.mass.length, places);
     load.fixedCounters = FIXED_COUNTERS;
     load.planEntries = planEntries(query.filter());
     if (query.measure().isDistinct()) {
@@ -129,7 +131,7 @@ final class CostModel {
     Survey survey = matching.survey;
     double doubt = DOUBT_PART * (1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS));
     Lending lending = allowance.takesLoans() ? survey.lending(wholeGrowth) : Lending.NONE;
-    for (int at = 0; at < matching.mass.length; at++) {
+    for (int at : load.costed) {
       double mass = matching.mass[at] * growth;
       if (mass <= 0) {
         continue;
@@ -168,7 +170,7 @@ final class CostModel {
     double sampled = sampling.probability(level) * growth;
     double reportBytes = matching.keyBytes + sampling.couponBytes(level);
     double countersEach = sampling == PairSampling.EXACT ? 1 : FILTER_BITS_A_PAIR / Long.SIZE;
-    for (int at = 0; at < matching.mass.length; at++) {
+    for (int at : load.costed) {
       double reports = matching.mass[at] * sampled;
       double present = Math.min(1, matching.draws[at] * growth);
       load.counters[at] = reports * countersEach;

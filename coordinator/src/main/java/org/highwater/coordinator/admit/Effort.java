@@ -44,7 +44,7 @@ final class Effort {
     boolean distinct = query.measure().isDistinct();
     double filtering = query.filter().equals(Filter.ALL) ? 0 : TRY_FILTER;
     double gate = distinct ? 1 : finalGate(query, envelope, matching);
-    for (int at = 0; at < matching.mass.length; at++) {
+    for (int at : load.costed) {
       double all = measuredRecords(survey, at);
       double population = distinct ? survey.flows[at] : survey.records[at];
       double records = all * Math.min(1, matching.draws[at] / Math.max(1, population));

@@ -1,7 +1,7 @@
 package org.highwater.coordinator.admit;
 
-import java.util.Arrays;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
 import org.highwater.core.bound.PairSampling;
@@ -43,17 +43,38 @@ final class Fit {
   private final Query query;
   private final Reservations standing;
   private final Limits limits;
-  private final double allRecords;
+  private final Matching matching;
+
+  /** Null if it would have a measurement of its own. */
+  private final Load shared;
+
+  private final CostModel model;
+  private final boolean exactPairs;
 
   Fit(Query query, Reservations standing, CostModel model, Limits limits) {
+    this(query, standing, model, limits, null, standing.survey.places);
+  }
+
+  /**
+   * @param like a fit of the same filter, key and measure, whose look-ups are used again; or null
+   */
+  private Fit(
+      Query query, Reservations standing, CostModel model, Limits limits, Fit like, int[] places) {
     this.query = query;
     this.standing = standing;
+    this.model = model;
     this.limits = limits;
     Survey survey = standing.survey;
-    allRecords = Arrays.stream(survey.records).sum();
     int enrolled = standing.plan.switches();
-    Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
-    Matching matching = standing.matching(measurement);
+    exactPairs = Planner.needsExactPairs(query);
+    if (like != null && like.exactPairs == exactPairs) {
+      matching = like.matching;
+      shared = like.shared;
+    } else {
+      Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
+      matching = standing.matching(measurement);
+      shared = standing.heldBy(measurement);
+    }
     Envelope surveyed = matching.times(survey.growth);
     if (matching.seen) {
       envelope = surveyed;
@@ -62,9 +83,25 @@ final class Fit {
       envelope = blind.busiestSwitch() > surveyed.busiestSwitch() ? blind : surveyed;
     }
     double growth = Math.max(survey.growth, matching.growthWithin(envelope));
-    Load shared = standing.heldBy(measurement);
-    alone = model.of(query, envelope, matching, growth, survey.growth, enrolled);
-    added = alone.copy().share(shared).add(shared, -1);
+    alone = model.of(query, envelope, matching, growth, survey.growth, enrolled, places);
+    added = shared == null ? alone : alone.copy().share(shared).add(shared, -1);
+  }
+
+  /** The same query with another epsilon or threshold. */
+  Fit eased(Query other) {
+    return easedAt(other, standing.survey.places);
+  }
+
+  /** As {@link #eased}, at some switches only. What does not fit there does not fit. */
+  Fit easedAt(Query other, int[] places) {
+    return new Fit(other, standing, model, limits, this, places);
+  }
+
+  /** The switch where each budget is tightest. */
+  IntStream tightestPlaces() {
+    return Budget.COSTED.stream()
+        .filter(budget -> budget.isPerSwitch() && !standing.survey.isIdle())
+        .mapToInt(this::tightestPlace);
   }
 
   /**
@@ -79,23 +116,42 @@ final class Fit {
     }
     double worstRatio = 1;
     for (Budget budget : Budget.COSTED) {
-      for (int place = 0; place < added.places(budget); place++) {
-        double needed = added.at(budget, place);
-        double free = free(budget, place);
-        // Less than one counter, byte or key is rounding, or a shared measurement's nothing.
-        if (needed >= 1 && needed > worstRatio * usable * Math.max(free, 0.5)) {
-          worstRatio = needed / (usable * Math.max(free, 0.5));
-          worst = new Shortage(budget, needed, free, where(budget, place));
-        }
+      int place = tightestPlace(budget);
+      double ratio = strain(budget, place) / usable;
+      if (ratio > worstRatio) {
+        worstRatio = ratio;
+        worst =
+            new Shortage(
+                budget, added.at(budget, place), free(budget, place), where(budget, place));
       }
     }
     return worst == null ? amongOverrunPairs() : described(worst);
   }
 
+  private int tightestPlace(Budget budget) {
+    int worst = 0;
+    double most = -1;
+    for (int place : added.places(budget)) {
+      double strain = strain(budget, place);
+      if (strain > most) {
+        most = strain;
+        worst = place;
+      }
+    }
+    return worst;
+  }
+
+  /** What is needed over what is free. */
+  private double strain(Budget budget, int place) {
+    double needed = added.at(budget, place);
+    // Less than one counter, byte or key is rounding, or a shared measurement's nothing.
+    return needed >= 1 ? needed / Math.max(free(budget, place), 0.5) : 0;
+  }
+
   /** Sharing a measurement is free, but no use while a switch has to coarsen that measurement. */
   private Shortage amongOverrunPairs() {
     double most = standing.survey.growth * limits.of(Budget.UPLINK);
-    for (int place = 0; place < alone.places(Budget.UPLINK); place++) {
+    for (int place : alone.places(Budget.UPLINK)) {
       double needed = alone.at(Budget.UPLINK, place);
       if (query.measure().isDistinct()
           && needed >= 1
@@ -111,7 +167,7 @@ final class Fit {
     long[] room = new long[Budget.COSTED.size()];
     for (Budget budget : Budget.COSTED) {
       double least = Double.POSITIVE_INFINITY;
-      for (int place = 0; place < added.places(budget); place++) {
+      for (int place : added.places(budget)) {
         least = Math.min(least, free(budget, place) - added.at(budget, place));
       }
       room[budget.ordinal()] = (long) Math.max(0, least);
@@ -141,10 +197,7 @@ final class Fit {
     return limits.of(budget) - standing.held.at(budget, place);
   }
 
-  /**
-   * Counters that spare uplink can stand in for, the uplink that is doing so already, and the
-   * processor time that goes on reading records.
-   */
+  /** Counters that spare uplink can stand in for, and the uplink that is doing so already. */
   private double exchanged(Budget budget, int place) {
     return switch (budget) {
       case COUNTERS ->
@@ -156,13 +209,13 @@ final class Fit {
               0,
               unreserved(Budget.COUNTERS, place) * bytesACounter(place)
                   + standing.unmodelledBytes(place));
-      case PROCESSOR -> allRecords > 0 ? -Effort.ofReading(standing.survey, place) : 0;
       default -> 0;
     };
   }
 
   private double bytesACounter(int place) {
-    double part = allRecords > 0 ? standing.survey.records[place] / allRecords : 1;
+    Survey survey = standing.survey;
+    double part = survey.isIdle() ? 1 : survey.records[place] / survey.allRecords;
     return Math.max(LEAST_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));
   }
 

@@ -2,6 +2,11 @@ package org.highwater.coordinator.admit;
 
 /** An amount of each budget, switch by switch. Arrays are indexed as the survey's. */
 final class Load {
+  private static final int[] ONE_PLACE = {0};
+
+  /** The switches that it was worked out for. At any others it says 0. */
+  final int[] costed;
+
   final double[] counters;
   final double[] uplinkBytes;
   final double[] closingBytes;
@@ -14,7 +19,12 @@ final class Load {
   double answerKeys;
   double planEntries;
 
-  Load(int switches) {
+  Load(Survey survey) {
+    this(survey.switches(), survey.places);
+  }
+
+  Load(int switches, int[] costed) {
+    this.costed = costed;
     counters = new double[switches];
     uplinkBytes = new double[switches];
     closingBytes = new double[switches];
@@ -22,7 +32,7 @@ final class Load {
   }
 
   Load copy() {
-    return new Load(counters.length).add(this, 1);
+    return new Load(counters.length, costed).add(this, 1);
   }
 
   Load add(Load other, double times) {
@@ -54,9 +64,9 @@ final class Load {
     return this;
   }
 
-  /** How many places have their own amount of a budget: each switch, or only the network. */
-  int places(Budget budget) {
-    return budget.isPerSwitch() ? Math.max(1, counters.length) : 1;
+  /** The places that have their own amount of a budget: each switch, or only the network. */
+  int[] places(Budget budget) {
+    return budget.isPerSwitch() && costed.length > 0 ? costed : ONE_PLACE;
   }
 
   double at(Budget budget, int place) {
@@ -75,8 +85,12 @@ final class Load {
 
   int fullestPlace(Budget budget) {
     int fullest = 0;
-    for (int place = 1; place < places(budget); place++) {
-      fullest = at(budget, place) > at(budget, fullest) ? place : fullest;
+    double most = Double.NEGATIVE_INFINITY;
+    for (int place : places(budget)) {
+      if (at(budget, place) > most) {
+        most = at(budget, place);
+        fullest = place;
+      }
     }
     return fullest;
   }

@@ -3,7 +3,6 @@ package org.highwater.coordinator.admit;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.highwater.core.flow.Header;
-import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.query.Filter;
@@ -114,7 +113,7 @@ final class Matching {
 
   private double[] volumes(Survey survey, int[] rows, boolean inBytes) {
     double meanOfAll =
-        Arrays.stream(whole).sum() / Math.max(1, Arrays.stream(survey.records).sum());
+        (inBytes ? survey.allBytes : survey.allPackets) / Math.max(1, survey.allRecords);
     double mean = meanWeight(survey.recordSample, rows, inBytes, meanOfAll);
     double[] volumes = new double[draws.length];
     Arrays.setAll(volumes, at -> Math.min(whole[at], draws[at] * mean));
@@ -129,8 +128,7 @@ final class Matching {
     double sum = meanOfAll;
     double squares = meanOfAll * meanOfAll;
     for (int row : rows) {
-      SampledRecord record = sample.records[row];
-      double weight = inBytes ? record.bytes() : record.packets();
+      double weight = inBytes ? sample.bytes[row] : sample.packets[row];
       sum += weight;
       squares += weight * weight;
     }
@@ -143,7 +141,7 @@ final class Matching {
     double v6 = 0.25;
     double looked = 1;
     for (int i = 0; i < rows.length; i += stride, looked++) {
-      v6 += Header.isV6(sample.records[rows[i]].header()) ? 1 : 0;
+      v6 += Header.isV6(sample.header[rows[i]]) ? 1 : 0;
     }
     return v6 / looked;
   }

@@ -4,34 +4,73 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalDouble;
+import java.util.function.DoubleFunction;
 import java.util.function.DoublePredicate;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.highwater.core.query.Query;
 
-/** The nearest round epsilon, and the nearest round threshold, at which a refused query fits. */
+/**
+ * The nearest round epsilon, and the nearest round threshold, at which a refused query fits.
+ *
+ * <p>The search looks only at the few switches where the query was tightest. What it finds is then
+ * tried everywhere, and if another switch is short, that one joins them and the search goes on.
+ */
 final class Offers {
   private static final int[] ROUND_DIGITS = {10, 12, 15, 20, 25, 30, 40, 50, 60, 80};
   private static final double LOOSEST_EPSILON = 0.9;
   private static final double LARGEST_SHARE = 0.9;
   private static final double LARGEST_ABSOLUTE = 1e18;
 
-  private Offers() {}
+  /** An offer leaves some room, so that it still fits after the next epoch's sample. */
+  private static final double OFFERED_PART = 0.9;
 
-  static OptionalDouble epsilon(Query query, Predicate<Query> fits) {
-    return least(query.epsilon(), LOOSEST_EPSILON, value -> fits.test(query.withEpsilon(value)));
+  /**
+   * A budget of the whole network shows only in a full trial, so a search may have to be of those.
+   */
+  private static final int MOST_NARROW_SEARCHES = 2;
+
+  private final Query query;
+  private final Fit refused;
+  private int[] watched;
+
+  Offers(Query query, Fit refused) {
+    this.query = query;
+    this.refused = refused;
+    watched = refused.tightestPlaces().distinct().toArray();
   }
 
-  static OptionalDouble threshold(Query query, Predicate<Query> fits) {
+  OptionalDouble epsilon() {
+    return least(roundNumbers(query.epsilon(), LOOSEST_EPSILON), query::withEpsilon);
+  }
+
+  OptionalDouble threshold() {
     boolean share = query.threshold().isShare();
+    double above = Math.max(query.threshold().value(), share ? 0 : 1);
     return least(
-        Math.max(query.threshold().value(), share ? 0 : 1),
-        share ? LARGEST_SHARE : LARGEST_ABSOLUTE,
-        value -> fits.test(query.withThreshold(value)));
+        roundNumbers(above, share ? LARGEST_SHARE : LARGEST_ABSOLUTE), query::withThreshold);
   }
 
   /** Whatever it returns has been tried and fits, even where cost does not fall steadily. */
-  private static OptionalDouble least(double above, double most, DoublePredicate fits) {
-    List<Double> ladder = roundNumbers(above, most);
+  private OptionalDouble least(List<Double> whole, DoubleFunction<Query> eased) {
+    List<Double> ladder = whole;
+    for (int round = 0; round < MOST_NARROW_SEARCHES; round++) {
+      OptionalDouble found =
+          search(ladder, value -> fits(refused.easedAt(eased.apply(value), watched)));
+      Fit full = found.isEmpty() ? null : refused.eased(eased.apply(found.getAsDouble()));
+      if (full == null || fits(full)) {
+        return found;
+      }
+      watched = IntStream.concat(IntStream.of(watched), full.tightestPlaces()).distinct().toArray();
+      ladder = ladder.subList(ladder.indexOf(found.getAsDouble()) + 1, ladder.size());
+    }
+    return search(ladder, value -> fits(refused.eased(eased.apply(value))));
+  }
+
+  private static boolean fits(Fit fit) {
+    return fit.shortage(OFFERED_PART) == null;
+  }
+
+  private static OptionalDouble search(List<Double> ladder, DoublePredicate fits) {
     int bad = -1;
     int good = -1;
     for (int stride = 4; good < 0; stride += stride / 2) {

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.admit;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -62,18 +63,21 @@ final class Reservations {
   /** Costs every query afresh, which takes up to a millisecond for each measurement. */
   static Reservations of(CostModel model, Survey survey, Plan plan) {
     Matchings matchings = new Matchings(survey);
-    Load none = new Load(survey.switches());
+    Load none = new Load(survey);
     Reservations empty = new Reservations(model, matchings, plan, Map.of(), none, none, none);
     Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
     Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(survey.epoch));
     Load modelled = none.copy();
+    Arrays.setAll(modelled.processorMicros, at -> Effort.ofReading(survey, at));
     Load pairs = none.copy();
     Load expected = none.copy();
     for (long id : union(standing, ran)) {
       List<PlannedQuery> sharing = standing.getOrDefault(id, List.of());
       Load load = empty.load(sharing, true);
       modelled.add(load, 1);
-      pairs.add(load, isDistinct(sharing) ? 1 : 0);
+      if (isDistinct(sharing)) {
+        pairs.add(load, 1);
+      }
       expected.add(empty.load(ran.getOrDefault(id, List.of()), false), 1);
     }
     return new Reservations(
@@ -114,9 +118,10 @@ final class Reservations {
     return matchings.of(measurement);
   }
 
-  /** What the queries that a measurement already serves hold. */
+  /** What the queries that a measurement already serves hold; null if it serves none. */
   Load heldBy(Measurement measurement) {
-    return load(byMeasurement.getOrDefault(measurement.id(), List.of()), true);
+    List<PlannedQuery> sharing = byMeasurement.get(measurement.id());
+    return sharing == null ? null : load(sharing, true);
   }
 
   private Load load(List<PlannedQuery> sharing, boolean reserved) {
@@ -124,18 +129,20 @@ final class Reservations {
   }
 
   private Load load(List<PlannedQuery> sharing, boolean reserved, int enrolled) {
-    Load load = new Load(survey.switches());
+    Load load = null;
     for (PlannedQuery each : sharing) {
       Matching matching = matchings.of(each.measurement());
       double whole = reserved ? survey.growth : 1;
       double growth = reserved ? Math.max(whole, matching.growthWithin(each.envelope())) : 1;
-      load.share(model.of(each.query(), each.envelope(), matching, growth, whole, enrolled));
+      Load own =
+          model.of(each.query(), each.envelope(), matching, growth, whole, enrolled, survey.places);
+      load = load == null ? own : load.share(own);
     }
-    return load;
+    return load == null ? new Load(survey) : load;
   }
 
   private static Load error(Survey survey, Load expected) {
-    Load error = new Load(survey.switches());
+    Load error = new Load(survey);
     for (int at = 0; at < survey.switches(); at++) {
       SwitchCensus census = survey.newest[at];
       if (census == null || census.forecast() || census.epoch() < survey.epoch - 1) {

@@ -7,7 +7,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.highwater.coordinator.admit.AdmissionSettings.ExpectedLoad;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.Lending;
@@ -42,6 +44,13 @@ final class Survey {
   final double[] bytes;
   final double[] flows;
   final double[] addressPairs;
+  final double allRecords;
+  final double allPackets;
+  final double allBytes;
+
+  /** Every place, in order. */
+  final int[] places;
+
   final Sample recordSample;
   final Sample flowSample;
 
@@ -56,6 +65,8 @@ final class Survey {
 
   /** What all of this is multiplied by to give the traffic that admission assumes. */
   final double growth;
+
+  private final Map<Double, Lending> lendings = new ConcurrentHashMap<>();
 
   Survey(List<SwitchCensus> recent, DeviceSet enrolled, AdmissionSettings settings) {
     List<List<SwitchCensus>> bySwitch = newestFirst(recent, enrolled);
@@ -83,6 +94,10 @@ final class Survey {
         takePeak(at, census);
       }
     }
+    allRecords = Arrays.stream(records).sum();
+    allPackets = Arrays.stream(packets).sum();
+    allBytes = Arrays.stream(bytes).sum();
+    places = IntStream.range(0, size).toArray();
     epoch =
         bySwitch.stream()
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
@@ -104,6 +119,10 @@ final class Survey {
 
   /** The terms that switches would come to, if every busy one were short of counters. */
   Lending lending(double times) {
+    return lendings.computeIfAbsent(times, this::workOutLending);
+  }
+
+  private Lending workOutLending(double times) {
     double light = 0;
     double busy = 0;
     for (int at = 0; at < switches(); at++) {
@@ -161,7 +180,7 @@ final class Survey {
   }
 
   private double growthTo(ExpectedLoad expected) {
-    double total = Math.max(1, Arrays.stream(bytes).sum());
+    double total = Math.max(1, allBytes);
     double busiest = Math.max(1, Arrays.stream(bytes).max().orElse(0));
     return Math.max(
         bytesPerEpoch(expected.totalBitsPerSecond()) / total,

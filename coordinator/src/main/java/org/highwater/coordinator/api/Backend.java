@@ -6,8 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.highwater.coordinator.admit.Admission;
-import org.highwater.coordinator.admit.Verdict;
-import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.catalog.Fleet;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.ledger.Clerk;
@@ -16,7 +14,6 @@ import org.highwater.coordinator.ledger.OutOfTouchException;
 import org.highwater.coordinator.ledger.message.Command;
 import org.highwater.coordinator.ledger.message.Outcome;
 import org.highwater.coordinator.log.ReplicatedLog;
-import org.highwater.core.query.Query;
 
 /** The rest of the coordinator, as the API uses it. */
 public record Backend(
@@ -59,7 +56,7 @@ public record Backend(
   }
 
   /** Blocks until admission knows the traffic, or says 503. */
-  Verdict assess(Query query, Catalog catalog) {
+  Admission surveyed() {
     if (!inTouch() && !admission.hasSurvey()) {
       throw notReady();
     }
@@ -68,7 +65,7 @@ public record Backend(
           Problem.Kind.UNAVAILABLE,
           "nothing was saved: this coordinator has yet to hear what traffic the switches have");
     }
-    return admission.assess(query, catalog);
+    return admission;
   }
 
   /** What the ledger has is true at once. That it lacks something is true only once caught up. */

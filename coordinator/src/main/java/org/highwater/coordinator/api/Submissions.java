@@ -3,6 +3,7 @@ package org.highwater.coordinator.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
+import org.highwater.coordinator.admit.Admission;
 import org.highwater.coordinator.admit.Capacity;
 import org.highwater.coordinator.admit.Cost;
 import org.highwater.coordinator.admit.Verdict;
@@ -39,9 +40,6 @@ final class Submissions {
   Reply submit(Call call) {
     Query query = QueryBody.parse(call);
     String key = idempotencyKey(call);
-    boolean caughtUp = false;
-    Catalog assessed = null;
-    Verdict verdict = null;
     for (int round = 0; round < ASSESSMENTS; round++) {
       Catalog catalog = backend.ledger().catalog();
       Optional<StoredQuery> earlier =
@@ -49,10 +47,11 @@ final class Submissions {
       if (earlier.isPresent()) {
         return repeated(earlier.get(), query);
       }
-      if (catalog != assessed || verdict instanceof Verdict.Admitted) {
-        verdict = backend.assess(query, catalog);
-        assessed = catalog;
-      }
+      Admission admission = backend.surveyed();
+      Verdict verdict =
+          round == 0
+              ? admission.admit(query, catalog).orElse(null)
+              : admission.assess(query, catalog);
       if (verdict instanceof Verdict.Admitted admitted) {
         double share = share(call.token(), admitted.cost(), catalog);
         Outcome outcome = backend.request(call, Bookings.submit(query, admitted, key, share));
@@ -60,11 +59,10 @@ final class Submissions {
           return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
         }
         reassessed.increment();
-      } else if (caughtUp) {
-        return refuse(call, query, key, (Verdict.Refused) verdict);
+      } else if (verdict instanceof Verdict.Refused refused) {
+        return refuse(call, query, key, refused);
       }
       backend.catchUp();
-      caughtUp = true;
     }
     throw new Problem(
         Problem.Kind.UNAVAILABLE, "nothing was saved: other queries kept taking the room");
@@ -74,7 +72,7 @@ final class Submissions {
     Query query = QueryBody.parse(call);
     backend.catchUp();
     Catalog catalog = backend.ledger().catalog();
-    Verdict verdict = backend.assess(query, catalog);
+    Verdict verdict = backend.surveyed().assess(query, catalog);
     ObjectNode json = QueryViews.verdict(query, verdict);
     if (verdict instanceof Verdict.Refused) {
       return Reply.json(json.put("verdict", "does_not_fit"));

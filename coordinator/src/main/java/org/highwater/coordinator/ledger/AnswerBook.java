@@ -96,7 +96,7 @@ public final class AnswerBook {
 
   /** Null if there is none. Reads the disk. */
   public byte[] read(long query, long epoch, long revision) {
-    return store.get(Table.ANSWERS, Keys.of(epoch, query, revision));
+    return epoch < oldestEpoch ? null : store.get(Table.ANSWERS, Keys.of(epoch, query, revision));
   }
 
   /** Null if there is none. Reads the disk. */
@@ -143,7 +143,7 @@ public final class AnswerBook {
       long epoch = Keys.part(row.getValue(), 0);
       long query = Keys.part(row.getValue(), 1);
       if (selection.includes(query, epoch)) {
-        byte[] json = store.get(Table.ANSWERS, row.getValue());
+        byte[] json = read(query, epoch, Keys.part(row.getValue(), 2));
         if (json == null) {
           return Optional.empty();
         }

@@ -17,7 +17,7 @@ final class Chores {
   private static final Logger LOG = LoggerFactory.getLogger(Chores.class);
 
   /** These bound the log's size, and the replay at a restart. */
-  private static final long SNAPSHOT_ENTRIES = 4_096;
+  private static final long SNAPSHOT_ENTRIES = 1_024;
 
   private static final long SNAPSHOT_BYTES = 64 << 20;
   private static final long SLOW_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(700);

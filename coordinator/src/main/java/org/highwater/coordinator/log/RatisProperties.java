@@ -45,9 +45,10 @@ final class RatisProperties {
     Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(LogDisk.MAX_ENTRY_BYTES));
     Log.setWriteBufferSize(p, SizeInBytes.valueOf(LogDisk.MAX_ENTRY_BYTES + 8));
     Log.Appender.setSnapshotChunkSizeMax(p, SizeInBytes.ONE_MB);
-    Log.setSegmentSizeMax(p, SizeInBytes.valueOf("8MB"));
+    // The log is purged a segment at a time.
+    Log.setSegmentSizeMax(p, SizeInBytes.valueOf("2MB"));
     Log.setPreallocatedSize(p, SizeInBytes.ONE_MB);
-    Log.setSegmentCacheNumMax(p, 2);
+    Log.setSegmentCacheNumMax(p, 8);
     RaftServerConfigKeys.Write.setByteLimit(p, SizeInBytes.valueOf("256MB"));
     // Retries are never recognised as such: commands may be applied twice.
     RaftServerConfigKeys.RetryCache.setExpiryTime(p, TimeDuration.valueOf(5, SECONDS));

@@ -17,7 +17,10 @@ public final class Changes {
     return this;
   }
 
-  /** Drops every row whose key starts with a number below this one. */
+  /**
+   * Gives up every row whose key starts with a number below this one. Rows go a file at a time, and
+   * not alike on every replica, so readers must not ask for them.
+   */
   public Changes dropBelow(Table table, long firstKept) {
     drops.add(new DropBelow(table, firstKept));
     return this;

@@ -11,6 +11,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
@@ -41,7 +42,13 @@ final class Database implements AutoCloseable {
       descriptors.add(
           new ColumnFamilyDescriptor(
               table.name().getBytes(StandardCharsets.US_ASCII),
-              tuned(cache, table == Table.ANSWERS ? 16 * MB : 2 * MB)));
+              tuned(cache, table == Table.ANSWERS ? 16 * MB : 2 * MB)
+                  // Each snapshot adds a tiny file to the audit log, and only this style joins
+                  // them.
+                  .setCompactionStyle(
+                      table == Table.AUDIT ? CompactionStyle.UNIVERSAL : CompactionStyle.LEVEL)
+                  // A file can be dropped only once it has left level 0.
+                  .setLevel0FileNumCompactionTrigger(table == Table.AUDIT ? 4 : 1)));
     }
     descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuned(cache, MB)));
     DBOptions options =
@@ -77,7 +84,7 @@ final class Database implements AutoCloseable {
         .setWriteBufferSize(writeBufferBytes)
         .setMaxWriteBufferNumber(3)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
-        .setTargetFileSizeBase(writeBufferBytes)
+        .setTargetFileSizeBase(2 * MB)
         .setTableFormatConfig(
             new BlockBasedTableConfig()
                 .setBlockCache(cache)

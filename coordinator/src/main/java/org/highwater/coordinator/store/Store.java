@@ -176,13 +176,10 @@ public final class Store implements Tables, AutoCloseable {
       for (Changes.Put put : changes.puts) {
         batch.put(db.family(put.table()), put.key(), put.value());
       }
-      for (Changes.DropBelow drop : changes.drops) {
-        batch.deleteRange(db.family(drop.table()), Keys.of(0), Keys.of(drop.firstKept()));
-      }
       db.rocks.write(db.unlogged, batch);
     }
     for (Changes.DropBelow drop : changes.drops) {
-      // Frees whole files now, without waiting for a compaction to rewrite them.
+      // No tombstone: one would make every new file overlap all others, and have them rewritten.
       db.rocks.deleteFilesInRanges(
           db.family(drop.table()), List.of(Keys.of(0), Keys.of(drop.firstKept())), false);
     }

@@ -50,7 +50,7 @@ class StoreTest {
         writeEpoch(store, epoch);
         store.write(new Changes().dropBelow(Table.ANSWERS, Math.max(0, epoch - 40)));
       }
-      assertThat(store.get(Table.ANSWERS, Keys.of(358, 0))).isNull();
+      assertThat(store.get(Table.ANSWERS, Keys.of(300, 0))).isNull();
       assertThat(store.get(Table.ANSWERS, Keys.of(359, 0))).isEqualTo(value(359, 0));
     }
     try (Stream<Path> files = Files.list(directory.resolve("store"))) {
@@ -59,7 +59,7 @@ class StoreTest {
               .filter(file -> file.toString().endsWith(".sst"))
               .mapToLong(file -> file.toFile().length())
               .sum();
-      assertThat(bytes).as("of 400 MB written and 41 kept").isLessThan(150 * MB);
+      assertThat(bytes).as("of 400 MB written and 41 kept").isLessThan(100 * MB);
     }
   }
 

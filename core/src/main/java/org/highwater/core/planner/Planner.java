@@ -10,10 +10,13 @@ import org.highwater.core.query.Query;
 public final class Planner {
   private Planner() {}
 
+  public static boolean needsExactPairs(Query query) {
+    return query.measure().isDistinct() && PairSampling.neededBy(query) == PairSampling.EXACT;
+  }
+
   /** A measurement of the plan that can serve the query, or a new one with id {@code number}. */
   public static Measurement measurementFor(Query query, long number, Plan plan) {
-    boolean exactPairs =
-        query.measure().isDistinct() && PairSampling.neededBy(query) == PairSampling.EXACT;
+    boolean exactPairs = needsExactPairs(query);
     for (PlannedQuery other : plan.queries()) {
       Measurement shared = other.measurement();
       if (shared.filter().equals(query.filter())

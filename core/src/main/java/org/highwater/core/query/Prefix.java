@@ -30,10 +30,22 @@ public record Prefix(boolean v6, long high, long low, int length) {
 
   /** The address alone, as RFC 5952 writes it. */
   public String addressText() {
-    if (v6) {
+    if (v6 && high == 0 && low >>> 32 == 0xffff) {
+      return "::ffff:" + dotted();
+    } else if (v6) {
       return new inet.ipaddr.ipv6.IPv6Address(high, low).toCanonicalString();
     }
-    return (low >>> 24) + "." + (low >>> 16 & 255) + "." + (low >>> 8 & 255) + "." + (low & 255);
+    return dotted();
+  }
+
+  private String dotted() {
+    return (low >>> 24 & 255)
+        + "."
+        + (low >>> 16 & 255)
+        + "."
+        + (low >>> 8 & 255)
+        + "."
+        + (low & 255);
   }
 
   @Override

@@ -109,13 +109,20 @@ final class JvmCommands {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(table.marks(name));
-    try (InputStream in = getClass().getResourceAsStream("/jvm/" + options + ".options")) {
-      new String(in.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .forEach(command::add);
+    command.addAll(read(options));
+    if (!options.equals("switch") && System.getProperty("os.name").equals("Linux")) {
+      command.addAll(read("large-on-linux"));
     }
     return command;
+  }
+
+  private List<String> read(String options) throws IOException {
+    try (InputStream in = getClass().getResourceAsStream("/jvm/" + options + ".options")) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    }
   }
 
   /** Hundreds of switches to a process need native TLS, or handshakes crowd out measuring. */
