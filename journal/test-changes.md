@@ -79,7 +79,7 @@ No limit, timing, workload or seed was changed.
 | test | what was wrong | change |
 | --- | --- | --- |
 | `SwitchPortIT`, all four | Its client cast Netty's TLS context to the JDK's, which broke when native TLS came onto the class path | It asks for the JDK's. The assertions are the same |
-| `LabIT.aProcessThatCannotStart...` | It used `-Xnonsense` to keep a JVM from starting. Coordinators now ignore unknown JVM options, since one of theirs exists only on Linux | `-Xmx1k`. The assertions are the same |
+| `LabIT.aProcessThatCannotStart...` | It used `-Xnonsense` to keep a JVM from starting. Coordinators now ignore unknown JVM options, since one of theirs exists only on Linux | `-Xmx1k`. The assertions are the same. Coordinators have since stopped ignoring them, and it uses an unknown option again |
 | `SpeedIT` | It prints figures and runs only on request, so it counted as skipped, which `.ci/run` refuses | It is `SpeedBench`, and runs when named |
 | `CoordinatorTest` | Its ports overlapped those of the labs (seen in the code, not as a failure) | Lower ports |
 | `.ci/run` | It excused any skip that mentioned a capture, tcpdump's included | It excuses only `RealCapturesIT` |

@@ -109,6 +109,7 @@ class QueryJsonTest {
   void aMappedAddressStaysInItsFamily() {
     assertThat(Prefixes.parse("::ffff:1.2.3.4"))
         .contains(new Prefix(true, 0, 0xffff01020304L, 128));
+    assertThat(new Prefix(true, 0, 0xffff01020304L, 120)).hasToString("::ffff:1.2.3.0/120");
     assertThat(Prefixes.parse("255.2.3.4")).contains(new Prefix(false, 0, 0xff020304L, 32));
   }
 

@@ -90,7 +90,9 @@ final class Projection {
         v6
             ? new IPv6Address(Flow.leading(high, length), Flow.leading(low, length - 64))
             : new IPv4Address((int) (Flow.leading(high, length) >>> 32));
-    return address.toCanonicalString() + (part.asPrefix() ? "/" + length : "");
+    boolean mapped = v6 && address.toIPv6().isIPv4Mapped();
+    return (mapped ? address.toIPv6().toMixedString() : address.toCanonicalString())
+        + (part.asPrefix() ? "/" + length : "");
   }
 
   private static long withAddress(long print, KeyPart part, boolean v6, long high, long low) {
