@@ -45,6 +45,9 @@ final class Node {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-Xmx512m",
                 "-XX:+UseSerialGC",
+                // A JVM's own warnings go to the standard output, which here carries the replies.
+                "-Xlog:disable",
+                "-Xlog:all=warning:stderr",
                 "-XX:TieredStopAtLevel=" + Integer.getInteger("log.jit", 1),
                 "-Dorg.slf4j.simpleLogger.showDateTime=true",
                 "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
