@@ -15,7 +15,7 @@ import org.highwater.wire.message.Tuning;
  */
 final class Outlook {
   /** Headroom on the coordinators' guess at a whole epoch's matching traffic. */
-  private static final double GUESS_HEADROOM = 1.5;
+  private static final double GUESS_HEADROOM = 1.2;
 
   /** Progress has gone round the coordinators and come back within this. */
   private static final int ROUND_TRIP_MS = 250;

@@ -13,26 +13,24 @@ import org.highwater.wire.frame.KeyLayout;
  * Counts bytes and packets by key, for all sum measurements, in one table.
  *
  * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
- * spends each measurement's credit on a local threshold that is taken off all its counts (Misra and
- * Gries), so counters end up wherever keys survive that. If too many do, the measurements slowest
- * to refill are reported early, which costs uplink instead. Only when both are gone is a
- * measurement coarsened beyond its credit. {@link SumCredit} keeps that account, and at the close
- * {@link SumReports} reports what is left.
+ * spends each measurement's credit on clearing out its light keys ({@link Sifter}), so counters end
+ * up wherever keys survive that. If too many do, the measurements slowest to refill are reported
+ * early, which costs uplink instead. Only when both are gone is a measurement coarsened beyond its
+ * credit. {@link SumCredit} keeps that account, and at the close {@link SumReports} reports what is
+ * left.
  */
 final class SumCounter {
-  /** Sweeps leave the rest of the credit for rounding at the close. */
-  private static final double SWEEP_CREDIT = 0.9;
+  /** Early reports leave the rest of the credit for rounding at the close. */
+  private static final double EARLY_CREDIT = 0.96;
 
   /** A sweep must leave the table at most this full. */
-  private static final double FULL_AFTER_SWEEP = 0.8;
+  private static final double FULL_AFTER_SWEEP = 0.88;
 
-  /** Credit is not wasted on a measurement that holds this few counters. */
-  private static final int FEW_ENTRIES = 8;
+  /** Entries leave one counter in so many free, for the sieve to grow into. */
+  private static final int KEPT_FREE = 64;
 
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int SPILL_PRIOR = 200;
-
-  private static final long ALL = Long.MAX_VALUE / 2;
 
   final Gate gate;
 
@@ -43,6 +41,7 @@ final class SumCounter {
   private final SumTable v6;
   private final int[] v6Items = new int[SumTable.STAGED];
   private final SumCredit credit;
+  private final Sifter sifter;
   private final SumReports reports;
   private final Entitlements counters = new Entitlements();
 
@@ -58,9 +57,6 @@ final class SumCounter {
   /** How many of its entries sweeps have removed in this epoch. */
   private int[] removed;
 
-  /** What a sweep is about to take off each of its counts. */
-  private long[] steps;
-
   SumCounter(
       CounterBudget budget,
       Totals totals,
@@ -74,6 +70,7 @@ final class SumCounter {
     v4 = new SumTable(1, random);
     v6 = new SumTable(4, random);
     credit = new SumCredit(totals, outlook);
+    sifter = new Sifter(v4, v6, credit, budget, random);
     reports = new SumReports(v4, v6, credit, gate, totals, reporter, random);
   }
 
@@ -87,7 +84,7 @@ final class SumCounter {
     reports.open(slots);
     held = new int[slots.length];
     removed = new int[slots.length];
-    steps = new long[slots.length];
+    sifter.open(slots.length);
 
     v4.clear();
     v6.clear();
@@ -109,10 +106,10 @@ final class SumCounter {
 
   private void count(int[] items, int count) {
     for (int from = 0; from < count; ) {
-      if (size() >= limit) {
-        sweep(limit);
+      if (room() <= 0) {
+        sweep();
       }
-      int to = Math.min(count, from + Math.min(SumTable.STAGED, limit - size()));
+      int to = Math.min(count, from + Math.min(SumTable.STAGED, room()));
       int v6Updates = stageV4(items, from, to);
       v4.apply(to - from - v6Updates, held);
       countV6(v6Updates);
@@ -157,83 +154,87 @@ final class SumCounter {
   /** Gives counters back, for the duplicate filters. */
   void shrinkTo(int newLimit) {
     limit = newLimit;
-    if (size() > limit) {
-      sweep(limit);
+    if (room() < 0) {
+      sweep();
     }
-    budget.holdEntries(size());
+    budget.holdEntries(sifter.counters());
   }
 
-  private int size() {
-    return v4.size() + v6.size();
+  private int room() {
+    return limit - limit / KEPT_FREE - sifter.counters();
   }
 
-  private void sweep(int newLimit) {
-    budget.holdEntries(size());
+  private void sweep() {
+    budget.holdEntries(sifter.counters());
     sweeps++;
     outlook.loan.noteSweep();
-    int[] survivors = chooseThresholds();
-    int target = (int) (FULL_AFTER_SWEEP * newLimit);
-    int left = Arrays.stream(survivors).sum();
-    needed = Math.max(needed, left);
-    if (left > target / 2) {
+    int target = (int) (FULL_AFTER_SWEEP * limit);
+    Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
+    sifter.sift(held, needed > target / 2);
+    // What one sift frees, the sieve can grow into in the next.
+    for (int before = Integer.MAX_VALUE;
+        sifter.counters() > target && sifter.counters() < before - limit / KEPT_FREE; ) {
+      before = sifter.counters();
+      sifter.sift(held, true);
+    }
+    Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
+    needed = Math.max(needed, sifter.counters());
+    if (sifter.counters() > target / 2) {
       outlook.loan.noteShortOfCounters();
     }
-    long room = Math.min(reporter.unclaimed(), reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
-    BitSet early = new BitSet();
-    while (left > target) {
-      int slot =
-          room > 0
-              ? slowestToRefill(survivors)
-              : Entitlements.furthestOver(survivors, counters::claim);
-      if (room > 0) {
-        early.set(slot);
-        room -= (long) held[slot] * (slots[slot].key().bytes(false) + 2) / 2;
-        left -= survivors[slot];
-        counters.raiseTo(slot, survivors[slot]);
-        survivors[slot] = 0;
-      } else {
-        credit.coarsen(slot);
-        survivors = chooseThresholds();
-        for (int other = early.nextSetBit(0); other >= 0; other = early.nextSetBit(other + 1)) {
-          survivors[other] = 0;
-        }
-        left = Arrays.stream(survivors).sum();
-      }
+    reportEarly(sifter.counters() - target);
+    while (sifter.counters() > target) {
+      coarsen(sifter.counters() - target);
+      sifter.sift(held, true);
     }
+    int[] kept = countersBySlot();
     for (int slot = 0; slot < slots.length; slot++) {
-      credit.spendOnSweep(slot, early.get(slot) ? 0 : steps[slot]);
-      removed[slot] += held[slot] - survivors[slot];
-      counters.raiseTo(slot, survivors[slot]);
+      counters.raiseTo(slot, kept[slot]);
     }
-    held = survivors;
-    if (!early.isEmpty()) {
-      reports.reportEarly(early, SWEEP_CREDIT);
-      early.stream().forEach(slot -> steps[slot] = ALL);
-    }
-    v4.subtract(steps);
-    v6.subtract(steps);
-    budget.holdEntries(size());
+    budget.holdEntries(sifter.counters());
   }
 
-  /** Sets each step to the local threshold that the slot can afford, and counts what survives. */
-  private int[] chooseThresholds() {
-    for (int slot = 0; slot < slots.length; slot++) {
-      boolean worthIt = held[slot] > FEW_ENTRIES || (credit.isCoarsened(slot) && held[slot] > 0);
-      steps[slot] = worthIt ? credit.threshold(slot, SWEEP_CREDIT) : 0;
+  /** Doubles the credit of those furthest over their claims, which frees about a third of each. */
+  private void coarsen(int wanted) {
+    int[] each = countersBySlot();
+    for (int slot; wanted > 0 && (slot = Entitlements.furthestOver(each, counters::claim)) >= 0; ) {
+      credit.coarsen(slot);
+      int freed = 1 + each[slot] / 2;
+      wanted -= freed;
+      each[slot] -= freed;
     }
-    int[] survivors = new int[slots.length];
-    v4.countAbove(steps, survivors);
-    v6.countAbove(steps, survivors);
-    return survivors;
+  }
+
+  private int[] countersBySlot() {
+    int[] each = new int[slots.length];
+    Arrays.setAll(each, slot -> held[slot] + sifter.sieveCounters(slot));
+    return each;
+  }
+
+  /** Frees this many counters, or as many as the uplink has room for. */
+  private void reportEarly(int wanted) {
+    long room = Math.min(reporter.unclaimed(), reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
+    BitSet early = new BitSet();
+    for (int slot; wanted > 0 && room > 0 && (slot = slowestToRefill(early)) >= 0; ) {
+      early.set(slot);
+      room -= (long) held[slot] * (slots[slot].key().bytes(false) + 2);
+      wanted -= held[slot];
+      counters.raiseTo(slot, held[slot]);
+    }
+    if (!early.isEmpty()) {
+      reports.reportEarly(early, EARLY_CREDIT);
+      v4.keep(entry -> !early.get(v4.slot(entry)), held);
+      v6.keep(entry -> !early.get(v6.slot(entry)), held);
+    }
   }
 
   /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
-  private int slowestToRefill(int[] survivors) {
+  private int slowestToRefill(BitSet chosen) {
     int best = -1;
     double most = 0;
-    for (int slot = 0; slot < survivors.length; slot++) {
-      double staying = survivors[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
-      if (staying > most) {
+    for (int slot = 0; slot < held.length; slot++) {
+      double staying = held[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
+      if (staying > most && !chosen.get(slot)) {
         most = staying;
         best = slot;
       }
@@ -243,7 +244,10 @@ final class SumCounter {
 
   /** Reports everything that is left, with each measurement's summary. */
   void close() {
-    budget.holdEntries(size());
+    budget.holdEntries(sifter.counters());
+    if (sweeps > 0) {
+      sifter.pourOnly(held);
+    }
     reports.close(held);
     budget.holdEntries(0);
   }
@@ -252,7 +256,7 @@ final class SumCounter {
     return credit.isCoarsened(slot);
   }
 
-  /** The most entries that survived a sweep's thresholds; with no sweep, what was held. */
+  /** The most counters that were still in use after a sweep's sifting; 0 with no sweep. */
   int needed() {
     return needed;
   }

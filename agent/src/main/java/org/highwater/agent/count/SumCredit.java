@@ -2,7 +2,9 @@ package org.highwater.agent.count;
 
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.bound.SumBound;
 import org.highwater.core.plan.Budgets;
+import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Summary;
 
@@ -17,12 +19,21 @@ final class SumCredit {
   /** Enough to make any credit the largest there is. */
   private static final int MOST_DOUBLINGS = 100;
 
+  /** The sieve's roundings may take this much of the credit. */
+  private static final double SIEVE_ROUNDING_PART = 0.03;
+
   private final Totals totals;
   private final Outlook outlook;
 
   private SumSlot[] slots = {};
   private long[] slack;
   private double[] variance;
+
+  /** While its light keys are being sampled, the count that they are lifted to; or else 0. */
+  private long[] floors;
+
+  /** A {@link LogScale} code that no floor of this epoch was above. */
+  private byte[] floorCodes;
 
   /** How often the measurement's credit was doubled to keep a budget. */
   private byte[] coarsened = {};
@@ -36,6 +47,8 @@ final class SumCredit {
     slots = next;
     slack = new long[slots.length];
     variance = new double[slots.length];
+    floors = new long[slots.length];
+    floorCodes = new byte[slots.length];
     coarsened = new byte[slots.length];
   }
 
@@ -57,18 +70,65 @@ final class SumCredit {
     return (long) SumAllowance.slackFor(unspent(slot, part));
   }
 
-  private double unspent(int slot, double part) {
+  /** The local threshold that all of the credit would buy, had none been spent. */
+  double wholeDepth(int slot) {
+    return SumAllowance.slackFor(earned(slot));
+  }
+
+  /** The same for a floor. */
+  double wholeFloor(int slot) {
+    return SumAllowance.floorFor(earned(slot), outlook.variancePrice(slot));
+  }
+
+  long floor(int slot) {
+    return floors[slot];
+  }
+
+  /** Only the highest floor is paid for, however many sweeps use it and lower ones. */
+  void raiseFloor(int slot, double part, double enough) {
+    double price = outlook.variancePrice(slot);
+    double paid = SumBound.varianceOfFloor(floors[slot]);
+    double affordable = SumAllowance.floorFor(unspent(slot, part) + paid * price, price);
+    long highest = LogScale.value(LogScale.floor((long) SumAllowance.highestFloor(price)));
+    long floor = Math.min(highest, (long) Math.min(Math.min(affordable, enough), 0x1p52));
+    if (floor > Math.max(1, floors[slot])) {
+      floors[slot] = floor;
+      variance[slot] += SumBound.varianceOfFloor(floor) - paid;
+      floorCodes[slot] = (byte) Math.max(floorCodes[slot] & 0xff, LogScale.floor(floor - 1) + 1);
+    }
+  }
+
+  /** Due before anything else lowers its counts. Any later floor is paid for in full. */
+  void endSampling(int slot) {
+    floors[slot] = 0;
+  }
+
+  /** Pays for one random rounding to the sieve's unit, if that is cheap enough. */
+  boolean buyRounding(int slot, long unit) {
+    double after = variance[slot] + Block.roundedOnce(unit);
+    boolean cheap =
+        unit > 1 && after * outlook.variancePrice(slot) < SIEVE_ROUNDING_PART * earned(slot);
+    variance[slot] = cheap ? after : variance[slot];
+    return cheap;
+  }
+
+  private double earned(int slot) {
     double credit = outlook.credit(slot);
     if (coarsened[slot] > 0) {
-      // The floor lets even an absurdly strict query get down to nothing in a few doublings.
+      // This least credit lets even an absurdly strict query get down to nothing in a few
+      // doublings.
       credit = Math.max(credit, totals.matched(slots[slot]) / (double) Budgets.COUNTERS);
       credit = Math.scalb(credit, coarsened[slot]);
     }
+    return credit;
+  }
+
+  private double unspent(int slot, double part) {
     double spent = slack[slot] / 2.0;
     if (variance[slot] > 0) {
       spent += variance[slot] * outlook.variancePrice(slot);
     }
-    return Math.max(0, Math.min(0x1p56, part * credit - spent));
+    return Math.max(0, Math.min(0x1p56, part * earned(slot) - spent));
   }
 
   /** The coarser of the two roundings that the credit buys; negative for the random one. */
@@ -89,11 +149,14 @@ final class SumCredit {
    * @param lost the most that rounding down took from one count
    */
   void spendOnRounding(int slot, long quantum, long lost) {
+    if (quantum != 0) {
+      endSampling(slot);
+    }
     slack[slot] += lost;
     variance[slot] += quantum < 0 ? Block.roundedOnce(-quantum) : 0;
   }
 
   Summary summary(int slot, long mass, int gateCode) {
-    return new Summary(mass, slack[slot], variance[slot], gateCode, 0);
+    return new Summary(mass, slack[slot], variance[slot], gateCode, floorCodes[slot] & 0xff, 0);
   }
 }

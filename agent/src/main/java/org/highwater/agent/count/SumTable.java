@@ -2,6 +2,7 @@ package org.highwater.agent.count;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.wire.codec.ByteSink;
@@ -222,17 +223,28 @@ final class SumTable {
     entries[entry * stride + stride - 1] = count;
   }
 
-  /** Adds to each slot's figure the number of its entries that are above its threshold. */
-  void countAbove(long[] thresholds, int[] above) {
+  /** Adds to each slot's figure its counts that are not above its limit. */
+  void addLight(long[] limits, long[] light) {
     for (int entry = 0; entry < size; entry++) {
       int slot = slot(entry);
-      above[slot] += (int) (thresholds[slot] - count(entry) >>> 63);
+      light[slot] += count(entry) & ~(limits[slot] - count(entry) >> 63);
     }
+  }
+
+  /** The same for a key throughout the epoch. */
+  long keyHash(int entry) {
+    int at = entry * stride;
+    long hash = Hashing.mix(entries[at] ^ seedA, entries[at + 1] ^ seedB);
+    if (stride != 3) {
+      hash += Hashing.fold(entries[at + 2] ^ seedB, entries[at + 3] ^ seedA);
+      hash = Hashing.mix(hash ^ seedA, entries[at + 4] ^ seedB);
+    }
+    return hash;
   }
 
   /**
    * Chains an entry to another, or to -1, in the index's space: the index is of no use again until
-   * {@link #subtract} or {@link #clear}.
+   * {@link #keep} or {@link #clear}.
    */
   void link(int entry, int next) {
     index[entry] = (char) (next + 1);
@@ -253,25 +265,21 @@ final class SumTable {
     sink.varint(count(entry));
   }
 
-  /** Takes each slot's amount off all of its counts, and forgets those with nothing left. */
-  void subtract(long[] amounts) {
-    long[] all = entries;
+  /** Forgets the other entries, and takes them off {@code held}. */
+  void keep(IntPredicate wanted, int[] held) {
     int kept = 0;
-    for (int at = 0, end = size * stride; at < end; at += stride) {
-      long left = all[at + stride - 1] - amounts[(int) (all[at] >>> SLOT_SHIFT)];
-      // Copied either way: which entries survive is as good as random to the branch predictor.
-      all[kept] = all[at];
-      all[kept + 1] = all[at + 1];
-      if (stride != 3) {
-        all[kept + 2] = all[at + 2];
-        all[kept + 3] = all[at + 3];
-        all[kept + 4] = all[at + 4];
+    for (int entry = 0; entry < size; entry++) {
+      if (wanted.test(entry)) {
+        for (int word = 0; word < stride; word++) {
+          entries[kept * stride + word] = entries[entry * stride + word];
+        }
+        kept++;
+      } else {
+        held[slot(entry)]--;
       }
-      all[kept + stride - 1] = left;
-      kept += stride & (int) (-left >> 63);
     }
-    size = kept / stride;
-    all[kept] = NO_TAG;
+    size = kept;
+    entries[kept * stride] = NO_TAG;
     Arrays.fill(index, (char) 0);
     reindex();
   }

@@ -45,9 +45,11 @@ final class BlindEnvelope {
     }
     double smallest = query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;
     double link = LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
-    Envelope exact = everywhere(entries * smallest, switches);
+    // Switches would take a wider spread for a promise that no one of them will stand out.
+    int spread = Math.min(switches, SumAllowance.THIN_SPREAD);
+    Envelope exact = everywhere(entries * smallest, spread);
     // No more keys can stay above a local threshold than the traffic has room for.
-    double total = link * switches;
+    double total = link * spread;
     for (; total > exact.total(); total /= 1.25) {
       Envelope swept = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
       double mass = swept.busiestSwitch();

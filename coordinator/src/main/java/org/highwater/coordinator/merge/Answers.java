@@ -221,7 +221,9 @@ public final class Answers {
     if (basis.samplingRate() > 1) {
       boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
       double gate = (double) basis.samplingRate() * (bytes ? LARGEST_PACKET_BYTES : 1);
-      noise = new SumNoise(noise.slack(), noise.variance(), Math.max(noise.gate(), gate));
+      noise =
+          new SumNoise(
+              noise.slack(), noise.variance(), Math.max(noise.gate(), gate), noise.floor());
     }
     return new SumBound(noise, mass, threshold, query.epsilon(), query.delta());
   }

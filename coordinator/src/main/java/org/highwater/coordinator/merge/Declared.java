@@ -10,6 +10,7 @@ public final class Declared {
   private double slack;
   private double variance;
   private int gateCode;
+  private int floorCode;
   private int startLevel;
   private int level;
   private int coarsestDevice = -1;
@@ -20,6 +21,7 @@ public final class Declared {
     slack += summary.slack();
     variance += summary.variance();
     gateCode = Math.max(gateCode, summary.gateCode());
+    floorCode = Math.max(floorCode, summary.floorCode());
     startLevel = Math.max(startLevel, summary.startLevel());
     blame(summary.slack() + Math.sqrt(summary.variance()), device);
   }
@@ -42,7 +44,7 @@ public final class Declared {
   }
 
   public SumNoise noise() {
-    return new SumNoise(slack, variance, LogScale.value(gateCode));
+    return new SumNoise(slack, variance, LogScale.value(gateCode), LogScale.value(floorCode));
   }
 
   /** The highest sampling level of any block. */

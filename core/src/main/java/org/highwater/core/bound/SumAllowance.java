@@ -17,18 +17,27 @@ import org.highwater.core.query.Threshold;
  * <p>Not final, so that the lab can run switches on other ways of dealing out the error.
  */
 public class SumAllowance {
-  /** Parts of the allowed error. With the tail's part they leave 5% spare. */
-  private static final double CREDIT_PART = 0.67;
+  /** Parts of the allowed error. What they and the tail leave is dealt out as credit. */
+  private static final double SPARE_PART = 0.03;
 
   private static final double GATE_PART = 0.08;
 
+  /**
+   * Where no switch has more than one part in so many of the traffic, errors that cancel beat slack
+   * everywhere. So the plan is for half the tilt, which halves their price and doubles the tail.
+   */
+  public static final int THIN_SPREAD = 400;
+
   /** Of an absolute threshold's credit, this much is dealt evenly and the rest by traffic. */
-  private static final double EVEN_PART = 0.15;
+  private static final double EVEN_PART = 0.05;
 
   private final Threshold threshold;
   private final double epsilon;
   private final double envelope;
   private final double logUnion;
+  private final double tailPart;
+  private final double gatePart;
+  private final double creditPart;
 
   public SumAllowance(Query query, Envelope envelope) {
     threshold = query.threshold();
@@ -42,6 +51,12 @@ public class SumAllowance {
         Math.max(
             SumBound.LEAST_LOG_UNION,
             Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta()));
+    boolean thin = envelope.total() > THIN_SPREAD * envelope.busiestSwitch();
+    tailPart = thin ? 2 * SumBound.TAIL_PART : SumBound.TAIL_PART;
+    gatePart = thin ? GATE_PART / 2 : GATE_PART;
+    // The grid gives the central tilt's neighbour a quarter of its share of delta.
+    double tail = thin ? tailPart * (1 + Math.log(4) / logUnion) : tailPart;
+    creditPart = 1 - SPARE_PART - gatePart - tail;
   }
 
   /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
@@ -67,7 +82,7 @@ public class SumAllowance {
       double all = Math.max(Math.max(envelope, expectedMatched), Math.max(ownMatched, 1));
       ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
     }
-    return CREDIT_PART * epsilon * ownPart;
+    return creditPart * epsilon * ownPart;
   }
 
   /** Whether {@link Lending} applies to its credit. */
@@ -77,17 +92,28 @@ public class SumAllowance {
 
   /** The credit that one unit of variance costs. Infinite while the threshold may be 0. */
   public double variancePrice(double thresholdAtLeast) {
-    return logUnion / (2 * SumBound.TAIL_PART * epsilon * thresholdAtLeast);
+    return logUnion / (2 * tailPart * epsilon * thresholdAtLeast);
   }
 
   /** Records lighter than this may be sampled up to it before they are counted. */
   public double gate(double thresholdAtLeast) {
-    return GATE_PART * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
+    return gatePart * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
   }
 
   /** The quantum that this much credit buys for one random rounding of all keys. */
   public static double randomQuantum(double credit, double variancePrice) {
     return 2 * Math.sqrt(credit / variancePrice);
+  }
+
+  /** The floor that this much credit buys: counts below it may be sampled up to it. */
+  public static double floorFor(double credit, double variancePrice) {
+    return Math.min(
+        Math.sqrt(credit / variancePrice / SumBound.FLOOR_TAIL), highestFloor(variancePrice));
+  }
+
+  /** A higher one would rule out the planned tilt, which is twice the price. */
+  public static double highestFloor(double variancePrice) {
+    return 0.99 * SumBound.MOST_TILT_TIMES_FLOOR / (2 * variancePrice);
   }
 
   /** The local threshold that this much credit buys: counts below it may simply be dropped. */

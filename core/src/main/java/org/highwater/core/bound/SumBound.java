@@ -5,10 +5,10 @@ package org.highwater.core.bound;
  *
  * <p>A key's reported sum is its true value {@code v}, less at most the slack, plus a zero-mean
  * term. A Chernoff bound at tilt {@code θ} limits that term to {@code L(v)/θ + θV/2 + βv}:
- * Hoeffding for roundings and Bennett for the gate. A key gets the share {@code v / mass} of delta,
- * which covers all keys, unseen ones too, however many there are. The tilt is picked from a fixed
- * grid after the fact, and pays for that with its own share, so switches may adapt in any way they
- * like.
+ * Hoeffding for roundings, Bennett for the gate, and an exponential tail for floors. A key gets the
+ * share {@code v / mass} of delta, which covers all keys, unseen ones too, however many there are.
+ * The tilt is picked from a fixed grid after the fact, and pays for that with its own share, so
+ * switches may adapt in any way they like.
  */
 public final class SumBound implements Bound {
   /** The central tilt spends this much of the allowed error on {@code L/θ}. */
@@ -19,6 +19,12 @@ public final class SumBound implements Bound {
 
   /** A large delta is planned for as if its logarithm were this, or tiny keys could not be told. */
   static final double LEAST_LOG_UNION = 11;
+
+  /** A floor's variance holds for tilts up to this over the floor. */
+  static final double MOST_TILT_TIMES_FLOOR = 0.3;
+
+  /** {@code (-x - ln(1 - x)) / (x² / 2)} there, rounded up. */
+  static final double FLOOR_TAIL = 1.26;
 
   private static final int GRID_STEPS = 40;
 
@@ -63,7 +69,8 @@ public final class SumBound implements Bound {
       if (smallestKeysMargin + slack / 2 > 0.9 * threshold) {
         error = Math.max(error, smallestKeysMargin);
       }
-      if (candidateSlope < 1 && error < least) {
+      boolean holds = candidateSlope < 1 && candidate * noise.floor() <= MOST_TILT_TIMES_FLOOR;
+      if (holds && error < least) {
         least = error;
         logUnion = logMass + logShare;
         tilt = candidate;
@@ -71,6 +78,11 @@ public final class SumBound implements Bound {
         slope = candidateSlope;
       }
     }
+  }
+
+  /** What a switch declares for sampling light keys any number of times, up to this floor. */
+  public static double varianceOfFloor(double floor) {
+    return FLOOR_TAIL * floor * floor;
   }
 
   /** {@code (e^x - 1 - x) / x}, or a hair more where the subtraction would lose its digits. */

@@ -4,11 +4,13 @@ package org.highwater.core.bound;
  * Everything that contributors did to a sum measurement's counts, as their reports declare it.
  *
  * @param slack no key lost more than this to local thresholds
- * @param variance a quarter of the squared quantum, added up over every random rounding
+ * @param variance a quarter of the squared quantum, added up over every random rounding, and that
+ *     of every floor
  * @param gate the largest weight that a record was sampled up to; 1 or less if none was
+ * @param floor the largest count that a light key was sampled up to; 0 if none was
  */
-public record SumNoise(double slack, double variance, double gate) {
-  public static final SumNoise NONE = new SumNoise(0, 0, 0);
+public record SumNoise(double slack, double variance, double gate, double floor) {
+  public static final SumNoise NONE = new SumNoise(0, 0, 0, 0);
 
   public boolean isRandom() {
     return variance > 0 || gate > 1;

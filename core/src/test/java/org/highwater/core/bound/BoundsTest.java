@@ -11,6 +11,8 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BoundsTest {
   private static Query distinct(double threshold, double epsilon, double delta) {
@@ -52,8 +54,9 @@ class BoundsTest {
     }
   }
 
-  @Test
-  void switchesThatSpendTheirWholeAllowanceStayWithinEpsilon() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1000})
+  void switchesThatSpendTheirWholeAllowanceStayWithinEpsilon(int spread) {
     double mass = 1e12;
     for (double share : new double[] {0.00025, 0.01, 0.5}) {
       for (double epsilon : new double[] {0.01, 0.1, 0.3, 0.5, 0.95}) {
@@ -62,14 +65,15 @@ class BoundsTest {
             Threshold threshold = new Threshold(Threshold.Basis.TOTAL, share);
             Query query =
                 new Query("", List.of(), Measure.BYTES, Filter.ALL, threshold, epsilon, delta);
-            SumAllowance allowance = new SumAllowance(query, new Envelope(mass, mass));
+            SumAllowance allowance = new SumAllowance(query, new Envelope(mass, mass / spread));
             double value = share * mass;
             double credit = allowance.credit(mass, mass, mass, 1);
             SumNoise noise =
                 new SumNoise(
                     SumAllowance.slackFor(onSlack * credit),
                     (1 - onSlack) * credit / allowance.variancePrice(value),
-                    allowance.gate(value));
+                    allowance.gate(value),
+                    SumAllowance.highestFloor(allowance.variancePrice(value)));
             SumBound bound = new SumBound(noise, mass, value, epsilon, delta);
             assertThat(Listing.best(bound, value).epsilon())
                 .as("%s, %s on slack", query, onSlack)

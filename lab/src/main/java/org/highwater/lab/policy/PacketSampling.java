@@ -48,7 +48,7 @@ record PacketSampling(long rate, List<Query> answerable, long samples, long busi
     }
     double largest = query.measure().kind() == Measure.Kind.BYTES ? LARGEST_PACKET_BYTES : 1;
     double mass = claim.answer().total() != null ? claim.answer().total() : packets * largest;
-    SumNoise noise = new SumNoise(0, 0, rate * largest);
+    SumNoise noise = new SumNoise(0, 0, rate * largest, 0);
     SumBound bound = new SumBound(noise, mass, threshold, query.epsilon(), query.delta());
     return Listing.best(bound, threshold).epsilon() <= query.epsilon();
   }

@@ -12,7 +12,7 @@ import org.highwater.wire.codec.Messages;
  * <pre>
  * varint  measurement id / shards       varint  length of the rest
  * byte    flags                         varint  scale: a sum's quantum, or a sampling level
- * [varint mass] [varint slack] [varint deviation] [byte gate] [varint start level]
+ * [varint mass] [varint slack] [varint deviation] [byte gate] [byte floor] [varint start level]
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
  * of a sum: a packed key, then a varint count of quanta
  * of a distinct count: a byte with, in its upper half, how many leading bytes the key shares with
@@ -33,6 +33,7 @@ public final class Block {
 
   static final int GATE = 16;
   static final int START_LEVEL = 32;
+  static final int FLOOR = 64;
 
   private final ByteSource section = new ByteSource(new byte[0]);
   private final ByteSource body = new ByteSource(new byte[0]);
@@ -74,8 +75,9 @@ public final class Block {
     double deviation = (flags & DEVIATION) != 0 ? body.varint() : 0;
     double variance = (flags & ROUNDED_ONCE) != 0 ? roundedOnce(scale) : deviation * deviation;
     int gateCode = (flags & GATE) != 0 ? body.oneByte() : 0;
+    int floorCode = (flags & FLOOR) != 0 ? body.oneByte() : 0;
     int startLevel = (flags & START_LEVEL) != 0 ? body.varintUpTo(PairSampling.MAX_LEVEL) : 0;
-    return new Summary(mass, slack, variance, gateCode, startLevel);
+    return new Summary(mass, slack, variance, gateCode, floorCode, startLevel);
   }
 
   /** Hoeffding's variance for rounding a count up or down to a multiple of the quantum. */

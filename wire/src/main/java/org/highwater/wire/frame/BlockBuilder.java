@@ -85,6 +85,7 @@ public final class BlockBuilder {
     }
     flags |= summary.slack() > 0 ? Block.SLACK : 0;
     flags |= summary.gateCode() > 0 ? Block.GATE : 0;
+    flags |= summary.floorCode() > 0 ? Block.FLOOR : 0;
     flags |= summary.startLevel() > 0 ? Block.START_LEVEL : 0;
     head.oneByte(flags).varint(scale).varint(summary.mass());
     if ((flags & Block.SLACK) != 0) {
@@ -95,6 +96,9 @@ public final class BlockBuilder {
     }
     if ((flags & Block.GATE) != 0) {
       head.oneByte(summary.gateCode());
+    }
+    if ((flags & Block.FLOOR) != 0) {
+      head.oneByte(summary.floorCode());
     }
     if ((flags & Block.START_LEVEL) != 0) {
       head.varint(summary.startLevel());

@@ -6,8 +6,16 @@ package org.highwater.wire.frame;
  *
  * @param mass exact: the matching bytes or packets, or for a distinct count the matching records
  * @param slack the most that any key lost to local thresholds
- * @param variance a quarter of the squared quantum, over every random rounding
+ * @param variance a quarter of the squared quantum, over every random rounding, and that of every
+ *     floor
  * @param gateCode a {@link LogScale} code for the largest gate that it used
+ * @param floorCode one that is not below the highest floor that it sampled light keys up to
  * @param startLevel for a distinct count, the sampling level at which it began the epoch
  */
-public record Summary(long mass, long slack, double variance, int gateCode, int startLevel) {}
+public record Summary(
+    long mass, long slack, double variance, int gateCode, int floorCode, int startLevel) {
+  /** With no floor. */
+  public Summary(long mass, long slack, double variance, int gateCode, int startLevel) {
+    this(mass, slack, variance, gateCode, 0, startLevel);
+  }
+}

@@ -1,0 +1,135 @@
+package org.highwater.agent.count;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/**
+ * Clears the sum tables of light keys, as far as each measurement's credit allows, in whichever of
+ * two ways that credit buys more of. A switch with much of the traffic pours them into the {@link
+ * Sieve}, for slack. One with little samples them, for variance: a count below the <em>floor</em>
+ * is lifted to it or dropped, at random and without bias, and is then held like any other.
+ */
+final class Sifter {
+  /** The rest of the credit is left for rounding the reports. */
+  private static final double CREDIT_PART = 0.95;
+
+  /** Credit is not wasted on a measurement that holds this few counters. */
+  private static final int FEW_ENTRIES = 8;
+
+  /** The sieve holds about as many counters as sampling does with a floor of twice its depth. */
+  private static final int SAMPLE_AT_DEPTHS = 2;
+
+  /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
+  private static final int ENOUGH_DEPTHS = 5;
+
+  private final SumTable v4;
+  private final SumTable v6;
+  private final SumCredit credit;
+  private final CounterBudget budget;
+  private final SplittableRandom random;
+  private final Sieve sieve;
+
+  /** By slot, during a sift: the largest count that may go. */
+  private long[] lightUpTo;
+
+  Sifter(
+      SumTable v4, SumTable v6, SumCredit credit, CounterBudget budget, SplittableRandom random) {
+    this.v4 = v4;
+    this.v6 = v6;
+    this.credit = credit;
+    this.budget = budget;
+    this.random = random;
+    sieve = new Sieve(random);
+  }
+
+  void open(int slots) {
+    sieve.open(slots);
+    lightUpTo = new long[slots];
+  }
+
+  /** Of the tables and the sieve. */
+  int counters() {
+    return v4.size() + v6.size() + sieve.counters();
+  }
+
+  int sieveCounters(int slot) {
+    return sieve.counters(slot);
+  }
+
+  /**
+   * @param held each slot's entries, which this keeps up to date
+   * @param hard whether floors go as high as the credit allows
+   */
+  void sift(int[] held, boolean hard) {
+    for (int slot = 0; slot < held.length; slot++) {
+      boolean worthIt = held[slot] > FEW_ENTRIES || credit.isCoarsened(slot);
+      lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
+    }
+    clearOut(held);
+  }
+
+  /** Before the close, where slots that sample are better served by one coarse rounding. */
+  void pourOnly(int[] held) {
+    Arrays.setAll(lightUpTo, slot -> sieve.counters(slot) > 0 ? depthAllowed(slot) : 0);
+    clearOut(held);
+  }
+
+  private long choose(int slot, boolean hard) {
+    double depth = credit.wholeDepth(slot);
+    double worth = credit.floor(slot) > 0 ? depth : SAMPLE_AT_DEPTHS * depth;
+    if (credit.wholeFloor(slot) <= Math.max(2, worth)) {
+      credit.endSampling(slot);
+      return depthAllowed(slot);
+    }
+    sieve.resize(slot, 0);
+    credit.raiseFloor(slot, CREDIT_PART, hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
+    return Math.max(0, credit.floor(slot) - 1);
+  }
+
+  private long depthAllowed(int slot) {
+    return sieve.depth(slot) + credit.threshold(slot, CREDIT_PART);
+  }
+
+  private void clearOut(int[] held) {
+    long[] light = new long[held.length];
+    v4.addLight(lightUpTo, light);
+    v6.addLight(lightUpTo, light);
+    for (int slot = 0; slot < held.length; slot++) {
+      if (lightUpTo[slot] > 0 && credit.floor(slot) == 0) {
+        prepareSieve(slot, light[slot], lightUpTo[slot]);
+      }
+    }
+    v4.keep(entry -> stays(v4, entry), held);
+    v6.keep(entry -> stays(v6, entry), held);
+  }
+
+  private void prepareSieve(int slot, long light, long depth) {
+    int most = sieve.counters(slot) + budget.entryLimit() - counters();
+    int size = Math.min(sieve.countersFor(slot, light, depth), most);
+    if (size != sieve.counters(slot)) {
+      sieve.resize(slot, size);
+      budget.holdEntries(counters());
+    }
+    if (light == 0 || size == 0) {
+      lightUpTo[slot] = 0;
+      return;
+    }
+    long before = sieve.depth(slot);
+    sieve.deepen(slot, depth, credit.buyRounding(slot, Sieve.unitAt(depth)));
+    credit.spendOnSweep(slot, sieve.depth(slot) - before);
+  }
+
+  private boolean stays(SumTable table, int entry) {
+    int slot = table.slot(entry);
+    long count = table.count(entry);
+    if (count > lightUpTo[slot]) {
+      return true;
+    }
+    long floor = credit.floor(slot);
+    if (floor == 0) {
+      return count > 0 && !sieve.pour(slot, table.keyHash(entry), count);
+    }
+    table.setCount(entry, floor);
+    return random.nextLong(floor) < count;
+  }
+}
