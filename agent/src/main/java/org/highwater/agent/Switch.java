@@ -3,12 +3,10 @@ package org.highwater.agent;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.highwater.agent.count.Forecast;
-import org.highwater.agent.count.Glance;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.report.Backlog;
 import org.highwater.agent.report.Events;
-import org.highwater.agent.report.IdealLink;
 import org.highwater.agent.report.Uplink;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Plan;
@@ -30,9 +28,6 @@ import org.highwater.wire.message.Upstream;
  * fed. It has no thread or socket of its own; whoever owns it calls {@link #poll} from one thread.
  */
 public final class Switch implements Uplink.Owner, AutoCloseable {
-  /** After this many records a poll returns, so that catching up does not starve the sockets. */
-  private static final int RECORDS_PER_POLL = 131_072;
-
   private static final int SLOWEST_POLL_MS = 200;
   private static final int FASTEST_POLL_MS = 10;
 
@@ -41,6 +36,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** A switch that is further behind than this skips ahead: nobody would take its reports. */
   private static final int HOPELESS_MS = Epochs.LATE_REPORT_MS + 2 * Epochs.LENGTH_MS;
+
+  /** The meter hears of the backlog this often, by the records' time. */
+  private static final int OBSERVE_MS = 25;
 
   private static final int WAIT_FOR_PLAN_MS = 1_500;
   private static final int BUSY_RECORDS = 40_000;
@@ -60,14 +58,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final PlanCompiler compiler;
   private final SocketMeter sockets;
   private final Events events = new Events();
-  private final RecordBatch batch = new RecordBatch();
-  private final IdealLink idealLink = new IdealLink();
+  private final Backlog backlog = new Backlog();
+  private final Feed feed;
   private final Uplink uplink;
   private final Meter meter;
-  private final Forecast forecast = new Forecast();
+  private final CensusTaker census;
   private final long incarnation;
-  private final long startedMs;
-  private final SplittableRandom random;
 
   /** Spreads the fleet's periodic work over time. */
   private final int jitterMs;
@@ -76,16 +72,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private Tuning tuning;
   private long epoch;
   private boolean open;
-  private int row;
-  private long measuredUntilMs;
+  private long observedMs;
   private long waitingSinceMs = Long.MAX_VALUE;
   private long recordsLastEpoch;
   private int progressSent;
   private int flushed;
-  private int countersPeak;
-  private Census.Builder census;
-  private Census.Builder dueForecast;
-  private Glance glance;
 
   /**
    * @param random secret
@@ -107,8 +98,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     jitterMs = random.nextInt(200);
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, events);
     meter = new Meter(this::enqueue, random.split(), source.maySample());
-    this.random = random.split();
-    startedMs = clock.unixMs();
+    long startedMs = clock.unixMs();
+    census = new CensusTaker(source, uplink, random.split(), startedMs, 700 + 3 * jitterMs);
+    feed = new Feed(source, this::measure, this::drop);
     skipTo(Epochs.at(startedMs) + 1);
     source.skipTo(startedMs);
   }
@@ -116,55 +108,62 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** Does what is due, and returns the milliseconds until it should be called again. */
   public long poll() {
     long pause = measure(clock.unixMs());
-    sendCensus();
-    sendForecast();
+    census.sendDue(clock.unixMs(), this::addCounters);
     return uplink.poll() ? Math.min(pause, FASTEST_POLL_MS) : pause;
   }
 
   private long measure(long now) {
     if (!open && !tryToOpen(now)) {
-      glanceAhead(now);
+      if (plan != Plan.NONE) {
+        census.glanceAhead(epoch, feed, plan.switches(), now);
+      }
       return Math.max(FASTEST_POLL_MS, Math.min(SLOWEST_POLL_MS, opensAtMs() - now));
     }
     long closeMs = Epochs.closeMs(epoch);
     if (tuning != null && tuning.getEpoch() <= epoch) {
       meter.tune(tuning);
+      if (tuning.getEpoch() == epoch) {
+        backlog.hearNetwork(tuning.getBytesAtLeast(), tuning.getElapsedMs());
+      }
       tuning = null;
     }
-    meter.observe(elapsedMs(), backlogBytes());
-    if (!readUntil(Math.min(now + 1, closeMs), now)) {
+    if (!feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now)) {
       return 0;
     }
-    if (measuredUntilMs >= closeMs && now >= closeMs) {
+    observe();
+    if (feed.readUntilMs() >= closeMs && now >= closeMs) {
       seal();
       return Math.max(0, opensAtMs() - now);
     }
     reportProgress();
-    keep(forecast.due(measuredUntilMs, meter::census));
+    census.measuredUntil(feed.readUntilMs(), meter::census);
     return pauseUntilNextRead(closeMs - now);
   }
 
-  private void glanceAhead(long now) {
-    if (plan != Plan.NONE && epoch == Epochs.at(startedMs) + 1) {
-      if (glance == null) {
-        glance = new Glance(source, startedMs, plan.switches(), forecast, random);
-      }
-      row = glance.read(batch, row, now);
-      keep(glance.forecast());
+  private void measure(RecordBatch batch, int from, int to) {
+    census.sawRecord(batch.timeMs[from]);
+    meter.measure(batch, from, to);
+    if (feed.readUntilMs() - observedMs >= OBSERVE_MS) {
+      observe();
     }
   }
 
-  private void keep(Census.Builder newer) {
-    dueForecast = newer == null ? dueForecast : newer;
+  private void drop(RecordBatch batch, int from, int to) {
+    events.count(
+        census.hasSealedAny() ? "records_out_of_order" : "records_before_start", to - from);
   }
 
   private void enqueue(long ofEpoch, byte[] frame, boolean sealed) {
-    idealLink.add(frame.length, measuredUntilMs);
+    backlog.add(frame.length, feed.readUntilMs());
     uplink.enqueue(ofEpoch, frame, sealed);
   }
 
-  private long backlogBytes() {
-    return Math.min(uplink.backlogBytes(), idealLink.backlogBytes(measuredUntilMs));
+  private void observe() {
+    observedMs = feed.readUntilMs();
+    meter.observe(
+        elapsedMs(),
+        backlog.bytes(
+            uplink.timelyBytes(), uplink.lateBytes(), meter.bytes(), observedMs, elapsedMs()));
   }
 
   private long opensAtMs() {
@@ -191,12 +190,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     } else {
       waitingSinceMs = Long.MAX_VALUE;
     }
-    if (countersPeak == 0) {
-      source.skipTo(measuredUntilMs);
+    if (!census.hasSealedAny()) {
+      source.skipTo(feed.readUntilMs());
     }
-    glance = null;
-    forecast.open(epoch, countersPeak > 0);
+    census.open(epoch);
     meter.open(epoch, plan, compiler.compile(plan, epoch));
+    backlog.open(plan);
     open = true;
     progressSent = 0;
     flushed = 0;
@@ -206,55 +205,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private void skipTo(long firstEpoch) {
     meter.abstain(firstEpoch - 1);
     epoch = firstEpoch;
-    measuredUntilMs = Epochs.startMs(epoch);
-  }
-
-  /** Measures the records stamped before the limit; false if there are more of them. */
-  private boolean readUntil(long limitMs, long now) {
-    long startMs = Epochs.startMs(epoch);
-    for (int budget = RECORDS_PER_POLL; budget > 0; ) {
-      if (row == batch.size) {
-        source.read(batch);
-        row = 0;
-        if (batch.size == 0) {
-          advanceTo(Math.min(limitMs, source.completeUntilMs(now)));
-          return true;
-        }
-      }
-      int from = row;
-      while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {
-        row++;
-      }
-      if (row > from) {
-        forecast.sawRecord(batch.timeMs[from]);
-        meter.measure(batch, from, row);
-        advanceTo(batch.timeMs[row - 1]);
-      } else if (batch.timeMs[row] >= limitMs) {
-        advanceTo(limitMs);
-        return true;
-      } else {
-        dropSealedRecords(startMs);
-      }
-      budget -= row - from;
-    }
-    return false;
-  }
-
-  private void dropSealedRecords(long startMs) {
-    int from = row;
-    while (row < batch.size && batch.timeMs[row] < startMs) {
-      row++;
-    }
-    boolean everSealed = countersPeak > 0;
-    events.count(everSealed ? "records_out_of_order" : "records_before_start", row - from);
-  }
-
-  private void advanceTo(long unixMs) {
-    measuredUntilMs = Math.max(measuredUntilMs, unixMs);
+    feed.startAt(Epochs.startMs(epoch));
   }
 
   private int elapsedMs() {
-    return (int) (measuredUntilMs - Epochs.startMs(epoch));
+    return (int) (feed.readUntilMs() - Epochs.startMs(epoch));
   }
 
   private boolean isBusy() {
@@ -287,8 +242,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** Reads in large steps, which is cheaper, but leaves little for after the close. */
   private long pauseUntilNextRead(long untilCloseMs) {
-    boolean live = batch.size == 0 && source.completeUntilMs(clock.unixMs()) != Long.MAX_VALUE;
-    if (live || untilCloseMs <= 0) {
+    if (feed.isWaitingForLive(clock.unixMs()) || untilCloseMs <= 0) {
       return FASTEST_POLL_MS;
     }
     long records = Math.max(1, Math.max(recordsLastEpoch, meter.records()));
@@ -301,36 +255,19 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void seal() {
     Fidelity fidelity = source.fidelity(epoch);
-    meter.observe(Epochs.LENGTH_MS, backlogBytes());
     meter.seal(fidelity);
-    uplink.poll();
     events.count("epochs_incomplete", fidelity.complete() ? 0 : 1);
-    census = meter.census().setSamplingRate(fidelity.samplingRate());
-    countersPeak = Math.max(countersPeak, census.getCountersPeak());
+    census.sealed(meter.census().setSamplingRate(fidelity.samplingRate()));
     recordsLastEpoch = meter.records();
     open = false;
     epoch++;
   }
 
-  /** A while after the close, to stay out of the answers' way. */
-  private void sendCensus() {
-    if (census != null && clock.unixMs() > Epochs.closeMs(census.getEpoch()) + 700 + 3 * jitterMs) {
-      census
-          .setCountersPeakEver(countersPeak)
-          .setUpstreamBitsPerSecondPeak(8 * sockets.peakBytesPerSecond())
-          .setUpstreamBytesTotal(sockets.totalBytes())
-          .putAllEvents(events.snapshot())
-          .putAllEvents(source.counters());
-      if (uplink.offer(Upstream.newBuilder().setCensus(census).build())) {
-        census = null;
-      }
-    }
-  }
-
-  private void sendForecast() {
-    if (dueForecast != null && uplink.offer(Upstream.newBuilder().setCensus(dueForecast).build())) {
-      dueForecast = null;
-    }
+  private void addCounters(Census.Builder due) {
+    due.setUpstreamBitsPerSecondPeak(8 * sockets.peakBytesPerSecond())
+        .setUpstreamBytesTotal(sockets.totalBytes())
+        .putAllEvents(events.snapshot())
+        .putAllEvents(source.counters());
   }
 
   @Override
@@ -341,7 +278,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         .setPlanVersion(plan.version())
         .setPlanBaseVersion(plan.baseVersion())
         .setUnixMs(now)
-        .setBehindMs(Math.max(0, now - measuredUntilMs));
+        .setBehindMs(Math.max(0, now - feed.readUntilMs()));
   }
 
   @Override

@@ -173,6 +173,11 @@ public final class Meter {
     return totals.records;
   }
 
+  /** The bytes of those records. */
+  public long bytes() {
+    return totals.bytes;
+  }
+
   /** Reports what is left and ends the epoch. */
   public void seal(Fidelity fidelity) {
     pairs.close();

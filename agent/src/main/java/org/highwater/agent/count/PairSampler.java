@@ -1,6 +1,5 @@
 package org.highwater.agent.count;
 
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -31,8 +30,8 @@ final class PairSampler {
   /** Kept from the filters for each sum, as a start from idle shows no need in advance. */
   private static final int COUNTERS_A_SUM = 500;
 
-  /** Over budget, some measurement's probability is halved for every so many more bytes. */
-  private static final int BYTES_PER_HALVING = 20_000;
+  /** Handicaps leave those that get one at least this many bytes between them. */
+  private static final int LEAST_ROOM = 20_000;
 
   /**
    * Handicaps aim at this much of the uplink, and leave the handicapped this part of their wish.
@@ -49,6 +48,7 @@ final class PairSampler {
   private final CounterBudget budget;
   private final Totals totals;
   private final Reporter reporter;
+  private final PairThrottle throttle;
   private final SplittableRandom random;
 
   /** By {@link PairSampling}. */
@@ -63,7 +63,6 @@ final class PairSampler {
   private long recordsLastEpoch;
   private long pairsLastEpoch;
   private int reported;
-  private int sinceHalving;
 
   private short[] levels = {};
   private short[] startLevels;
@@ -71,13 +70,12 @@ final class PairSampler {
   /** Bytes that the slot would have sent at its planned level. */
   private float[] demand = {};
 
-  private int[] recentBytes;
-
   PairSampler(CounterBudget budget, Totals totals, Reporter reporter, SplittableRandom random) {
     this.budget = budget;
     this.totals = totals;
     this.reporter = reporter;
     this.random = random;
+    throttle = new PairThrottle(reporter);
   }
 
   /**
@@ -112,7 +110,7 @@ final class PairSampler {
         room -= demand[slot];
         wanted -= demand[slot];
       } else {
-        double halvings = Math.log(wanted / Math.max(BYTES_PER_HALVING, room)) / Math.log(2);
+        double halvings = Math.log(wanted / Math.max(LEAST_ROOM, room)) / Math.log(2);
         handicaps[slot] = (int) Math.max(0, Math.ceil(halvings * PairSampling.LEVELS_PER_HALVING));
       }
     }
@@ -136,7 +134,7 @@ final class PairSampler {
     picker.open(next, epochSecret);
 
     demand = new float[slots.length];
-    recentBytes = new int[slots.length];
+    throttle.open(slots.length, next.sums.length);
 
     for (int slot = 0; slot < slots.length; slot++) {
 
@@ -145,7 +143,6 @@ final class PairSampler {
     slotSalt = random.nextLong();
     salt = random.nextLong();
     reported = 0;
-    sinceHalving = BYTES_PER_HALVING;
     sizeFilters(sumsNeed, previousSlot);
   }
 
@@ -234,45 +231,21 @@ final class PairSampler {
     double halvings =
         (levels[slot] - slots[slot].level()) / (double) PairSampling.LEVELS_PER_HALVING;
     demand[slot] += (float) (halvings == 0 ? bytes : bytes * Math.pow(2, halvings));
-    recentBytes[slot] += bytes;
-    sinceHalving += bytes;
+    throttle.note(slot, bytes);
     int index = program.sums.length + slot;
     reporter.report(index, slots[slot].id(), block, levels[slot], summary);
   }
 
-  /** When the uplink is spoken for, halves the probability of whichever is overrunning most. */
-  private void keepBudget() {
-    boolean late = reporter.timely() < 0;
-    if (sinceHalving < BYTES_PER_HALVING || (reporter.unclaimed() >= 0 && !late)) {
-      return;
-    }
-    int worst = -1;
-    // Halving a measurement that sends little would spoil its answer and save nothing.
-    long most = BYTES_PER_HALVING / 20;
-    for (int slot = 0; slot < slots.length; slot++) {
-      int index = program.sums.length + slot;
-      long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
-      // Whichever is sending most now; sooner if it is over its claim, or degraded already.
-      long blame = Math.max(Math.min(over, recentBytes[slot]), late ? recentBytes[slot] / 4 : 0);
-      blame = isCoarsened(slot) ? 4L * recentBytes[slot] : blame;
-      if (recentBytes[slot] > 0 && blame > most && levels[slot] < PairSampling.MAX_LEVEL) {
-        most = blame;
-        worst = slot;
-      }
-    }
-    if (worst >= 0) {
-
-      int halved = levels[worst] + PairSampling.LEVELS_PER_HALVING;
-      setLevel(worst, Math.min(PairSampling.MAX_LEVEL, halved));
-      Arrays.fill(recentBytes, 0);
-      sinceHalving = 0;
-    }
+  private boolean halve(int slot) {
+    int before = levels[slot];
+    setLevel(slot, Math.min(PairSampling.MAX_LEVEL, before + PairSampling.LEVELS_PER_HALVING));
+    return levels[slot] > before;
   }
 
   /** Hands over the reports so far. */
   void flush() {
     waiting.writeTo(block, slots, levels, slot -> report(slot, null));
-    keepBudget();
+    throttle.enforce(this::isCoarsened, this::halve);
   }
 
   void close() {

@@ -9,10 +9,13 @@ import org.highwater.wire.frame.Summary;
 /** Writes blocks into frames, and keeps account of each measurement's use of the uplink. */
 final class Reporter {
   /** How fast the pacer drains, in bytes a millisecond. */
-  private static final int DRAIN_RATE = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
+  static final int DRAIN_RATE = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
 
   /** Reports should have left this long after the close. */
   private static final int GRACE_MS = 1_300;
+
+  /** What may still be waiting at the close, so that the closing reports leave soon after it. */
+  private static final int WAITING_AT_CLOSE = 50_000;
 
   /** Sums come first, then distinct counts. */
   final Entitlements uplink = new Entitlements();
@@ -40,6 +43,20 @@ final class Reporter {
   /** Bytes of this epoch's budget that nobody has used or claimed. */
   long unclaimed() {
     return Budgets.REPORT_BYTES_PER_EPOCH - uplink.committed();
+  }
+
+  int remainingMs() {
+    return remainingMs;
+  }
+
+  /** Bytes that could still be added before the close, and be all but gone by then. */
+  long roomUntilClose() {
+    return (long) DRAIN_RATE * remainingMs + WAITING_AT_CLOSE - backlog;
+  }
+
+  /** What measurements may still send before the close within their claims. */
+  long claimedUntilClose() {
+    return uplink.stillClaimed((double) remainingMs / Epochs.LENGTH_MS);
   }
 
   /** Bytes that could still be added and leave in time. */

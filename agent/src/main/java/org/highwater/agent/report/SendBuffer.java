@@ -11,7 +11,7 @@ import org.highwater.wire.message.Downstream;
 
 /**
  * A switch's frames, kept until an answer that contains them is committed. Measuring never reads
- * it. When it is full the oldest epoch goes.
+ * it. When it is full the oldest epoch that coordinators hold goes, or else the oldest of all.
  */
 final class SendBuffer {
   /** Leaves room for the frame and the blocks that are still being built. */
@@ -41,6 +41,10 @@ final class SendBuffer {
     Held(long epoch) {
       this.epoch = epoch;
     }
+
+    private boolean isAcknowledged() {
+      return acknowledged == frames.size();
+    }
   }
 
   private final NavigableMap<Long, Held> epochs = new TreeMap<>();
@@ -54,12 +58,7 @@ final class SendBuffer {
 
   void add(long epoch, byte[] frame, boolean sealed) {
     while (bytes + frame.length > CAPACITY || epochs.size() > MAX_EPOCHS) {
-      Map.Entry<Long, Held> oldest = epochs.pollFirstEntry();
-      bytes -= oldest.getValue().bytes;
-      droppedEpoch = oldest.getKey();
-      if (oldest.getValue().acknowledged < oldest.getValue().frames.size()) {
-        events.count("epochs_dropped_from_send_buffer");
-      }
+      dropOne();
     }
     if (epoch != droppedEpoch) {
       Held held = epochs.computeIfAbsent(epoch, Held::new);
@@ -68,6 +67,18 @@ final class SendBuffer {
       held.sealed = sealed;
       bytes += frame.length;
     }
+  }
+
+  private void dropOne() {
+    Held victim =
+        epochs.values().stream()
+            .filter(held -> held.sealed && held.isAcknowledged())
+            .findFirst()
+            .orElse(epochs.firstEntry().getValue());
+    epochs.remove(victim.epoch);
+    bytes -= victim.bytes;
+    droppedEpoch = victim.epoch;
+    events.count("epochs_dropped_from_send_buffer", victim.isAcknowledged() ? 0 : 1);
   }
 
   /** An epoch with a frame to send: first those that can still be on time. Null if none has. */
@@ -119,9 +130,7 @@ final class SendBuffer {
       if (held.sealed && (offset < 0 || (news.getSettled() & bit) != 0)) {
         bytes -= held.bytes;
         all.remove();
-      } else if (!held.sealed
-          || held.acknowledged < held.frames.size()
-          || (news.getLacking() & bit) == 0) {
+      } else if (!held.sealed || !held.isAcknowledged() || (news.getLacking() & bit) == 0) {
         held.quietSinceMs = nowMs;
       } else if ((held.orphaned || (!behind && nowMs - held.quietSinceMs > REPEAT_AFTER_MS))
           && held.repeats++ < MAX_REPEATS) {

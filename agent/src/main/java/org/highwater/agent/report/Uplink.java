@@ -90,11 +90,16 @@ public final class Uplink implements Connection.Listener {
 
   public void enqueue(long epoch, byte[] frame, boolean sealed) {
     sender.enqueue(epoch, frame, sealed);
+    sendFrames(clock.monotonicMs());
   }
 
   /** Bytes that could still be on time and are waiting for the pacer. */
-  public long backlogBytes() {
+  public long timelyBytes() {
     return sender.timelyBytes();
+  }
+
+  public long lateBytes() {
+    return sender.lateBytes();
   }
 
   /** Whether the plan is known to be recent. */

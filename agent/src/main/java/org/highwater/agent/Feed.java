@@ -1,0 +1,87 @@
+package org.highwater.agent;
+
+import org.highwater.agent.count.Glance;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.RecordSource;
+
+/** A switch's place in its source: hands out records in time order, and never beyond a limit. */
+final class Feed {
+  /** After this many records a read returns, so that catching up does not starve the sockets. */
+  private static final int RECORDS_PER_READ = 32_768;
+
+  /** Takes rows {@code [from, to)}. */
+  interface Sink {
+    void take(RecordBatch batch, int from, int to);
+  }
+
+  private final RecordSource source;
+  private final Sink timely;
+  private final Sink stale;
+  private final RecordBatch batch = new RecordBatch();
+  private int row;
+  private long readUntilMs;
+
+  /**
+   * @param stale takes the records from before the epoch that is being read
+   */
+  Feed(RecordSource source, Sink timely, Sink stale) {
+    this.source = source;
+    this.timely = timely;
+    this.stale = stale;
+  }
+
+  /** Every record stamped before this has been handed out. */
+  long readUntilMs() {
+    return readUntilMs;
+  }
+
+  void startAt(long unixMs) {
+    readUntilMs = unixMs;
+  }
+
+  /** Lets the records from before the start be looked at. */
+  void showTo(Glance glance, long nowMs) {
+    row = glance.read(batch, row, nowMs);
+  }
+
+  /** Whether records come as they happen, and none is waiting. */
+  boolean isWaitingForLive(long nowMs) {
+    return batch.size == 0 && source.completeUntilMs(nowMs) != Long.MAX_VALUE;
+  }
+
+  /** Hands out the records stamped before the limit; false if there are more of them. */
+  boolean read(long startMs, long limitMs, long nowMs) {
+    for (int budget = RECORDS_PER_READ; budget > 0; ) {
+      if (row == batch.size) {
+        source.read(batch);
+        row = 0;
+        if (batch.size == 0) {
+          advanceTo(Math.min(limitMs, source.completeUntilMs(nowMs)));
+          return true;
+        }
+      }
+      int from = row;
+      while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {
+        row++;
+      }
+      if (row > from) {
+        advanceTo(batch.timeMs[row - 1]);
+        timely.take(batch, from, row);
+      } else if (batch.timeMs[row] >= limitMs) {
+        advanceTo(limitMs);
+        return true;
+      } else {
+        while (row < batch.size && batch.timeMs[row] < startMs) {
+          row++;
+        }
+        stale.take(batch, from, row);
+      }
+      budget -= row - from;
+    }
+    return false;
+  }
+
+  private void advanceTo(long unixMs) {
+    readUntilMs = Math.max(readUntilMs, unixMs);
+  }
+}

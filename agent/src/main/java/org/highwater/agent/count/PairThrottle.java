@@ -1,0 +1,103 @@
+package org.highwater.agent.count;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Keeps sampled pairs within what the uplink can send by the close, whatever the traffic does. It
+ * waits as long as it safely can, since pairs come fastest at the start of an epoch. Then it halves
+ * as many probabilities at once as it takes for the present rate to fit.
+ */
+final class PairThrottle {
+  /** Less than this is neither a fair sample of who is sending, nor worth spoiling an answer. */
+  private static final int NOTABLE_BYTES = 20_000;
+
+  /** The rate is judged over about this long. */
+  private static final int SHORTEST_WINDOW_MS = 100;
+
+  private static final int LONGEST_WINDOW_MS = 500;
+
+  /** It steps in when the room left is less than this part of the uplink's rate. */
+  private static final double LAST_CHANCE = 0.5;
+
+  /** Pairs keep this part of the uplink however long the backlog, which the rest still drains. */
+  private static final double LEAST_PART = 0.15;
+
+  private final Reporter reporter;
+  private int firstIndex;
+  private int[] recentBytes = {};
+  private int recentTotal;
+  private int recentSinceMs;
+
+  PairThrottle(Reporter reporter) {
+    this.reporter = reporter;
+  }
+
+  /**
+   * @param indexOfFirst the first slot's place in the reporter's account
+   */
+  void open(int slots, int indexOfFirst) {
+    firstIndex = indexOfFirst;
+    recentBytes = new int[slots];
+    recentTotal = 0;
+    recentSinceMs = 0;
+  }
+
+  void note(int slot, int bytes) {
+    recentBytes[slot] += bytes;
+    recentTotal += bytes;
+  }
+
+  /**
+   * @param halve halves a slot's probability, or says that it cannot
+   */
+  void enforce(IntPredicate isCoarsened, IntPredicate halve) {
+    if (recentTotal < NOTABLE_BYTES) {
+      return;
+    }
+    int remainingMs = reporter.remainingMs();
+    int nowMs = Epochs.LENGTH_MS - remainingMs;
+    int windowMs = Math.max(SHORTEST_WINDOW_MS, nowMs - recentSinceMs);
+    double drained = (double) Reporter.DRAIN_RATE * remainingMs;
+    double room = reporter.roomUntilClose();
+    double allowed = Math.max(room, LEAST_PART * drained + NOTABLE_BYTES) * windowMs / remainingMs;
+    boolean pressed = room < Math.max(LAST_CHANCE * drained, reporter.claimedUntilClose());
+    if (pressed && recentTotal > allowed) {
+      halveUntil(allowed, isCoarsened, halve);
+      Arrays.fill(recentBytes, 0);
+      recentTotal = 0;
+      recentSinceMs = nowMs;
+    } else if (windowMs > LONGEST_WINDOW_MS) {
+      Arrays.setAll(recentBytes, slot -> recentBytes[slot] / 2);
+      recentTotal /= 2;
+      recentSinceMs += windowMs / 2;
+    }
+  }
+
+  private void halveUntil(double allowed, IntPredicate isCoarsened, IntPredicate halve) {
+    for (int slot; recentTotal > allowed && (slot = mostToBlame(isCoarsened)) >= 0; ) {
+      int left = halve.test(slot) ? recentBytes[slot] / 2 : 0;
+      recentTotal -= recentBytes[slot] - left;
+      recentBytes[slot] = left;
+    }
+  }
+
+  /** Whichever is sending most; sooner if it is over its claim, or degraded already. */
+  private int mostToBlame(IntPredicate isCoarsened) {
+    int worst = -1;
+    long most = 0;
+    for (int slot = 0; slot < recentBytes.length; slot++) {
+      int index = firstIndex + slot;
+      long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
+      long sending = recentBytes[slot];
+      long blame =
+          isCoarsened.test(slot) ? 4 * sending : Math.max(Math.min(over, sending), sending / 4);
+      if (blame > most) {
+        most = blame;
+        worst = slot;
+      }
+    }
+    return worst;
+  }
+}

@@ -1,0 +1,98 @@
+package org.highwater.agent.report;
+
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Measure;
+import org.highwater.core.time.Epochs;
+
+/**
+ * How much of a switch's backlog may make it report more coarsely. Inside the envelope, only what
+ * it would have had on a link that never failed: a failure may make it late, but must not widen
+ * anyone's bound. Beyond the envelope all of it counts, or a full uplink would never catch up.
+ */
+public final class Backlog {
+  private static final int BYTES_PER_MS = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
+
+  /** Beyond the envelope, epochs that are past their deadline get this part of the uplink. */
+  private static final double LATE_PART = 0.7;
+
+  /** An epoch's pace is not judged by less of it. */
+  private static final int LEAST_ELAPSED_MS = 500;
+
+  private long idealBytes;
+  private long drainedUntilMs;
+  private Plan plan = Plan.NONE;
+
+  /** Of all bytes; null until it is needed, which is seldom. */
+  private Envelope envelope;
+
+  private double othersPace;
+
+  public void open(Plan next) {
+    envelope = next == plan ? envelope : null;
+    plan = next;
+    othersPace = 0;
+  }
+
+  /** Times are those of the records, not of the clock. */
+  public void add(int bytes, long measuredUntilMs) {
+    drain(measuredUntilMs);
+    idealBytes += bytes;
+  }
+
+  /** The network's bytes so far in this epoch, without its largest switch. */
+  public void hearNetwork(long bytes, int elapsedMs) {
+    othersPace = Math.max(othersPace, pace(bytes, elapsedMs));
+  }
+
+  /**
+   * @param trafficBytes this switch's, so far in the epoch
+   */
+  public long bytes(
+      long timelyBytes, long lateBytes, long trafficBytes, long measuredUntilMs, int elapsedMs) {
+    drain(measuredUntilMs);
+    long own = Math.min(timelyBytes + lateBytes, idealBytes);
+    long lateShare = (long) (LATE_PART * BYTES_PER_MS * (Epochs.LENGTH_MS - elapsedMs));
+    long real = timelyBytes + Math.min(lateBytes, lateShare);
+    return real > own && isBeyondEnvelope(pace(trafficBytes, elapsedMs)) ? real : own;
+  }
+
+  private void drain(long untilMs) {
+    idealBytes = Math.max(0, idealBytes - BYTES_PER_MS * (untilMs - drainedUntilMs));
+    drainedUntilMs = untilMs;
+  }
+
+  private static double pace(long bytes, int elapsedMs) {
+    return (double) bytes * Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
+  }
+
+  private boolean isBeyondEnvelope(double ownPace) {
+    if (envelope == null) {
+      List<PlannedQuery> overAllBytes =
+          plan.queries().stream()
+              .filter(each -> each.query().measure().equals(Measure.BYTES))
+              .filter(each -> each.query().filter().equals(Filter.ALL))
+              .toList();
+      envelope =
+          new Envelope(
+              median(overAllBytes, Envelope::total), median(overAllBytes, Envelope::busiestSwitch));
+    }
+    return ownPace > envelope.busiestSwitch() || ownPace + othersPace > envelope.total();
+  }
+
+  /** Each query has the envelope of the time when it was admitted. */
+  private static double median(List<PlannedQuery> queries, ToDoubleFunction<Envelope> figure) {
+    return queries.stream()
+        .map(PlannedQuery::envelope)
+        .mapToDouble(figure)
+        .sorted()
+        .skip(queries.size() / 2)
+        .findFirst()
+        .orElse(Double.POSITIVE_INFINITY);
+  }
+}
