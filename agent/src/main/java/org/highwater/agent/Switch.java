@@ -42,9 +42,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private static final int WAIT_FOR_PLAN_MS = 1_500;
   private static final int BUSY_RECORDS = 40_000;
-  private static final int[] PROGRESS_MS = {600, 2_500, 4_300};
-  private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
-  private static final int[] FLUSH_MS = {2_300, 4_600};
 
   /** Bytes that have really left through this switch's sockets. */
   public interface SocketMeter {
@@ -59,6 +56,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final SocketMeter sockets;
   private final Events events = new Events();
   private final Backlog backlog = new Backlog();
+  private final Timetable timetable = new Timetable();
   private final Feed feed;
   private final Uplink uplink;
   private final Meter meter;
@@ -75,8 +73,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private long observedMs;
   private long waitingSinceMs = Long.MAX_VALUE;
   private long recordsLastEpoch;
-  private int progressSent;
-  private int flushed;
 
   /**
    * @param random secret
@@ -178,7 +174,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (epoch < earliest) {
       events.count("epochs_skipped", earliest - epoch);
       skipTo(earliest);
-      source.skipTo(measuredUntilMs);
+      source.skipTo(feed.readUntilMs());
       return false;
     }
     // After a pause its plan may lack queries of the epochs that it slept through.
@@ -197,8 +193,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter.open(epoch, plan, compiler.compile(plan, epoch));
     backlog.open(plan);
     open = true;
-    progressSent = 0;
-    flushed = 0;
+    timetable.open();
     return true;
   }
 
@@ -218,26 +213,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void reportProgress() {
     int elapsed = elapsedMs();
-    int due = countDue(isBusy() ? BUSY_PROGRESS_MS : PROGRESS_MS, elapsed);
-    if (due > progressSent) {
-      progressSent = due;
+    if (timetable.isProgressDue(isBusy(), elapsed)) {
       Progress progress = meter.progress(elapsed);
       if (progress != null && !uplink.offer(Upstream.newBuilder().setProgress(progress).build())) {
         events.count("progress_not_sent");
       }
     }
-    if (countDue(FLUSH_MS, elapsed) > flushed) {
-      flushed = countDue(FLUSH_MS, elapsed);
+    if (timetable.isFlushDue(elapsed)) {
       meter.flush();
     }
-  }
-
-  private static int countDue(int[] times, int elapsedMs) {
-    int due = 0;
-    while (due < times.length && times[due] <= elapsedMs) {
-      due++;
-    }
-    return due;
   }
 
   /** Reads in large steps, which is cheaper, but leaves little for after the close. */

@@ -1,6 +1,7 @@
 package org.highwater.agent.report;
 
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
 
 /** A switch's way to one coordinator, and what it last heard from there. */
 final class Route {
@@ -19,6 +20,7 @@ final class Route {
   boolean open;
   boolean heard;
   boolean serving;
+  boolean strained;
   long dialedMs;
   long heardMs;
   long servingSinceMs;
@@ -42,6 +44,23 @@ final class Route {
         && nowMs - heardMs < (asHome ? HOME_SILENCE_MS : STANDBY_SILENCE_MS);
   }
 
+  /**
+   * Whether the switch should leave this home. A standby that is behind would do no better than a
+   * slow home, so for that the home must be as good as gone.
+   */
+  boolean shouldYieldTo(Route standby, boolean unacknowledged, long nowMs) {
+    return standby.strained ? !isUsable(false, nowMs) : unacknowledged || !isUsable(true, nowMs);
+  }
+
+  void hear(Downstream news, long nowMs) {
+    servingSinceMs = serving ? servingSinceMs : nowMs;
+    serving = news.getServing();
+    strained = news.getStrained();
+    heard = true;
+    heardMs = nowMs;
+    failures = 0;
+  }
+
   /** A first attempt that may well succeed, so that there is no need to try another yet. */
   boolean isPromising(long nowMs) {
     return connection != null && !heard && failures == 0 && nowMs - dialedMs < GIVE_UP_MS;
@@ -60,6 +79,7 @@ final class Route {
     open = false;
     heard = false;
     serving = false;
+    strained = false;
     framesSent = 0;
   }
 }

@@ -47,6 +47,11 @@ final class Sender {
     return buffer.unsentBytes(Long.MIN_VALUE) - timelyBytes();
   }
 
+  /** What it still needs credit for. */
+  long uncreditedBytes() {
+    return lateBytes() == 0 ? 0 : Math.max(0, lateBytes() - lateCredit);
+  }
+
   private long firstTimelyEpoch() {
     return Epochs.at(clock.unixMs() - Epochs.DEADLINE_MS);
   }
@@ -100,7 +105,7 @@ final class Sender {
       InFlight done = inFlight.poll();
       done.held().acknowledged = Math.max(done.held().acknowledged, done.index() + 1);
     }
-    lateCredit = Math.max(lateCredit, news.getLateCredit());
+    lateCredit = Math.min(lateCredit + news.getLateCredit(), lateBytes());
     // If it ever counts a frame twice, that must not acknowledge each later one before its time.
     home.framesSent = Math.max(home.framesSent, news.getAcknowledged());
     if (news.getWindowStart() > 0) {

@@ -25,7 +25,7 @@ public final class Uplink implements Connection.Listener {
   /** A preferred coordinator must have served this long before the switch moves back to it. */
   private static final int RETURN_AFTER_MS = 6_000;
 
-  /** With no home for this long, the mergers that acknowledged its frames may all be gone. */
+  /** With no majority for this long, those that acknowledged its frames may all be gone. */
   private static final int OUTAGE_MS = 1_500;
 
   /** A longer gap between polls means that this switch stood still, not its coordinators. */
@@ -140,7 +140,7 @@ public final class Uplink implements Connection.Listener {
     Route best = routes.standby(home, now);
     if (home == null || !home.heard) {
       moveTo(best, now);
-    } else if (best != null && judged && (unacknowledged || !home.isUsable(true, now))) {
+    } else if (best != null && judged && home.shouldYieldTo(best, unacknowledged, now)) {
       events.count("failovers");
       calmAtMs = Math.max(calmAtMs, now) + UNREST_MS;
       boolean blocked = sender.hasInFlight() && !home.isUsable(true, now);
@@ -152,6 +152,7 @@ public final class Uplink implements Connection.Listener {
       moveTo(best, now);
     } else if (best != null
         && routes.prefers(best, home)
+        && !best.strained
         && !sender.hasInFlight()
         && mayReturnTo(best, now)) {
       moveTo(best, now);
@@ -221,7 +222,7 @@ public final class Uplink implements Connection.Listener {
 
   private void sendStatus(Route route, long now) {
     SwitchStatus.Builder status =
-        owner.status().setHome(route == home).setLateBytes(sender.lateBytes());
+        owner.status().setHome(route == home).setLateBytes(sender.uncreditedBytes());
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);
@@ -255,11 +256,7 @@ public final class Uplink implements Connection.Listener {
     long now = clock.monotonicMs();
     noticeStall(now);
     Downstream news = Messages.parseControl(message, Downstream.parser());
-    route.servingSinceMs = route.serving ? route.servingSinceMs : now;
-    route.serving = news.getServing();
-    route.heard = true;
-    route.heardMs = now;
-    route.failures = 0;
+    route.hear(news, now);
     if (route == home && route.serving) {
       hearFromHome(news, now);
     }
@@ -277,7 +274,10 @@ public final class Uplink implements Connection.Listener {
 
   private void hearFromHome(Downstream news, long now) {
     sender.hear(home, news, now);
-    if (now - homeHeardMs > OUTAGE_MS && now >= excusedUntilMs) {
+    long awayMs = now - homeHeardMs;
+    int majorityForMs = news.getMajorityForMs();
+    boolean majorityLost = majorityForMs > 0 && majorityForMs < awayMs + OUTAGE_MS;
+    if (awayMs > OUTAGE_MS && majorityLost && now >= excusedUntilMs) {
       sender.rewind(true);
     }
     homeHeardMs = now;

@@ -7,8 +7,8 @@ import org.highwater.core.plan.Budgets;
  * if it all came at once it would make the next epoch late too, and so feed itself.
  */
 final class LateCredit {
-  private static final int BYTES_PER_MS = 3_000;
-  private static final int MOST_SAVED = 1_000 * BYTES_PER_MS;
+  private static final int BYTES_PER_MS = 8_000;
+  private static final int MOST_SAVED = 400 * BYTES_PER_MS;
 
   /** What an uplink carries between two heartbeats. */
   private static final int MOST_AT_ONCE = Budgets.UPLINK_BYTES_PER_SECOND / 3;

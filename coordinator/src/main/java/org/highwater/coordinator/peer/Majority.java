@@ -14,6 +14,7 @@ import org.highwater.core.time.Clock;
 final class Majority {
   private final Clock clock;
   private boolean reached;
+  private long reachedSinceMs;
   private long steadySinceMs;
 
   /** Less the monotonic time, so that a step of this node's clock cannot close an epoch. */
@@ -42,6 +43,7 @@ final class Majority {
     }
     boolean had = reached;
     reached = self != null && reachable > voters / 2;
+    reachedSinceMs = reached && had ? reachedSinceMs : now;
     steadySinceMs = reached && had ? steadySinceMs : now;
     if (reached) {
       offsets.sort(Comparator.reverseOrder());
@@ -56,6 +58,10 @@ final class Majority {
 
   boolean isReached() {
     return reached;
+  }
+
+  long reachedForMs() {
+    return clock.monotonicMs() - reachedSinceMs;
   }
 
   long steadyForMs() {

@@ -2,21 +2,14 @@ package org.highwater.coordinator.peer;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.catalog.Member;
-import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ReportStore;
-import org.highwater.core.plan.Measurement;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.link.Connection;
@@ -26,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The coordinators' connections to each other, apart from the log. It forwards each frame's shards
- * to their mergers, says when those hold it, and works out who can be reached and what time it is.
+ * The coordinators' connections to each other, apart from the log. It works out who can be reached
+ * and what time it is.
  */
 public final class Mesh implements Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Mesh.class);
@@ -53,21 +46,16 @@ public final class Mesh implements Connection.Listener {
   private final ReportStore store;
   private final Gossip gossip;
   private final Majority majority;
-  private final Counter forwardedBytes;
-  private final Counter repeatedBytes;
+  private final Forwarder forwarder;
   private final Counter peersLost;
   private final Counter stalls;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Map<Connection, Identity> inbound = new LinkedHashMap<>();
-  private final Acknowledgements acknowledgements = new Acknowledgements();
-  private final ByteSink scratch = new ByteSink();
-  private final int[] ranks = new int[Measurement.SHARDS];
 
   private Catalog catalog = Catalog.EMPTY;
   private Member self;
   private boolean placementStale;
   private long tickedMs;
-  private long frames;
   private long congestedMs = Long.MIN_VALUE / 2;
 
   /**
@@ -87,8 +75,7 @@ public final class Mesh implements Connection.Listener {
     this.clock = clock;
     this.store = store;
     this.gossip = gossip;
-    forwardedBytes = sentBytes(metrics, "forwarded");
-    repeatedBytes = sentBytes(metrics, "repeated");
+    forwarder = new Forwarder(name, peers.values(), store, clock, metrics);
     peersLost =
         Counter.builder("highwater.peers.lost")
             .description("Times that another coordinator became unreachable")
@@ -141,59 +128,18 @@ public final class Mesh implements Connection.Listener {
       congestedMs = peer.reachable && peer.isCongested() ? now : congestedMs;
       if (peer.answers(now) != peer.reachable) {
         peer.reachable = !peer.reachable;
-        peer.acknowledged = frames;
+        peer.acknowledged = forwarder.frames();
         peersLost.increment(peer.reachable ? 0 : 1);
         LOG.info("{} is {}", peer.member.name(), peer.reachable ? "reachable" : "unreachable");
         placementStale = true;
       }
     }
     if (placementStale && self != null) {
-      place(firstOpenEpoch);
+      placementStale = false;
+      forwarder.place(catalog.members(), firstOpenEpoch, Epochs.at(clusterTimeMs()));
     }
-    peers.values().forEach(peer -> repeatedBytes.increment(peer.sendRepeats(scratch)));
+    forwarder.sendRepeats();
     majority.count(self, peers.values(), now);
-  }
-
-  private void place(long firstOpenEpoch) {
-    placementStale = false;
-    List<String> members = catalog.members().stream().map(Member::name).toList();
-    Set<String> reachable = new HashSet<>(Set.of(name));
-    peers.values().stream()
-        .filter(peer -> peer.reachable)
-        .forEach(peer -> reachable.add(peer.member.name()));
-    List<List<String>> unreachedByPeers =
-        peers.values().stream().filter(peer -> peer.reachable).map(peer -> peer.unreached).toList();
-    Map<String, Long> shards = new HashMap<>();
-    for (int shard = 0; shard < Measurement.SHARDS; shard++) {
-      List<String> order = Placement.order(shard, members, reachable);
-      ranks[shard] = order.indexOf(name);
-      for (String merger : Placement.mergers(order, unreachedByPeers)) {
-        shards.merge(merger, 1L << shard, (a, b) -> a | b);
-      }
-    }
-    for (Peer peer : peers.values()) {
-      long now = shards.getOrDefault(peer.member.name(), 0L);
-      long gained = now & ~peer.shards;
-      // A merger that gives a shard up may hold the only whole copy of the open epochs.
-      long kept = peer.reachable ? peer.shards & ~now : 0;
-      long epoch = Epochs.at(clusterTimeMs());
-      peer.lingering = kept | (epoch <= peer.lingerThroughEpoch ? peer.lingering : 0);
-      peer.lingerThroughEpoch = kept == 0 ? peer.lingerThroughEpoch : epoch;
-      peer.shards = now;
-      if (gained != 0) {
-        repeatTo(peer, gained, firstOpenEpoch);
-      }
-    }
-  }
-
-  private void repeatTo(Peer peer, long shards, long firstOpenEpoch) {
-    for (EpochReports reports : store.epochs().tailMap(firstOpenEpoch, true).values()) {
-      for (EpochReports.Piece piece : reports.pieces()) {
-        if (piece.own()) {
-          peer.repeatLater(piece.frame(), shards);
-        }
-      }
-    }
   }
 
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
@@ -211,28 +157,8 @@ public final class Mesh implements Connection.Listener {
     }
   }
 
-  /**
-   * Holds a frame from one of this node's switches and passes it on. Returns its number.
-   *
-   * @param late if so everyone gets all of it: only whoever made an answer is sure to hold enough
-   *     to revise it, and that may have been a stand-in
-   */
-  public long forward(Frame frame, boolean late) {
-    if (store.add(frame, true)) {
-      frames++;
-      for (Peer peer : peers.values()) {
-        if (peer.reachable) {
-          long shards = late ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
-          forwardedBytes.increment(peer.sendFrame(frame, shards, frames, scratch));
-        }
-      }
-    }
-    return frames;
-  }
-
-  /** Switches need not send the frames up to this number again. */
-  public long acknowledged() {
-    return acknowledgements.upTo(frames, peers.values(), clock.monotonicMs());
+  public Forwarder forwarder() {
+    return forwarder;
   }
 
   /** Whether this node is a member, and reaches a majority of the voters. */
@@ -250,9 +176,14 @@ public final class Mesh implements Connection.Listener {
     return majority.steadyForMs();
   }
 
+  /** How long it has had a majority, even if it stood still meanwhile. */
+  public long majorityForMs() {
+    return majority.reachedForMs();
+  }
+
   /** This node's place in the shard's order: 0 for its first merger. */
   public int rank(int shard) {
-    return ranks[shard];
+    return forwarder.rank(shard);
   }
 
   /** Safe for any thread. */
@@ -316,6 +247,7 @@ public final class Mesh implements Connection.Listener {
       peer.hear(heartbeat, incarnation, now);
       placementStale |= !peer.unreached.equals(heartbeat.getUnreachedList());
       peer.unreached = heartbeat.getUnreachedList();
+      heartbeat.getWantedList().forEach(wanted -> forwarder.supply(peer, wanted));
       gossip.hear(peer.member.name(), heartbeat);
     }
   }
@@ -333,12 +265,5 @@ public final class Mesh implements Connection.Listener {
     Identity identity = inbound.get(connection);
     Peer peer = identity == null ? null : peers.get(identity.name());
     return peer != null && peer.inbound == connection ? peer : null;
-  }
-
-  private static Counter sentBytes(MeterRegistry metrics, String kind) {
-    return Counter.builder("highwater.peer.sent.bytes")
-        .description("Reports sent to other coordinators, the first time or again")
-        .tag("kind", kind)
-        .register(metrics);
   }
 }

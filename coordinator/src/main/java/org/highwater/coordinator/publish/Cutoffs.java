@@ -23,6 +23,11 @@ final class Cutoffs {
 
   private static final int RESEND_MS = 500;
 
+  /** By now a node proposes what it has, even if a peer has more. */
+  static final int LAST_MS = 2_600;
+
+  static final int LAST_OVERDUE_MS = 4_000;
+
   /** Past the deadline a good answer matters more than a quick one, and merges may be queued. */
   private static final int OVERDUE_PER_RANK_MS = 1_200;
 
@@ -36,6 +41,15 @@ final class Cutoffs {
   private static final int GATHER_LATE_MS = 1_000;
 
   private static final int REVISION_PER_RANK_MS = 2_000;
+
+  /** The backlog of a long outage comes slowly, and is promised no time. */
+  private static final int GATHER_UNOWED_MS = 3_000;
+
+  /** A revision that has waited this long is no longer rationed. */
+  static final int URGENT_MS = 5_000;
+
+  /** By now a peer would have revised, if any could. */
+  static final int STUCK_MS = 6_000;
 
   private Cutoffs() {}
 
@@ -58,8 +72,13 @@ final class Cutoffs {
   }
 
   /** From first having a switch that the latest revision lacks. */
-  static long whenRevisingMs(int rank) {
-    return GATHER_LATE_MS + (long) REVISION_PER_RANK_MS * Math.min(rank, 2);
+  static long whenRevisingMs(int rank, boolean owed) {
+    return (owed ? GATHER_LATE_MS : GATHER_UNOWED_MS)
+        + (long) REVISION_PER_RANK_MS * Math.min(rank, 2);
+  }
+
+  static boolean isOwedRevision(long sinceCloseMs) {
+    return sinceCloseMs <= Epochs.LATE_REPORT_MS + Epochs.LENGTH_MS;
   }
 
   /** Revisions keep clear of the close, when the mergers are needed for revision 0. */

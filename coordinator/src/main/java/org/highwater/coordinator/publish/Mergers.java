@@ -99,6 +99,11 @@ public final class Mergers {
             .register(metrics);
   }
 
+  /** Proposals that are being merged or wait for a worker, for each worker. */
+  double load() {
+    return (double) running / threads;
+  }
+
   void noteBytes(int shard, long bytes) {
     lastBytes[shard] = bytes;
   }

@@ -17,16 +17,15 @@ import org.highwater.coordinator.merge.Answers;
 import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ReportStore;
 import org.highwater.coordinator.peer.Mesh;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Holding;
+import org.highwater.wire.message.PeerHeartbeat;
 
-/**
- * Decides when each shard of each epoch is merged: ahead of the close, at it, and for revisions.
- */
+/** Decides when each shard of each epoch is merged: ahead of the close, and at it. */
 public final class Publisher {
   private static final int SLOW_TICK_MS = 100;
 
@@ -39,6 +38,9 @@ public final class Publisher {
   /** The next epoch's merges wait for this one's answers, but no longer than this. */
   private static final int LEAVE_TO_CLOSE_MS = 1_000;
 
+  /** An epoch that still lacks answers is waiting for switches, and can be worked on meanwhile. */
+  private static final int WAITING_MS = 300;
+
   private final AnswerLog log;
   private final ReportStore store;
   private final Mesh mesh;
@@ -47,6 +49,8 @@ public final class Publisher {
   private final Supplier<BitSet> expected;
   private final Clock clock;
   private final MeterRegistry metrics;
+  private final Reviser reviser;
+  private final Rivals rivals = new Rivals();
   private final NavigableMap<Long, EpochWork> epochs = new TreeMap<>();
   private long slowTickMs;
 
@@ -56,6 +60,7 @@ public final class Publisher {
 
     Plan plan;
     boolean published;
+    long heldBytes;
   }
 
   /**
@@ -78,6 +83,7 @@ public final class Publisher {
     this.expected = expected;
     this.clock = clock;
     this.metrics = metrics;
+    reviser = new Reviser(log, store, mesh, mergers, merges(metrics, "revision"));
     slowTickMs = clock.monotonicMs();
   }
 
@@ -99,16 +105,60 @@ public final class Publisher {
       if (first == current || (first == current - 1 && waitedEnough)) {
         workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
       }
-      // Newest first: revisions are rationed, and only recent epochs are owed one in time.
-      for (long epoch : List.copyOf(store.epochs().headMap(current, false).descendingKeySet())) {
-        if (settlement.isFinal(epoch, catalog.enrolled())) {
-          store.forget(epoch);
-          epochs.remove(epoch);
-        } else if (Cutoffs.mayRevise(clusterTime)) {
-          revise(epoch, catalog, now);
-        }
+      if (first == current - 1 && clusterTime - Epochs.startMs(current) > WAITING_MS) {
+        workAhead(first, catalog, Epochs.LENGTH_MS);
       }
+      reviser.survey(revisableShards(current, catalog), catalog, now);
     }
+    reviser.start(catalog, first == current, now);
+  }
+
+  private List<ShardWork> revisableShards(long current, Catalog catalog) {
+    List<ShardWork> shards = new ArrayList<>();
+    for (long epoch : List.copyOf(store.epochs().headMap(current, false).keySet())) {
+      if (settlement.isFinal(epoch, catalog.enrolled())) {
+        store.forget(epoch);
+        epochs.remove(epoch);
+        continue;
+      }
+      EpochWork work = workOn(epoch, catalog.plan());
+      if (store.of(epoch).bytes() > work.heldBytes) {
+        work.heldBytes = store.of(epoch).bytes();
+        settlement.noteArrival(epoch, current);
+      }
+      shards.addAll(work.shards);
+    }
+    return shards;
+  }
+
+  /** Tells the peers what this node holds of the epochs that lack answers, and what it needs. */
+  public void describe(PeerHeartbeat.Builder heartbeat) {
+    reviser.describe(heartbeat);
+    if (!mesh.hasMajority()) {
+      return;
+    }
+    epochs
+        .headMap(Epochs.at(mesh.clusterTimeMs()), false)
+        .forEach(
+            (epoch, work) -> {
+              EpochReports held = store.epochs().get(epoch);
+              if (epoch >= settlement.firstOpenEpoch() && !work.published && held != null) {
+                heartbeat.addHoldings(holding(work, held).setEpoch(epoch));
+              }
+            });
+  }
+
+  private static Holding.Builder holding(EpochWork work, EpochReports held) {
+    Holding.Builder holding = Holding.newBuilder();
+    for (int shard = 0; shard < Measurement.SHARDS; shard++) {
+      holding.addSwitches(held.complete(shard).cardinality());
+    }
+    return holding.setMerging(
+        work.shards.stream().filter(each -> each.busy).mapToLong(each -> 1L << each.shard).sum());
+  }
+
+  public void hear(String peer, PeerHeartbeat heartbeat) {
+    rivals.hear(peer, heartbeat.getHoldingsList(), clock.monotonicMs());
   }
 
   private EpochWork workOn(long epoch, Plan plan) {
@@ -135,7 +185,7 @@ public final class Publisher {
       long waiting = held.bytes(work.shard) - work.bytesAhead;
       boolean worthIt =
           waiting > WORK_AHEAD_BYTES || (untilCloseMs < 400 && (waiting > 0 || work.ahead == null));
-      if (mine && worthIt && !work.busy && !work.queries.isEmpty() && untilCloseMs > 40) {
+      if (mine && worthIt && !work.busy && untilCloseMs > 40 && !unpublished(work).isEmpty()) {
         mergers.workAhead(work, held);
       }
     }
@@ -163,7 +213,7 @@ public final class Publisher {
       all.published = false;
       String occasion =
           work.busy || now < work.restUntilMs ? null : occasion(work, held, awaited, now);
-      if (occasion != null) {
+      if (occasion != null && !leavesToRival(work, held, occasion, now)) {
         merges(metrics, occasion).increment();
         mergers.propose(work, wanted, held, catalog);
       }
@@ -207,35 +257,22 @@ public final class Publisher {
     return now - work.overdueSinceMs >= Cutoffs.whenOverdueMs(rank) ? "overdue" : null;
   }
 
-  private void revise(long epoch, Catalog catalog, long now) {
-    EpochReports held = store.of(epoch);
-    for (ShardWork work : workOn(epoch, catalog.plan()).shards) {
-      BitSet complete = held.complete(work.shard);
-      if (work.busy || now < work.restUntilMs || complete.cardinality() <= work.fruitlessWith) {
-        continue;
-      }
-      List<Answers.Wanted> wanted =
-          revisable(work, DeviceSet.copyOf(complete).intersect(catalog.enrolled()));
-      work.revisableSinceMs =
-          wanted.isEmpty() ? ShardWork.NEVER : Math.min(work.revisableSinceMs, now);
-      if (!wanted.isEmpty()
-          && now - work.revisableSinceMs >= Cutoffs.whenRevisingMs(mesh.rank(work.shard))
-          && mergers.mayRevise()) {
-        merges(metrics, "revision").increment();
-        mergers.propose(work, wanted, held, catalog);
-      }
+  /**
+   * Busy workers do not repeat what a peer is doing, or an overload would double its own work. And
+   * a peer that holds more switches gets to go first, for as long as the deadline allows.
+   */
+  private boolean leavesToRival(ShardWork work, EpochReports held, String occasion, long now) {
+    int own = held.complete(work.shard).cardinality();
+    if (mergers.load() >= 1 && mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
+      return true;
     }
-  }
-
-  private List<Answers.Wanted> revisable(ShardWork work, DeviceSet complete) {
-    List<Answers.Wanted> wanted = new ArrayList<>();
-    for (PlannedQuery query : work.queries) {
-      AnswerLog.Published latest = log.latest(query.number(), work.epoch);
-      if (latest != null && complete.isStrictSupersetOf(latest.contributors())) {
-        wanted.add(new Answers.Wanted(query, latest.revision() + 1, latest.contributors()));
-      }
-    }
-    return wanted;
+    boolean mayWait =
+        switch (occasion) {
+          case "cutoff" -> mesh.clusterTimeMs() - Epochs.closeMs(work.epoch) < Cutoffs.LAST_MS;
+          case "overdue" -> now - work.overdueSinceMs < Cutoffs.LAST_OVERDUE_MS;
+          default -> false;
+        };
+    return mayWait && rivals.mostHeld(work, now) > own;
   }
 
   private static Counter merges(MeterRegistry metrics, String occasion) {

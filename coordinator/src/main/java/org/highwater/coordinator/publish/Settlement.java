@@ -64,6 +64,13 @@ public final class Settlement {
         : Math.min(usual, Math.max(outageStart, currentEpoch - OLDEST_REVISABLE));
   }
 
+  /** An outage's epochs stay open for as long as their reports keep coming. */
+  void noteArrival(long epoch, long currentEpoch) {
+    if (currentEpoch <= outageRevisableUntil && epoch < currentEpoch - REVISABLE_EPOCHS) {
+      outageRevisableUntil = Math.max(outageRevisableUntil, currentEpoch + OUTAGE_EPOCHS);
+    }
+  }
+
   /** A switch with an old plan is missing from some answers for good, so any in a shard will do. */
   private DeviceSet includedIn(Catalog catalog, long epoch) {
     DeviceSet[] shards = new DeviceSet[Measurement.SHARDS];

@@ -22,6 +22,10 @@ final class ShardWork {
   long completeSinceMs = NEVER;
   long overdueSinceMs = NEVER;
   long revisableSinceMs = NEVER;
+  long stuckSinceMs = NEVER;
+
+  /** Whether the first late report came in time to be promised a revision. */
+  boolean revisionOwed;
 
   /** How many switches the last merge could draw on, if it found nothing to propose. */
   int fruitlessWith = -1;

@@ -107,6 +107,11 @@ public final class ReportNode {
     return roster;
   }
 
+  /** Tells how long a message from a switch now waits before it reaches this node. */
+  public void setLag(long lagMs) {
+    ingest.setLag(lagMs);
+  }
+
   /** Call every {@link #TICK_MS}. A node that has not caught up takes no part in anything. */
   public void tick() {
     long now = clock.monotonicMs();
@@ -152,6 +157,7 @@ public final class ReportNode {
       roster.hear(name, heartbeat.build());
       roster.askForCensuses(heartbeat);
     }
+    publisher.describe(heartbeat);
     mesh.sendHeartbeats(heartbeat);
     if (heartbeats % SETTLE_EVERY == 0) {
       settle();
@@ -167,6 +173,7 @@ public final class ReportNode {
 
   private void hear(String peer, PeerHeartbeat heartbeat) {
     roster.hear(peer, heartbeat);
+    publisher.hear(peer, heartbeat);
     roster.retell(name, heartbeat, newCensuses::addUnlessWaiting);
     heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
     if (heartbeat.hasProgress()) {

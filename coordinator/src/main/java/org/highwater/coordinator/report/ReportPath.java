@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -51,12 +52,14 @@ public final class ReportPath implements AutoCloseable {
   private final EventLoopGroup peerThreads;
 
   private final ForkJoinPool workers;
+  private final SwitchInbox inbox;
   private final ReportNode node;
 
   private ReportPath(Settings settings, AnswerLog log, MeterRegistry metrics, Clock clock)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
     switchThreads = sockets("switches", Math.min(6, cores / 2));
+    inbox = new SwitchInbox(this::run, switchThreads, clock);
     peerThreads = sockets("peers", Math.min(4, cores / 2));
     workers =
         new ForkJoinPool(
@@ -83,12 +86,19 @@ public final class ReportPath implements AutoCloseable {
     try {
       SslContext tls = settings.credentials().serverContext();
       ReportNode node = path.node;
-      path.listen(settings.peerListen(), path.peerThreads, tls, node.peers(), Messages.MAX_BYTES);
+      path.listen(
+          settings.peerListen(),
+          path.peerThreads,
+          tls,
+          node.peers(),
+          path::run,
+          Messages.MAX_BYTES);
       path.listen(
           settings.switchListen(),
           path.switchThreads,
           tls,
           node.switches(),
+          path.inbox,
           Messages.MAX_UPSTREAM_BYTES);
     } catch (IOException | RuntimeException e) {
       path.close();
@@ -108,6 +118,7 @@ public final class ReportPath implements AutoCloseable {
       EventLoopGroup threads,
       SslContext tls,
       Connection.Listener listener,
+      Executor owner,
       int maxMessageBytes)
       throws IOException {
     ChannelFuture bound =
@@ -120,8 +131,7 @@ public final class ReportPath implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel socket) {
-                    new TlsConnection(listener, ReportPath.this::run)
-                        .accept(socket, tls, maxMessageBytes);
+                    new TlsConnection(listener, owner).accept(socket, tls, maxMessageBytes);
                   }
                 })
             .bind(address)
@@ -141,6 +151,7 @@ public final class ReportPath implements AutoCloseable {
 
   private void tick() {
     try {
+      node.setLag(inbox.lagMs());
       node.tick();
     } catch (RuntimeException e) {
       // A periodic task that throws is never run again.

@@ -1,0 +1,37 @@
+package org.highwater.agent;
+
+/** When in an epoch a switch tells its progress, and sends the reports that it has so far. */
+final class Timetable {
+  private static final int[] PROGRESS_MS = {600, 2_500, 4_300};
+  private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
+  private static final int[] FLUSH_MS = {2_300, 4_600};
+
+  private int progressSent;
+  private int flushed;
+
+  void open() {
+    progressSent = 0;
+    flushed = 0;
+  }
+
+  /** True once for each time that has passed, or for several that passed together. */
+  boolean isProgressDue(boolean busy, int elapsedMs) {
+    int before = progressSent;
+    progressSent = Math.max(before, countDue(busy ? BUSY_PROGRESS_MS : PROGRESS_MS, elapsedMs));
+    return progressSent > before;
+  }
+
+  boolean isFlushDue(int elapsedMs) {
+    int before = flushed;
+    flushed = Math.max(before, countDue(FLUSH_MS, elapsedMs));
+    return flushed > before;
+  }
+
+  private static int countDue(int[] times, int elapsedMs) {
+    int due = 0;
+    while (due < times.length && times[due] <= elapsedMs) {
+      due++;
+    }
+    return due;
+  }
+}

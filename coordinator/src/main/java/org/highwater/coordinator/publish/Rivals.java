@@ -1,0 +1,47 @@
+package org.highwater.coordinator.publish;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.wire.message.Holding;
+
+/**
+ * What the other coordinators say that they hold of the unanswered epochs, and are merging. It can
+ * only make this node wait a little, and is forgotten as soon as they fall silent.
+ */
+final class Rivals {
+  private static final int BELIEVED_MS = 250;
+
+  private record Said(List<Holding> holdings, long heardMs) {}
+
+  private final Map<String, Said> byPeer = new HashMap<>();
+
+  void hear(String peer, List<Holding> holdings, long nowMs) {
+    byPeer.put(peer, new Said(holdings, nowMs));
+  }
+
+  /** The most switches that a peer has for the shard; -1 if none says. */
+  int mostHeld(ShardWork work, long nowMs) {
+    return most(work, false, nowMs);
+  }
+
+  /** The same, among the peers that are merging it. */
+  int mostMerged(ShardWork work, long nowMs) {
+    return most(work, true, nowMs);
+  }
+
+  private int most(ShardWork work, boolean onlyMerging, long nowMs) {
+    int most = -1;
+    for (Said said : byPeer.values()) {
+      for (Holding holding : said.holdings()) {
+        if (nowMs - said.heardMs() < BELIEVED_MS
+            && holding.getEpoch() == work.epoch
+            && work.shard < holding.getSwitchesCount()
+            && (!onlyMerging || (holding.getMerging() >>> work.shard & 1) != 0)) {
+          most = Math.max(most, holding.getSwitches(work.shard));
+        }
+      }
+    }
+    return most;
+  }
+}
