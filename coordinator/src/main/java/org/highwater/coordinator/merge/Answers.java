@@ -3,6 +3,7 @@ package org.highwater.coordinator.merge;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,17 @@ public final class Answers {
    */
   public record Wanted(PlannedQuery query, int revision, DeviceSet previous) {}
 
-  /** What an answer finds, apart from when and over whom. */
-  private record Finding(
-      String reason, Long total, double threshold, double epsilon, List<Answer.ListedKey> keys) {}
+  /**
+   * What follows from the contributors' declarations, before any key is counted.
+   *
+   * @param most no key's value is larger
+   * @param bound null if there is nothing to look for
+   */
+  private record Question(
+      Wanted wanted, Long total, double threshold, double most, Bound bound, long cutoff) {}
+
+  /** What the counting adds to that. */
+  private record Finding(String reason, double epsilon, List<Answer.ListedKey> keys) {}
 
   /** One set of contributors. */
   private record Basis(DeviceSet devices, long bytes, long packets, int samplingRate) {
@@ -79,15 +88,27 @@ public final class Answers {
               if (group.stream().noneMatch(each -> improves(each, most))) {
                 return;
               }
-              Basis basis = Basis.of(merge.finish(pieces, eligible));
-              DeviceSet missing = catalog.enrolled().minus(basis.devices());
-              for (Wanted each : group) {
-                if (improves(each, basis.devices())) {
-                  answers.add(answer(each, basis, missing, find(each.query(), basis, merge)));
-                }
-              }
+              Basis basis = Basis.of(merge.choose(pieces, eligible));
+              List<Wanted> improved =
+                  group.stream().filter(each -> improves(each, basis.devices())).toList();
+              answers.addAll(over(basis, improved, merge));
             });
     return answers;
+  }
+
+  private List<Answer> over(Basis basis, List<Wanted> wanted, ShardMerge merge) {
+    List<Question> questions = wanted.stream().map(each -> ask(each, basis, merge)).toList();
+    Map<Long, Long> cutoffs = new HashMap<>();
+    for (Question each : questions) {
+      if (each.bound() != null) {
+        cutoffs.merge(each.wanted().query().measurement().id(), each.cutoff(), Math::min);
+      }
+    }
+    merge.count(cutoffs);
+    DeviceSet missing = catalog.enrolled().minus(basis.devices());
+    return questions.stream()
+        .map(each -> answer(each, basis, missing, find(each, basis, merge)))
+        .toList();
   }
 
   private static boolean improves(Wanted wanted, DeviceSet devices) {
@@ -131,7 +152,8 @@ public final class Answers {
         && (seal.samplingRate() == 1 || !needsEveryPacket);
   }
 
-  private Answer answer(Wanted wanted, Basis basis, DeviceSet missing, Finding finding) {
+  private Answer answer(Question question, Basis basis, DeviceSet missing, Finding finding) {
+    Wanted wanted = question.wanted();
     long now = Math.max(unixMs.getAsLong(), Epochs.closeMs(epoch));
     Answer.Status status =
         basis.devices().isEmpty()
@@ -147,14 +169,15 @@ public final class Answers {
         wanted.revision() == 0 && now > Epochs.closeMs(epoch) + Epochs.DEADLINE_MS,
         basis.devices(),
         missing,
-        finding.total(),
-        finding.threshold(),
+        question.total(),
+        question.threshold(),
         finding.epsilon(),
         wanted.query().query().delta(),
         finding.keys());
   }
 
-  private static Finding find(PlannedQuery planned, Basis basis, ShardMerge merge) {
+  private static Question ask(Wanted wanted, Basis basis, ShardMerge merge) {
+    PlannedQuery planned = wanted.query();
     Query query = planned.query();
     Declared declared = merge.declared(planned.measurement().id());
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
@@ -167,11 +190,22 @@ public final class Answers {
     double threshold = query.threshold().value() * (total == null ? 1 : total);
     boolean sampled = basis.samplingRate() > 1;
     if (threshold == 0 || (declared.mass() == 0 && !sampled)) {
-      return new Finding(null, total, threshold, 0, List.of());
+      return new Question(wanted, total, threshold, 0, null, 0);
     }
     double most = sampled ? 0x1p62 : declared.mass();
     Bound bound = boundOf(planned, declared, basis, threshold, most);
-    long cutoff = Listing.best(bound, threshold).cutoff();
+    return new Question(
+        wanted, total, threshold, most, bound, Listing.best(bound, threshold).cutoff());
+  }
+
+  private static Finding find(Question question, Basis basis, ShardMerge merge) {
+    Bound bound = question.bound();
+    if (bound == null) {
+      return new Finding(null, 0, List.of());
+    }
+    PlannedQuery planned = question.wanted().query();
+    double threshold = question.threshold();
+    long cutoff = question.cutoff();
     ShardMerge.Top top = merge.top(planned.measurement().id(), cutoff, Listing.MAX_KEYS);
     double epsilon = Listing.at(bound, threshold, top.cutoff()).epsilon();
 
@@ -183,7 +217,7 @@ public final class Answers {
       last =
           observed.value() == lastValue
               ? new Answer.ListedKey(observed.key(), last.estimate(), last.lower(), last.upper())
-              : listed(observed, bound, most);
+              : listed(observed, bound, question.most());
       lastValue = observed.value();
       widest =
           Math.max(widest, (last.upper() - last.lower()) / Math.max(threshold, last.estimate()));
@@ -191,11 +225,12 @@ public final class Answers {
     }
     keys.sort(Comparator.comparingDouble(Answer.ListedKey::estimate).reversed());
     epsilon = Math.max(epsilon, widest / Listing.WIDTH_FACTOR * (1 + 1e-9));
+    Declared declared = merge.declared(planned.measurement().id());
     String reason =
-        epsilon <= query.epsilon()
+        epsilon <= planned.query().epsilon()
             ? null
             : Reasons.why(planned, declared, top.cutoff() > cutoff, basis.samplingRate());
-    return new Finding(reason, total, threshold, epsilon, keys);
+    return new Finding(reason, epsilon, keys);
   }
 
   private static Answer.ListedKey listed(ShardMerge.Observed observed, Bound bound, double most) {

@@ -26,9 +26,22 @@ public final class Declared {
     blame(summary.slack() + Math.sqrt(summary.variance()), device);
   }
 
+  void add(Declared others) {
+    mass += Math.min(others.mass, Long.MAX_VALUE - mass);
+    slack += others.slack;
+    variance += others.variance;
+    gateCode = Math.max(gateCode, others.gateCode);
+    floorCode = Math.max(floorCode, others.floorCode);
+    startLevel = Math.max(startLevel, others.startLevel);
+    level = Math.max(level, others.level);
+    blame(others.coarsest, others.coarsestDevice);
+  }
+
   void raiseLevel(int to, int device) {
-    level = to;
-    blame(to, device);
+    if (to > level) {
+      level = to;
+      blame(to, device);
+    }
   }
 
   private void blame(double coarseness, int device) {

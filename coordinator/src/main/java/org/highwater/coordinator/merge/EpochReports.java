@@ -24,6 +24,7 @@ public final class EpochReports {
   /**
    * A frame, and the shards for which this copy of it counts.
    *
+   * @param shards only those that it has a section for
    * @param own whether it came straight from the switch, and so has every shard
    */
   public record Piece(Frame frame, Contribution from, long shards, boolean own) {}
@@ -65,7 +66,7 @@ public final class EpochReports {
     if (count == pieces.length) {
       pieces = Arrays.copyOf(pieces, 2 * count);
     }
-    pieces[count++] = new Piece(frame, from, fresh, own);
+    pieces[count++] = new Piece(frame, from, fresh & frame.sections(), own);
     bytes += frame.size();
     return true;
   }

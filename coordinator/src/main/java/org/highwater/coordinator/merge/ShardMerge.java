@@ -1,32 +1,25 @@
 package org.highwater.coordinator.merge;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.highwater.coordinator.merge.EpochReports.Piece;
 import org.highwater.core.plan.Measurement;
-import org.highwater.wire.codec.BadFrameException;
-import org.highwater.wire.frame.Block;
 
 /**
- * Merges one shard of one epoch. It can work ahead on frames as they arrive; if those turn out to
- * include a switch that is no contributor, it starts over from the frames, without that switch.
- * Used by one thread at a time. A large shard is split by key into parts that run in parallel.
+ * Merges one shard of one epoch. Every report goes into a {@link Sieve}, and only the keys whose
+ * bucket reaches a cutoff are counted exactly, which takes a second reading of the frames.
+ *
+ * <p>The first reading can run ahead of the close, on whoever has reported, since a sieve stays
+ * true whichever switches are left out later. It also counts the keys of the buckets that were
+ * heavy an epoch ago. If no other bucket passes, and every switch that began also finishes, there
+ * is no second reading. Used by one thread at a time.
  */
 public final class ShardMerge {
-  /** How large a measurement's tables grew, so that the next epoch's can start at that size. */
-  public record Size(int keys, int pairs) {
-    static final Size UNKNOWN = new Size(0, 0);
-  }
-
   /** A key as answers show it, and what was observed for it. */
   public record Observed(List<Object> key, long value) {}
 
@@ -37,213 +30,195 @@ public final class ShardMerge {
    */
   public record Top(long cutoff, List<Observed> keys) {}
 
-  /** Frames whose cache misses are overlapped. */
-  private static final int READ_AHEAD = 32;
+  /** What a merge leaves to the shard's next one. It decides cost, never an answer. */
+  public static final class Hints {
+    private final long seed;
+    private final Map<Long, Buckets> watched;
+
+    /**
+     * @param seed secret
+     */
+    public Hints(long seed) {
+      this(seed, Map.of());
+    }
+
+    private Hints(long seed, Map<Long, Buckets> watched) {
+      this.seed = seed;
+      this.watched = watched;
+    }
+  }
+
+  /** For a new sum; it suits thresholds down to about 0.03%. */
+  private static final int FIRST_SUM_BUCKETS = 1 << 13;
+
+  /** For a new distinct count, which may well be most of its shard. */
+  private static final int BYTES_PER_FIRST_BUCKET = 512;
 
   private final int shard;
-  private final Map<Long, Measurement> measurements;
-  private final Map<Long, Size> expected;
-  private final long seed;
-  private final Part[] parts;
-  private final BitSet merged = new BitSet();
-  private final BitSet damaged = new BitSet();
+  private final Hints hints;
+  private final int threads;
+  private final Map<Long, Search> searches = new HashMap<>();
+  private final Lanes lanes;
+  private final List<Piece> sifted = new ArrayList<>();
+
+  /** The pieces whose declarations and watched keys the readings hold. */
+  private List<Piece> included = new ArrayList<>();
+
   private int cursor;
-  private boolean filtered;
-  private long reports;
+  private boolean counted;
 
   /**
-   * @param seed secret
+   * @param threads the most that it may use, of the caller's fork-join pool
    */
-  public ShardMerge(
-      int shard,
-      Map<Long, Measurement> measurements,
-      Map<Long, Size> expected,
-      int partCount,
-      long seed) {
+  public ShardMerge(int shard, Map<Long, Measurement> measurements, Hints hints, int threads) {
     this.shard = shard;
-    this.measurements = measurements;
-    this.expected = expected;
-    this.seed = seed;
-    parts = new Part[partCount];
+    this.hints = hints;
+    this.threads = threads;
+    measurements.forEach((id, measurement) -> searches.put(id, new Search(measurement)));
+    lanes = new Lanes(shard, searches.values(), threads, hints.seed);
   }
 
   public boolean covers(Set<Long> ids) {
-    return measurements.keySet().containsAll(ids);
+    return searches.keySet().containsAll(ids);
   }
 
   /** Works ahead, on whoever has reported. */
   public void advance(List<Piece> pieces) {
-    if (parts[0] == null) {
-      restart(Map.of());
+    sift(pieces, piece -> true);
+  }
+
+  private void sift(List<Piece> pieces, Predicate<Piece> wanted) {
+    List<Piece> within = new ArrayList<>();
+    List<Piece> without = new ArrayList<>();
+    for (Piece piece : pieces.subList(cursor, pieces.size())) {
+      if ((piece.shards() >>> shard & 1) != 0) {
+        (wanted.test(piece) ? within : without).add(piece);
+      }
     }
-    mergeNew(pieces, null);
+    if (sifted.isEmpty()) {
+      searches.values().forEach(search -> search.watch(firstWatched(search.measurement, within)));
+    }
+    cursor = pieces.size();
+    sifted.addAll(within);
+    sifted.addAll(without);
+    included.addAll(within);
+    lanes.run(
+        within,
+        (search, reading, block, device) -> {
+          reading.reports += reading.sift(block, search.watched);
+          reading.declare(block, device);
+        });
+    lanes.run(
+        without,
+        (search, reading, block, device) ->
+            reading.reports += reading.sift(block, search.unwatched));
+  }
+
+  private Buckets firstWatched(Measurement measurement, List<Piece> pieces) {
+    if (hints.watched.containsKey(measurement.id())) {
+      return hints.watched.get(measurement.id());
+    }
+    return Buckets.none(
+        Sieve.sizeFor(
+            measurement.measure().isDistinct()
+                ? (double) Lanes.bytes(pieces, shard) / BYTES_PER_FIRST_BUCKET
+                : FIRST_SUM_BUCKETS));
   }
 
   /**
    * Makes this the merge of exactly the given contributions, less any whose reports are damaged.
    *
-   * @return those that it used
+   * @return those that it uses
    */
-  public List<Contribution> finish(List<Piece> pieces, List<Contribution> contributions) {
+  List<Contribution> choose(List<Piece> pieces, List<Contribution> contributions) {
     BitSet wanted = new BitSet();
     contributions.forEach(contribution -> wanted.set(contribution.index()));
-    Map<Long, Declared> levels = Map.of();
-    while (true) {
-      wanted.andNot(damaged);
-      if (parts[0] == null || filtered || !isSubset(merged, wanted) || !levels.isEmpty()) {
-        restart(levels);
+    Predicate<Piece> isWanted = piece -> wanted.get(piece.from().index());
+    sift(pieces, isWanted);
+    wanted.andNot(lanes.damaged());
+    List<Piece> chosen = new ArrayList<>(sifted);
+    chosen.removeIf(isWanted.negate());
+    if (counted || chosen.size() != included.size() || !included.stream().allMatch(isWanted)) {
+      included = chosen;
+      for (Search search : searches.values()) {
+        search.unwatch();
+        search.readings.forEach(reading -> reading.declared = new Declared());
       }
-      filtered = true;
-      mergeNew(pieces, wanted);
-      if (wanted.intersects(damaged)) {
-        levels = Map.of();
-      } else if (isStale()) {
-        levels = measurements.keySet().stream().collect(Collectors.toMap(id -> id, this::declared));
-      } else {
-        return contributions.stream().filter(each -> wanted.get(each.index())).toList();
-      }
+      lanes.run(included, (search, reading, block, device) -> reading.declare(block, device));
     }
+    searches.values().forEach(Search::addUpDeclarations);
+    return contributions.stream().filter(each -> wanted.get(each.index())).toList();
   }
 
-  private static boolean isSubset(BitSet some, BitSet all) {
-    BitSet rest = (BitSet) some.clone();
-    rest.andNot(all);
-    return rest.isEmpty();
+  /** By the chosen contributors. */
+  Declared declared(long measurement) {
+    return searches.get(measurement).declared;
   }
 
-  private boolean isStale() {
-    return Arrays.stream(parts)
-        .flatMap(part -> part.tallies.values().stream())
-        .anyMatch(Tally::isStale);
-  }
-
-  private void restart(Map<Long, Declared> levels) {
-    Arrays.fill(parts, null);
-    Arrays.setAll(parts, part -> new Part(part, levels));
-    merged.clear();
-    cursor = 0;
-  }
-
-  private void mergeNew(List<Piece> pieces, BitSet wanted) {
-    List<Piece> fresh = new ArrayList<>();
-    for (Piece piece : pieces.subList(cursor, pieces.size())) {
-      boolean concerned = ((piece.shards() & piece.frame().sections()) >>> shard & 1) != 0;
-      if (concerned && (wanted == null || wanted.get(piece.from().index()))) {
-        fresh.add(piece);
-        merged.set(piece.from().index());
-      }
-    }
-    cursor = pieces.size();
-    if (parts.length == 1) {
-      parts[0].merge(fresh);
-    } else {
-      Arrays.stream(parts).parallel().forEach(part -> part.merge(fresh));
-    }
-    damaged.or(parts[0].damaged);
-    reports += parts[0].chunk.reports;
-    parts[0].chunk.reports = 0;
-  }
-
-  public Declared declared(long measurement) {
-    return parts[0].tallies.get(measurement).declared;
-  }
-
-  public Top top(long measurement, long cutoff, int mostKeys) {
-    record Cell(KeyTable table, int cell) {}
-    List<KeyTable> tables =
-        Arrays.stream(parts).map(part -> part.tallies.get(measurement).keys).toList();
-    LongArrayList values = new LongArrayList();
-    List<Cell> cells = new ArrayList<>();
-    for (KeyTable table : tables) {
-      table.forEachFrom(
-          cutoff,
-          cell -> {
-            values.add(table.number(cell));
-            if (values.size() <= mostKeys) {
-              cells.add(new Cell(table, cell));
+  /** Counts, over the chosen contributors, the keys that reach each measurement's cutoff. */
+  void count(Map<Long, Long> cutoffs) {
+    counted = true;
+    searches.values().forEach(search -> search.missed = null);
+    List<Search> unsettled = cutoffs.keySet().stream().map(searches::get).toList();
+    while (!unsettled.isEmpty()) {
+      List<Search> outgrown =
+          unsettled.stream()
+              .filter(search -> !search.narrow(cutoffs.get(search.measurement.id())))
+              .toList();
+      lanes.run(
+          outgrown.isEmpty() ? List.of() : sifted,
+          (search, reading, block, device) -> {
+            if (outgrown.contains(search)) {
+              reading.reportsReadAgain += reading.sift(block, search.unwatched);
             }
           });
+      unsettled = outgrown;
     }
-    if (values.size() > mostKeys) {
-      values.unstableSort(null);
-      return top(measurement, values.getLong(values.size() - mostKeys - 1) + 1, mostKeys);
-    }
-    return new Top(
-        cutoff,
-        cells.stream()
-            .map(at -> new Observed(at.table().key(at.cell()), at.table().number(at.cell())))
-            .sorted(Comparator.comparingLong(Observed::value).reversed())
-            .toList());
+    lanes.run(
+        searches.values().stream().anyMatch(search -> search.missed != null) ? included : List.of(),
+        (search, reading, block, device) -> {
+          if (search.missed != null) {
+            reading.reportsReadAgain +=
+                reading.count(block, search.missed, search.declared.level());
+          }
+        });
+    cutoffs.forEach((id, cutoff) -> searches.get(id).gather(cutoff, threads));
   }
 
-  public Map<Long, Size> sizes() {
-    Map<Long, Size> sizes = new HashMap<>();
-    for (Part part : parts) {
-      if (part != null) {
-        part.tallies.forEach(
-            (id, tally) ->
-                sizes.merge(
-                    id,
-                    new Size(tally.keys.size(), tally.pairs()),
-                    (a, b) -> new Size(a.keys() + b.keys(), a.pairs() + b.pairs())));
-      }
-    }
-    return sizes;
+  /**
+   * @param cutoff no lower than the one that was counted for
+   */
+  Top top(long measurement, long cutoff, int mostKeys) {
+    return searches.get(measurement).top(cutoff, mostKeys);
   }
 
-  /** How many reports it has read, counting those that it read again. */
+  public Hints hints() {
+    Map<Long, Buckets> watched = new HashMap<>();
+    searches.forEach(
+        (id, search) -> {
+          Buckets buckets = search.toWatch == null ? hints.watched.get(id) : search.toWatch;
+          if (buckets != null) {
+            watched.put(id, buckets);
+          }
+        });
+    return new Hints(hints.seed, watched);
+  }
+
+  /** How many reports it has taken in, each counted once. */
   public long reports() {
-    return reports;
+    return searches.values().stream().mapToLong(Search::reports).sum();
+  }
+
+  /** How many it has had to read again. */
+  public long reportsReadAgain() {
+    return searches.values().stream()
+        .flatMap(search -> search.readings.stream())
+        .mapToLong(reading -> reading.reportsReadAgain)
+        .sum();
   }
 
   /** How many switches sent blocks that could not be read. */
   public int damaged() {
-    return damaged.cardinality();
-  }
-
-  private final class Part {
-    final Long2ObjectOpenHashMap<Tally> tallies = new Long2ObjectOpenHashMap<>();
-    final Tally.Chunk chunk = new Tally.Chunk();
-    final BitSet damaged = new BitSet();
-
-    Part(int part, Map<Long, Declared> levels) {
-      for (Measurement measurement : measurements.values()) {
-        Size size = expected.getOrDefault(measurement.id(), Size.UNKNOWN);
-        Tally tally = new Tally(measurement, size, seed, part, parts.length);
-        Declared known = levels.get(measurement.id());
-        if (known != null && known.level() > 0) {
-          tally.declared.raiseLevel(known.level(), known.coarsestDevice());
-        }
-        tallies.put(measurement.id(), tally);
-      }
-    }
-
-    void merge(List<Piece> pieces) {
-      Block block = new Block();
-      for (int i = 0; i < pieces.size(); i++) {
-        if (i % READ_AHEAD == 0) {
-          touch(pieces.subList(i, Math.min(i + READ_AHEAD, pieces.size())));
-        }
-        Piece piece = pieces.get(i);
-        try {
-          block.open(piece.frame(), shard);
-          while (block.next()) {
-            Tally tally = tallies.get(block.measurement());
-            if (tally != null) {
-              tally.add(block, piece.from().device(), chunk);
-            }
-          }
-        } catch (BadFrameException e) {
-          damaged.set(piece.from().index());
-        }
-      }
-      tallies.values().forEach(tally -> tally.keys.settle());
-    }
-
-    private void touch(List<Piece> pieces) {
-      for (Piece piece : pieces) {
-        chunk.touched += piece.frame().touch(shard) + piece.from().device();
-      }
-    }
+    return lanes.damaged().cardinality();
   }
 }

@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -27,13 +27,8 @@ import org.slf4j.LoggerFactory;
 public final class Mergers {
   private static final Logger LOG = LoggerFactory.getLogger(Mergers.class);
 
-  /** A shard is split into one more part for each so many bytes in the last epoch. */
-  private static final long BYTES_PER_PART = 12 << 20;
-
   /** Roughly, by one thread. */
-  private static final int BYTES_MERGED_PER_MS = 50_000;
-
-  private static final int MAX_PARTS = 4;
+  private static final int BYTES_MERGED_PER_MS = 100_000;
 
   /** The log's verdict takes a moment to reach this node's own state. */
   private static final int REST_MS = 250;
@@ -49,13 +44,13 @@ public final class Mergers {
   private final int threads;
   private final Clock clock;
   private final LongSupplier clusterTimeMs;
-  private final SplittableRandom random;
   private final Counter reports;
+  private final Counter reportsReadAgain;
   private final Counter damaged;
   private final Counter failedProposals;
   private final Timer mergeTime;
-  private final List<Map<Long, ShardMerge.Size>> sizes =
-      new ArrayList<>(Collections.nCopies(Measurement.SHARDS, Map.of()));
+  private final ShardMerge.Hints[] hints = new ShardMerge.Hints[Measurement.SHARDS];
+  private final long[] hintEpochs = new long[Measurement.SHARDS];
   private final long[] lastBytes = new long[Measurement.SHARDS];
   private int running;
   private long revisionsPaidMs;
@@ -80,10 +75,14 @@ public final class Mergers {
     this.clock = clock;
     revisionsPaidMs = clock.monotonicMs();
     this.clusterTimeMs = clusterTimeMs;
-    this.random = random;
+    Arrays.setAll(hints, shard -> new ShardMerge.Hints(random.nextLong()));
     reports =
         Counter.builder("highwater.reports.merged")
             .description("Reports merged here")
+            .register(metrics);
+    reportsReadAgain =
+        Counter.builder("highwater.reports.reread")
+            .description("Reports read a second time, for a new heavy key or an unfinished switch")
             .register(metrics);
     damaged =
         Counter.builder("highwater.contributions.damaged")
@@ -108,11 +107,6 @@ public final class Mergers {
     lastBytes[shard] = bytes;
   }
 
-  /** Whether the shard is too large to merge from scratch between a failure and the deadline. */
-  boolean isLarge(int shard) {
-    return lastBytes[shard] > BYTES_PER_PART;
-  }
-
   long expectedBytes(int shard) {
     return lastBytes[shard];
   }
@@ -126,7 +120,7 @@ public final class Mergers {
         && revisionsPaidMs - clock.monotonicMs() < MOST_REVISION_DEBT_MS;
   }
 
-  /** Merges the frames that have come so far. */
+  /** Sifts the frames that have come so far. */
   void workAhead(ShardWork work, EpochReports held) {
     ShardMerge merge = mergeFor(work);
     List<EpochReports.Piece> pieces = held.pieces();
@@ -169,8 +163,9 @@ public final class Mergers {
                   : CompletableFuture.completedFuture(answers).thenCompose(log::propose);
           reports.increment(merge.reports());
           damaged.increment(merge.damaged());
-          Map<Long, ShardMerge.Size> grownTo = merge.sizes();
-          owner.execute(() -> merged(work.shard, grownTo));
+          reportsReadAgain.increment(merge.reportsReadAgain());
+          ShardMerge.Hints learnt = merge.hints();
+          owner.execute(() -> merged(work, learnt));
           // Answers that lose to poorer ones must be made again, as a revision.
           int fruitless = answers.isEmpty() ? available : -1;
           proposal.whenCompleteAsync((unused, failure) -> decided(work, fruitless, failure), owner);
@@ -187,10 +182,11 @@ public final class Mergers {
     }
   }
 
-  private void merged(int shard, Map<Long, ShardMerge.Size> grownTo) {
+  private void merged(ShardWork work, ShardMerge.Hints learnt) {
     running--;
-    if (!grownTo.isEmpty()) {
-      sizes.set(shard, grownTo);
+    if (work.epoch >= hintEpochs[work.shard]) {
+      hintEpochs[work.shard] = work.epoch;
+      hints[work.shard] = learnt;
     }
   }
 
@@ -211,8 +207,6 @@ public final class Mergers {
     if (work.ahead != null && work.ahead.covers(measurements.keySet())) {
       return work.ahead;
     }
-    long parts = Math.min(Math.min(MAX_PARTS, threads), 1 + lastBytes[work.shard] / BYTES_PER_PART);
-    return new ShardMerge(
-        work.shard, measurements, sizes.get(work.shard), (int) parts, random.nextLong());
+    return new ShardMerge(work.shard, measurements, hints[work.shard], threads);
   }
 }

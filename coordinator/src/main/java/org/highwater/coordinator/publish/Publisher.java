@@ -181,7 +181,7 @@ public final class Publisher {
   private void workAhead(long epoch, Catalog catalog, long untilCloseMs) {
     EpochReports held = store.of(epoch);
     for (ShardWork work : workOn(epoch, catalog.plan()).shards) {
-      boolean mine = mesh.rank(work.shard) <= (mergers.isLarge(work.shard) ? 1 : 0);
+      boolean mine = mesh.rank(work.shard) == 0;
       long waiting = held.bytes(work.shard) - work.bytesAhead;
       boolean worthIt =
           waiting > WORK_AHEAD_BYTES || (untilCloseMs < 400 && (waiting > 0 || work.ahead == null));

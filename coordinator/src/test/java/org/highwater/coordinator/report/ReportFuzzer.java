@@ -95,7 +95,7 @@ public final class ReportFuzzer {
     List<PlannedQuery> queries = Victims.PLAN.queries();
     Map<Long, Measurement> measurements =
         queries.stream().collect(Collectors.toMap(PlannedQuery::number, PlannedQuery::measurement));
-    ShardMerge merge = new ShardMerge(Victims.SHARD, measurements, Map.of(), 1, 42);
+    ShardMerge merge = new ShardMerge(Victims.SHARD, measurements, new ShardMerge.Hints(42), 1);
     if ((choices & 2) != 0) {
       merge.advance(held.pieces());
     }

@@ -1,17 +1,22 @@
 package org.highwater.lab.micro;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.plan.Program;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.merge.Answers;
 import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ShardMerge;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -23,14 +28,17 @@ import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
+import org.openjdk.jmh.infra.Blackhole;
 
 /**
- * Reports a second through one merge core, from the bytes of frames to tables by key. One operation
- * is every shard of one epoch of {@code wide}, with the standard mix and all 4,000 switches.
+ * Reports a second through one merge core, from the bytes of frames to answers. One operation is
+ * every shard of one epoch of {@code wide}, with the standard mix and all 4,000 switches. Two
+ * epochs take turns, so that a merge knows no more of what is coming than on a real coordinator.
  */
 @State(Scope.Thread)
 @Fork(
@@ -40,12 +48,20 @@ import org.openjdk.jmh.annotations.Warmup;
 @org.openjdk.jmh.annotations.Measurement(iterations = 5, time = 2)
 public class MergeBenchmark {
   private static final long EPOCH = 360_000_000;
+  private static final int EPOCHS = 2;
 
   private record Sent(int device, byte[] message) {}
 
-  private final List<Sent> sent = Collections.synchronizedList(new ArrayList<>());
-  private final Map<Integer, Map<Long, Measurement>> shards = new TreeMap<>();
-  private final Map<Integer, Map<Long, ShardMerge.Size>> sizes = new HashMap<>();
+  /** Whether a merge starts from what the epoch before taught, as all but a stand-in's do. */
+  @Param({"true", "false"})
+  public boolean hinted;
+
+  private final List<List<Sent>> sent = new ArrayList<>();
+  private final Map<Integer, ShardMerge.Hints> hints = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom();
+  private Map<Integer, List<PlannedQuery>> shards;
+  private Catalog catalog;
+  private int turn;
 
   /** Reported as a rate. */
   @AuxCounters
@@ -61,9 +77,21 @@ public class MergeBenchmark {
 
   @Setup
   public void measureTraffic() {
-    Workload workload = Workload.of(Profile.WIDE, new SplittableRandom().nextInt(1 << 30));
+    Workload workload = Workload.of(Profile.WIDE, random.nextInt(1 << 30));
     Plan plan = Rehearsal.planOf(workload, StandardMix.QUERIES);
-    Program program = new PlanCompiler().compile(plan, EPOCH);
+    for (int i = 0; i < EPOCHS; i++) {
+      sent.add(framesOf(workload, plan, EPOCH + i));
+    }
+    BitSet everyone = new BitSet();
+    everyone.set(0, workload.switches());
+    catalog = new Catalog(plan, DeviceSet.copyOf(everyone), List.of(), Set.of());
+    shards =
+        plan.queries().stream().collect(Collectors.groupingBy(each -> each.measurement().shard()));
+  }
+
+  private static List<Sent> framesOf(Workload workload, Plan plan, long epoch) {
+    List<Sent> frames = Collections.synchronizedList(new ArrayList<>());
+    Program program = new PlanCompiler().compile(plan, epoch);
     IntStream.range(0, workload.switches())
         .parallel()
         .forEach(
@@ -71,28 +99,38 @@ public class MergeBenchmark {
                 new Rehearsal(
                         plan,
                         program,
-                        (epoch, frame, last) -> sent.add(new Sent(id, frame)),
-                        workload.nominalRecords() / workload.records(id, EPOCH))
-                    .run(workload.source(id, EPOCH, EPOCH), EPOCH));
-    for (PlannedQuery query : plan.queries()) {
-      Measurement measurement = query.measurement();
-      shards
-          .computeIfAbsent(measurement.shard(), shard -> new HashMap<>())
-          .put(measurement.id(), measurement);
-    }
+                        (of, frame, last) -> frames.add(new Sent(id, frame)),
+                        workload.nominalRecords() / workload.records(id, epoch))
+                    .run(workload.source(id, epoch, epoch), epoch));
+    return frames;
   }
 
   @Benchmark
-  public void epoch(Work work) {
+  public void epoch(Work work, Blackhole answers) {
+    turn = (turn + 1) % EPOCHS;
     EpochReports held = new EpochReports();
-    sent.forEach(each -> held.add(Frame.fromSwitch(each.message(), each.device(), 1), true));
+    for (Sent each : sent.get(turn)) {
+      held.add(Frame.fromSwitch(each.message(), each.device(), 1), true);
+    }
+    Answers maker = new Answers(EPOCH + turn, catalog, () -> 0);
     shards.forEach(
-        (shard, measurements) -> {
-          Map<Long, ShardMerge.Size> expected = sizes.getOrDefault(shard, Map.of());
+        (shard, queries) -> {
+          Map<Long, Measurement> measurements = new HashMap<>();
+          queries.forEach(each -> measurements.put(each.measurement().id(), each.measurement()));
+          ShardMerge.Hints known = hinted ? hints.get(shard) : null;
           ShardMerge merge =
-              new ShardMerge(shard, measurements, expected, 1, 0x1234_5678_9abc_def1L);
-          merge.advance(held.pieces());
-          sizes.put(shard, merge.sizes());
+              new ShardMerge(
+                  shard,
+                  measurements,
+                  known == null ? new ShardMerge.Hints(random.nextLong()) : known,
+                  1);
+          answers.consume(
+              maker.make(
+                  queries.stream().map(each -> new Answers.Wanted(each, 0, null)).toList(),
+                  merge,
+                  held.pieces(),
+                  held.contributions(shard, catalog.enrolled())));
+          hints.put(shard, merge.hints());
           work.reports += merge.reports();
         });
   }

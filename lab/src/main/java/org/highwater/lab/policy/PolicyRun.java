@@ -260,7 +260,7 @@ public final class PolicyRun {
         wanted.add(new Answers.Wanted(planned, 0, null));
       }
     }
-    ShardMerge merge = new ShardMerge(shard, measurements, Map.of(), 1, secret);
+    ShardMerge merge = new ShardMerge(shard, measurements, new ShardMerge.Hints(secret), 1);
     List<Claim> claims =
         answers
             .make(wanted, merge, reports.pieces(), reports.contributions(shard, enrolled))

@@ -131,9 +131,8 @@ final class Pipeline {
           new ShardMerge(
               shard,
               Map.of(measurement.id(), measurement),
-              Map.of(),
-              1 + random.nextInt(2),
-              random.nextLong());
+              new ShardMerge.Hints(random.nextLong()),
+              1 + random.nextInt(2));
       merge.advance(held.pieces().subList(0, held.pieces().size() / 2));
       answers.addAll(
           maker.make(
