@@ -1,5 +1,7 @@
 package org.highwater.agent.count;
 
+import org.highwater.wire.frame.PairPacker;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -91,7 +93,7 @@ public final class Meter {
     flows.open(sample.capacity() / 2);
     budget.open(
         next,
-        sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairBatch.CAPACITY : 0));
+        sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
     totals.open(next);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);

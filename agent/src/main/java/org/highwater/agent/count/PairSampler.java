@@ -1,5 +1,8 @@
 package org.highwater.agent.count;
 
+import org.highwater.wire.frame.PairPacker;
+
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,7 +19,7 @@ import org.highwater.wire.frame.Summary;
  * Reports the (key, item) pairs of distinct counts whose keyed hash is below a cut. Every switch
  * uses the same hash in an epoch, so mergers can take the union.
  */
-final class PairSampler {
+final class PairSampler implements PairPacker.Slots {
   private static final int LEAST_FILTER = 256;
   private static final int MANY_REPEATS = 15;
   private static final int FILTER_GROWTH = 16;
@@ -42,7 +45,7 @@ final class PairSampler {
 
   final PairPicker picker = new PairPicker(this::sampled);
 
-  private final PairBatch waiting = new PairBatch();
+  private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
   private final Probation probation = new Probation();
   private final CounterBudget budget;
@@ -62,7 +65,8 @@ final class PairSampler {
   private double filterPart;
   private long recordsLastEpoch;
   private long pairsLastEpoch;
-  private int reported;
+  private int[] reported = {};
+   
 
   private short[] levels = {};
   private short[] startLevels;
@@ -127,7 +131,7 @@ final class PairSampler {
       int level = next.pairs[slot].level() + (before >= 0 ? handicaps[before] : 0);
       nextLevels[slot] = (short) Math.min(PairSampling.MAX_LEVEL, level);
     }
-    program = next;
+     program = next;
     slots = next.pairs;
     levels = nextLevels;
     startLevels = levels.clone();
@@ -142,7 +146,8 @@ final class PairSampler {
     }
     slotSalt = random.nextLong();
     salt = random.nextLong();
-    reported = 0;
+    reported = new int[slots.length];
+    
     sizeFilters(sumsNeed, previousSlot);
   }
 
@@ -209,6 +214,7 @@ final class PairSampler {
   }
 
   private void setLevel(int slot, int level) {
+if (level != levels[slot]) { pack(); }
     levels[slot] = (short) level;
 
     picker.setLevel(slot, level);
@@ -219,21 +225,28 @@ final class PairSampler {
     if (!filters[pairs.sampling().ordinal()].add(Hashing.mix(hash ^ salt, slotSalt + slot))) {
       return;
     }
-    waiting.add(slot, pairs.key(), batch, row, hash >>> 64 - pairs.sampling().couponBits());
-    reported++;
+    PairSampling sampling = pairs.sampling();
+waiting.add(slot, pairs.key(), batch, row, sampling, hash >>> 64 - sampling.couponBits());
     if (waiting.isFull()) {
       flush();
     }
   }
 
-  private void report(int slot, Summary summary) {
-    int bytes = block.size();
-    double halvings =
-        (levels[slot] - slots[slot].level()) / (double) PairSampling.LEVELS_PER_HALVING;
-    demand[slot] += (float) (halvings == 0 ? bytes : bytes * Math.pow(2, halvings));
-    throttle.note(slot, bytes);
-    int index = program.sums.length + slot;
-    reporter.report(index, slots[slot].id(), block, levels[slot], summary);
+  private void pack() {
+    if (waiting.size() == 0) {
+      return;
+    }
+    int[] reports = new int[slots.length];
+    double bytesEach = reporter.report(waiting, this, reports);
+    for (int slot = 0; slot < slots.length; slot++) {
+      int bytes = (int) Math.rint(reports[slot] * bytesEach);
+      double halvings =
+          (levels[slot] - slots[slot].level()) / (double) PairSampling.LEVELS_PER_HALVING;
+      demand[slot] += (float) (halvings == 0 ? bytes : bytes * Math.pow(2, halvings));
+      reported[slot] += reports[slot];
+      throttle.note(slot, bytes);
+      reporter.uplink.add(program.sums.length + slot, bytes);
+    }
   }
 
   private boolean halve(int slot) {
@@ -244,16 +257,16 @@ final class PairSampler {
 
   /** Hands over the reports so far. */
   void flush() {
-    waiting.writeTo(block, slots, levels, slot -> report(slot, null));
+    pack();
     throttle.enforce(this::isCoarsened, this::halve);
   }
 
   void close() {
-    waiting.writeTo(block, slots, levels, slot -> report(slot, null));
+    pack();
     for (int slot = 0; slot < slots.length; slot++) {
-      long records = totals.matchedRecords(slots[slot].filter());
-      if (records > 0) {
-        report(slot, new Summary(records, 0, 0, 0, startLevels[slot]));
+      if (totals.matchedRecords(slots[slot].filter()) > 0) {
+        Summary summary = new Summary(reported[slot], 0, 0, 0, startLevels[slot]);
+        reporter.report(program.sums.length + slot, id(slot), block, levels[slot], summary);
       }
     }
   }
@@ -270,7 +283,7 @@ final class PairSampler {
   }
 
   void observe(int elapsedMs) {
-    if (probation.ends(elapsedMs)) {
+    if (probation.ends(elapsedMs)) { 
       for (int slot = 0; slot < slots.length; slot++) {
         long records = totals.matchedRecords(slots[slot].filter());
         setLevel(slot, Math.max(levels[slot], probation.levelFor(slot, records, elapsedMs)));
@@ -287,8 +300,15 @@ final class PairSampler {
   }
 
   int reported() {
-    return reported;
-  }
+    return Arrays.stream(reported).sum(); }
+
+@Override public int count() { return slots.length; }
+
+@Override public long id(int slot) { return slots[slot].id(); }
+
+@Override public PairSampling sampling(int slot) { return slots[slot].sampling(); }
+
+@Override public int level(int slot) { return levels[slot]; }
 
   int countersNeeded() {
     return filters[0].countersWanted() + filters[1].countersWanted();

@@ -1,5 +1,7 @@
 package org.highwater.agent.count;
 
+import org.highwater.wire.frame.PairPacker;
+
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
@@ -38,6 +40,18 @@ final class Reporter {
     int bytes = frames.add(measurement, block, scale, summary);
     uplink.add(index, bytes);
     backlog += bytes;
+  }
+
+  /**
+   * Packs the pairs that wait, and returns the bytes that each took on average.
+   *
+   * @param reports by slot, to which each pair adds one
+   */
+  double report(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
+    int count = pairs.size();
+    int bytes = frames.add(pairs, slots, reports);
+    backlog += bytes;
+    return (double) bytes / count;
   }
 
   /** Bytes of this epoch's budget that nobody has used or claimed. */

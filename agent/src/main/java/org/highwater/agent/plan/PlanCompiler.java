@@ -1,5 +1,7 @@
 package org.highwater.agent.plan;
 
+import org.highwater.core.bound.PairLevels;
+
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,7 +27,7 @@ public final class PlanCompiler {
 
   private final Map<Step, Plan> plans = new LinkedHashMap<>();
   private final Map<List<Long>, Program> programs = new LinkedHashMap<>();
-  private Map<Long, Integer> levels = new HashMap<>();
+  private final PairLevels levels = new PairLevels();
   private long compiledBaseVersion;
   private Plan lastPlan;
   private long lastEpoch;
@@ -69,7 +71,7 @@ public final class PlanCompiler {
     if (plan.baseVersion() != compiledBaseVersion) {
       compiledBaseVersion = plan.baseVersion();
       programs.clear();
-      levels.clear();
+      
     }
     if (plan == lastPlan && epoch == lastEpoch) {
       return lastProgram;
@@ -77,27 +79,11 @@ public final class PlanCompiler {
     List<PlannedQuery> active = plan.activeIn(epoch);
     lastProgram =
         programs.computeIfAbsent(
-            active.stream().map(PlannedQuery::number).toList(), unused -> build(active));
+            active.stream().map(PlannedQuery::number).toList(), unused -> new Program(active, levels.within(active)));
     lastPlan = plan;
     lastEpoch = epoch;
     keepNewest(programs, PROGRAMS_KEPT);
     return lastProgram;
-  }
-
-  private Program build(List<PlannedQuery> active) {
-    Map<Long, Integer> known = levels;
-    levels = new HashMap<>();
-    return new Program(
-        active,
-        planned ->
-            levels.computeIfAbsent(
-                planned.number(),
-                number -> known.containsKey(number) ? known.get(number) : levelFor(planned)));
-  }
-
-  private static int levelFor(PlannedQuery planned) {
-    return DistinctBound.levelFor(
-        planned.query(), PairSampling.of(planned.measurement().exactPairs()));
   }
 
   private static void keepNewest(Map<?, ?> map, int count) {

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.admit;
 
+import org.highwater.core.bound.PairLevels;
+
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
@@ -40,7 +42,7 @@ final class BlindEnvelope {
     entries = Math.max(1, Math.min(entries, part * limits.of(Budget.MERGE) / switches));
     if (query.measure().isDistinct()) {
       PairSampling sampling = PairSampling.neededBy(query);
-      int level = DistinctBound.levelFor(query, sampling);
+      int level = DistinctBound.levelFor(query, sampling, PairLevels.AMPLE_PAIRS);
       return everywhere(entries / sampling.probability(level), switches);
     }
     double smallest = query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;

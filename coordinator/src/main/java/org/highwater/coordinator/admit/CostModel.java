@@ -1,5 +1,7 @@
 package org.highwater.coordinator.admit;
 
+import org.highwater.core.bound.PairLevels;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.highwater.core.bound.DistinctBound;
@@ -14,7 +16,7 @@ import org.highwater.core.query.Threshold;
 
 /**
  * What one query would take on each switch. It asks the code that switches run ({@link
- * SumAllowance}, {@link DistinctBound}) for the local threshold, quantum or probability, and the
+ * SumAllowance}, {@link PairLevels}) for the local threshold, quantum or probability, and the
  * survey for how many keys those leave. docs/admission.md compares the result with real use.
  */
 final class CostModel {
@@ -62,16 +64,8 @@ final class CostModel {
 
   private static final double COUNT_BYTES = 1.3;
   private static final double FILTER_BITS_A_PAIR = 10.5;
-  private static final int MOST_LEVELS_KEPT = 4096;
-
-  /** Finding a level takes longer than all the rest of a query's cost. */
-  private final Map<Query, Integer> levels =
-      new LinkedHashMap<>(16, 0.75f, true) {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<Query, Integer> eldest) {
-          return size() > MOST_LEVELS_KEPT;
-        }
-      };
+  
+private final PairLevels levels = new PairLevels();
 
   /**
    * @param growth how many times the surveyed matching traffic to assume
@@ -91,7 +85,7 @@ final class CostModel {
     load.fixedCounters = FIXED_COUNTERS;
     load.planEntries = planEntries(query.filter());
     if (query.measure().isDistinct()) {
-      addPairs(load, query, matching, growth);
+      addPairs(load, query, envelope, matching, growth);
     } else {
       addSums(load, new SumAllowance(query, envelope), matching, growth, wholeGrowth, enrolled);
     }
@@ -101,7 +95,7 @@ final class CostModel {
         envelope,
         matching,
         query.measure().isDistinct()
-            ? PairSampling.neededBy(query).probability(level(query, PairSampling.neededBy(query)))
+            ? PairSampling.neededBy(query).probability(levels.thrifty(query, envelope))
             : 0);
     load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
     return load;
@@ -164,9 +158,8 @@ final class CostModel {
     }
   }
 
-  private void addPairs(Load load, Query query, Matching matching, double growth) {
-    PairSampling sampling = PairSampling.neededBy(query);
-    int level = level(query, sampling);
+  private void addPairs(Load load, Query query, Envelope envelope, Matching matching, double growth) { PairSampling sampling = PairSampling.neededBy(query);
+    int level = levels.thrifty(query, envelope);
     double sampled = sampling.probability(level) * growth;
     double reportBytes = matching.keyBytes + sampling.couponBytes(level);
     double countersEach = sampling == PairSampling.EXACT ? 1 : FILTER_BITS_A_PAIR / Long.SIZE;
@@ -182,19 +175,7 @@ final class CostModel {
     }
   }
 
-  private int level(Query query, PairSampling sampling) {
-    Integer level;
-    synchronized (levels) {
-      level = levels.get(query);
-    }
-    if (level == null) {
-      level = DistinctBound.levelFor(query, sampling);
-      synchronized (levels) {
-        levels.put(query, level);
-      }
-    }
-    return level;
-  }
+  
 
   /** About how many keys an answer would list. */
   private static double listedKeys(

@@ -157,13 +157,28 @@ public final class Ingest implements Connection.Listener {
   }
 
   @Override
+  public Runnable prepare(Connection connection, byte[] message) {
+    try {
+      byte[] unpacked = Messages.isFrame(message) ? Frame.unpacked(message) : message;
+      return () -> take(connection, unpacked, message.length);
+    } catch (BadFrameException e) {
+      // Fails again, where that is counted.
+      return () -> received(connection, message);
+    }
+  }
+
+  @Override
   public void received(Connection connection, byte[] message) {
+    take(connection, message, message.length);
+  }
+
+  private void take(Connection connection, byte[] message, int sentBytes) {
     Session session = sessions.get(connection);
     if (session == null) {
       return;
     }
     try {
-      admit(session, message.length);
+      receivedBytes.increment(sentBytes); admit(session, message.length);
       if (Messages.isFrame(message)) {
         takeFrame(session, message);
       } else {
@@ -177,7 +192,7 @@ public final class Ingest implements Connection.Listener {
 
   private void admit(Session session, int bytes) {
     long now = clock.monotonicMs();
-    receivedBytes.increment(bytes);
+    
     session.heardMs = now;
     if (now - session.secondStartMs >= 1_000) {
       session.secondStartMs = now;

@@ -189,11 +189,12 @@ public final class Answers {
         };
     double threshold = query.threshold().value() * (total == null ? 1 : total);
     boolean sampled = basis.samplingRate() > 1;
-    if (threshold == 0 || (declared.mass() == 0 && !sampled)) {
+    if (threshold == 0 || (declared.mass() == 0 && !sampled && declared.level() == 0)) {
       return new Question(wanted, total, threshold, 0, null, 0);
     }
     double most = sampled ? 0x1p62 : declared.mass();
     Bound bound = boundOf(planned, declared, basis, threshold, most);
+ most = bound instanceof DistinctBound distinct ? Math.floor(distinct.mostPairs()) : most;
     return new Question(
         wanted, total, threshold, most, bound, Listing.best(bound, threshold).cutoff());
   }

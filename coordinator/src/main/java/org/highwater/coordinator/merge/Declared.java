@@ -51,7 +51,7 @@ public final class Declared {
     }
   }
 
-  /** The matching bytes or packets, or for a distinct count the matching records. */
+  /** The matching bytes or packets, or for a distinct count the pairs reported. */
   public long mass() {
     return mass;
   }

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.merge;
 
+import org.highwater.core.bound.PairLevels;
+
 import java.util.Locale;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
@@ -24,18 +26,20 @@ final class Reasons {
 
   private static String ofDistinctCount(PlannedQuery planned, Declared declared) {
     PairSampling sampling = PairSampling.of(planned.measurement().exactPairs());
-    int needed = DistinctBound.levelFor(planned.query(), sampling);
+    int needed = new PairLevels().thrifty(planned.query(), planned.envelope());
+    double pairs = declared.mass() / sampling.probability(declared.level());
     if (declared.level() <= needed) {
       return format(
-          "%d matching records are more than its fingerprints tell apart", declared.mass());
+          "the envelope was exceeded: about %.0f pairs against an envelope of %.0f",
+          pairs, planned.envelope().total());
     }
     return format(
         "the uplink budget of switch %d was exceeded: it reported %.3g%% of pairs, not %.3g%%,"
-            + " with %d matching records in all",
+            + " with about %.0f pairs in all",
         declared.coarsestDevice(),
         100 * sampling.probability(declared.level()),
         100 * sampling.probability(needed),
-        declared.mass());
+        pairs);
   }
 
   private static String ofSum(PlannedQuery planned, Declared declared, int samplingRate) {

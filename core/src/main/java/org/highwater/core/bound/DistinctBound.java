@@ -9,43 +9,61 @@ import org.highwater.core.query.Query;
  * <p>A key with {@code n} items shows at most {@code Binomial(n, p)} coupons, and at least a
  * binomial with {@code p} reduced by false suppression and by collisions. Where collisions are
  * many, it is better seen as balls in bins. Both tails get the Chernoff bound in its
- * relative-entropy form, by whichever view is tighter, and a key gets the share {@code n / records}
- * of delta.
+ * relative-entropy form, sharpened for a binomial, by whichever view is tighter. A key gets the share
+ * {@code n / pairs} of delta, and the number of reports bounds the pairs.
  */
 public final class DistinctBound implements Bound {
-  /** Levels are planned for this many matching records, so that they need no forecast. */
-  private static final double PLANNED_RECORDS = 0x1p31;
+  /** The part of delta that goes on bounding the number of pairs. */
+  private static final double PAIRS_PART = 1.0 / 16;
+
+  /** The part that the start level gets. The levels beyond it share the rest. */
+  private static final double START_PART = 7.0 / 8;
+
+  /** The most that 64-bit hashes lose to collisions, among under 2⁴¹ pairs. */
+  private static final double MOST_CLASHES = 0x1p-20;
 
   private final PairSampling sampling;
   private final double probability;
   private final double coupons;
   private final double couponChance;
-  private final double records;
+  private final double pairs;
   private final double logUnion;
 
   /**
    * @param level the highest that any contributor ended at
    * @param startLevel the highest that any began at, before this epoch's hashes could matter
-   * @param records how many matched, over all contributors
+   * @param reports how many pairs the contributors reported, repeats included
    */
   public DistinctBound(
-      PairSampling sampling, int level, int startLevel, double records, double delta) {
-    this.sampling = sampling;
-    this.records = Math.max(1, records);
+      PairSampling sampling, int level, int startLevel, double reports, double delta) { this.sampling = sampling;
     probability = sampling.probability(level);
     coupons = sampling.cut(level);
     couponChance = Math.scalb(1.0, -sampling.couponBits());
     double raised = level - startLevel;
-    logUnion = Math.log(2 * this.records * (raised + 1) * (raised + 2)) - Math.log(delta);
+    double weight = raised == 0 ? START_PART : (1 - START_PART) / (raised * (raised + 1));
+    double logDelta = Math.log(weight) + Math.log(delta);
+    // Chernoff's lower tail, solved for the mean.
+    double exponent = -Math.log(PAIRS_PART) - logDelta;
+    double mean = reports + exponent + Math.sqrt(exponent * (exponent + 2 * reports));
+    pairs = mean / (probability * (1 - sampling.falseSuppression() - MOST_CLASHES));
+    logUnion = Math.log(2 * pairs / (1 - PAIRS_PART)) - logDelta;
   }
 
-  /** The highest level that meets the query's epsilon; 0 (report every pair) if none does. */
-  public static int levelFor(Query query, PairSampling sampling) {
+  /** The most different pairs that the contributors can have seen, over all keys. */
+  public double mostPairs() {
+    return pairs;
+  }
+
+  /**
+   * The highest level that meets the query's epsilon with up to so many pairs in the network; 0
+   * (report every pair) if none does.
+   */
+  public static int levelFor(Query query, PairSampling sampling, double pairs) {
     int good = 0;
     int bad = PairSampling.MAX_LEVEL + 1;
     while (bad - good > 1) {
       int level = (good + bad) / 2;
-      if (epsilonAt(query, sampling, level, PLANNED_RECORDS) <= query.epsilon()) {
+      if (epsilonAt(query, sampling, level, pairs) <= query.epsilon()) {
         good = level;
       } else {
         bad = level;
@@ -55,8 +73,7 @@ public final class DistinctBound implements Bound {
   }
 
   /** The epsilon that an answer would achieve, predicted before any data. */
-  public static double epsilonAt(Query query, PairSampling sampling, int level, double records) {
-    DistinctBound bound = new DistinctBound(sampling, level, level, records, query.delta());
+  public static double epsilonAt(Query query, PairSampling sampling, int level, double pairs) {double reports = pairs * sampling.probability(level); DistinctBound bound = new DistinctBound(sampling, level, level, reports, query.delta());
     double threshold = query.threshold().value();
     Listing listing = Listing.best(bound, threshold);
     long typical =
@@ -112,14 +129,14 @@ public final class DistinctBound implements Bound {
     double filled = -Math.expm1(logEmpty);
     return Math.max(
         observed > items * probability
-            ? exponent(observed, items, Math.log(probability), Math.log1p(-probability))
+            ? exponent(observed, items, Math.log(probability), Math.log1p(-probability)) + sharpening(observed, items - observed, probability, 1 - probability)
             : 0,
         observed > coupons * filled ? exponent(observed, coupons, Math.log(filled), logEmpty) : 0);
   }
 
   /** The exponent of the chance that so many items show this many coupons or fewer. */
   private double tooFew(long observed, double items) {
-    double clash = records * 0x1p-61;
+    double clash = pairs * 0x1p-61;
     // Kept as a loss, since 1 - loss rounds to 1 for exact pairs.
     double loss = observed * couponChance + clash + probability * sampling.falseSuppression();
     double success = probability - loss;
@@ -127,7 +144,7 @@ public final class DistinctBound implements Bound {
     double filled = -Math.expm1(items * Math.log1p(-couponChance * kept)) * (1 - clash);
     return Math.max(
         observed < items * success
-            ? exponent(observed, items, Math.log(success), Math.log(1 - probability + loss))
+            ? exponent(observed, items, Math.log(success), Math.log(1 - probability + loss)) + sharpening(items - observed, observed, 1 - probability + loss, success)
             : 0,
         observed < coupons * filled
             ? exponent(observed, coupons, Math.log(filled), Math.log1p(-filled))
@@ -142,6 +159,19 @@ public final class DistinctBound implements Bound {
 
   private double allowedExponent(double itemsAtLeast) {
     return Math.max(0, logUnion - Math.log(Math.max(1, itemsAtLeast)));
+  }
+
+  /**
+   * By how much the exponent of a binomial's upper tail exceeds Chernoff's. Stirling's formula bounds
+   * the first term, and the others fall faster than a geometric series.
+   */
+  private static double sharpening(double hits, double misses, double hit, double miss) {
+    double ratio = misses * hit / (hits * miss);
+    if (!(hits >= 1 && misses >= 1 && ratio < 1)) {
+      return 0;
+    }
+    double spread = Math.sqrt(2 * Math.PI * hits * misses / (hits + misses));
+    return Math.max(0, Math.log((1 - ratio) * spread));
   }
 
   /** {@code trials × KL(hits / trials ‖ chance)}. */

@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import org.highwater.core.bound.PairLevels;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,7 +58,7 @@ public final class PolicyRun {
   private final List<PlannedQuery> queries = new ArrayList<>();
   private final Deque<List<SwitchCensus>> census = new ArrayDeque<>();
   private final Map<Long, Double> lastThresholds = new HashMap<>();
-  private final Map<Long, Integer> levels = new HashMap<>();
+  private final PairLevels levels = new PairLevels();
   private final DeviceSet enrolled;
   private final List<Member> members;
   private final long secret;
@@ -185,7 +187,7 @@ public final class PolicyRun {
   }
 
   private Program compile(List<PlannedQuery> active) {
-    Program program = new Program(active, this::level);
+    Program program = new Program(active, policy == Policy.EXACT ? planned -> 0 : levels.within(active));
     if (policy != Policy.OURS) {
       for (SumSlot slot : program.sums) {
         int index = 0;
@@ -202,13 +204,7 @@ public final class PolicyRun {
     return program;
   }
 
-  private int level(PlannedQuery planned) {
-    PairSampling sampling = PairSampling.of(planned.measurement().exactPairs());
-    return policy == Policy.EXACT
-        ? 0
-        : levels.computeIfAbsent(
-            planned.number(), unused -> DistinctBound.levelFor(planned.query(), sampling));
-  }
+  
 
   /** Switches differ a hundredfold in work, so threads take them one at a time. */
   private void atEverySwitch(Consumer<VirtualSwitch> action) {

@@ -17,12 +17,17 @@ import org.highwater.wire.codec.Messages;
  * 8 bytes the shards that have a section; then for each, a varint length and its blocks
  * </pre>
  *
+ * If the highest bit of the shards is set, a {@link PairPack} follows. The home coordinator turns
+ * that into blocks, so no other sees one.
+ *
  * Between coordinators the first byte is followed by an {@link Origin}.
  */
 public final class Frame {
   public static final long ALL_SHARDS = (1L << Measurement.SHARDS) - 1;
 
-  /** A switch sends far fewer frames in one epoch. */
+  static final long HAS_PACK = 1L << 63;
+
+/** A switch sends far fewer frames in one epoch. */
   public static final int MAX_SEQUENCE = 1023;
 
   /**
@@ -45,6 +50,9 @@ public final class Frame {
   /** Where each present section's length begins, and at the end where the last one ends. */
   private final int[] starts;
 
+/** Whether a pack follows the sections. */
+private final boolean packed;
+
   private Frame(ByteSource source, Origin origin) {
     this.origin = origin;
     bytes = source.array();
@@ -54,14 +62,14 @@ public final class Frame {
     sequence = sequenceAndSeal / 2;
     seal = sequenceAndSeal % 2 == 0 ? null : readSeal(source);
     headEnd = source.position();
-    present = source.fixed(8);
+    long shards = source.fixed(8); packed = (shards & HAS_PACK) != 0; present = shards & ~HAS_PACK;
     starts = new int[Long.bitCount(present) + 1];
     for (int i = 0; i < starts.length - 1; i++) {
       starts[i] = source.position();
       source.skip(source.varintUpTo(Messages.MAX_UPSTREAM_BYTES));
     }
     starts[starts.length - 1] = source.position();
-    if (source.remaining() > 0 || (present & ~(origin.shards() & ALL_SHARDS)) != 0) {
+    if (source.remaining() > 0 != packed || (present & ~(origin.shards() & ALL_SHARDS)) != 0) {
       throw new BadFrameException("sections do not match the frame");
     }
   }
@@ -70,14 +78,43 @@ public final class Frame {
   public static Frame fromSwitch(byte[] message, int device, long incarnation) {
     ByteSource source = new ByteSource(message);
     source.skip(1);
-    return new Frame(source, new Origin(device, incarnation, 0, ALL_SHARDS));
+    Frame frame = new Frame(source, new Origin(device, incarnation, 0, ALL_SHARDS));
+    return frame.packed ? fromSwitch(frame.with(PairUnpacker.unpack(source)), device, incarnation) : frame;
+  }
+
+  /** A switch's message with its pack turned into blocks, which is most of the work of reading it. */
+  public static byte[] unpacked(byte[] message) {
+    return fromSwitch(message, 0, 0).bytes;
+  }
+
+  /** This frame's message without its pack, and with these blocks ahead of each shard's own. */
+  private byte[] with(ByteSink[] blocks) {
+    long shards = present;
+    int size = starts[starts.length - 1];
+    for (int shard = 0; shard < blocks.length; shard++) {
+      shards |= blocks[shard].size() > 0 ? 1L << shard : 0;
+      size += blocks[shard].size() + Integer.BYTES;
+    }
+    ByteSink message = new ByteSink();
+    message.reserve(size);
+    message.append(bytes, 0, headEnd).fixed(shards, 8);
+    ByteSource own = new ByteSource(bytes);
+    for (; shards != 0; shards &= shards - 1) {
+      int shard = Long.numberOfTrailingZeros(shards);
+      section(shard, own);
+      message.varint(blocks[shard].size() + own.remaining()).append(blocks[shard]);
+      message.append(bytes, own.position(), own.remaining());
+    }
+    return message.toArray();
   }
 
   public static Frame fromPeer(byte[] message) {
     ByteSource source = new ByteSource(message);
     source.skip(1);
     int device = source.varintUpTo(DeviceSet.ID_LIMIT - 1);
-    return new Frame(source, new Origin(device, source.fixed(8), source.varint(), source.fixed(8)));
+    Frame frame = new Frame(source, new Origin(device, source.fixed(8), source.varint(), source.fixed(8)));
+    if (frame.packed) { throw new BadFrameException("a pack from a peer"); }
+    return frame;
   }
 
   private static Seal readSeal(ByteSource source) {

@@ -16,7 +16,8 @@ public final class FrameBuilder {
   private final Output output;
   private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
   private final ByteSink scratch = new ByteSink();
-  private long present;
+  private final ByteSink pack = new ByteSink();
+private long present;
   private int size;
   private long epoch;
   private int sequence;
@@ -46,6 +47,24 @@ public final class FrameBuilder {
     return added;
   }
 
+  /**
+   * Empties the packer into the frame, and returns the bytes that it took.
+   *
+   * @param reports by slot, to which each pair adds one
+   */
+  public int add(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
+    if (pack.size() > 0 || pairs.isFull()) {
+      flush();
+    }
+    pairs.writeTo(pack, slots, reports);
+    int added = pack.size();
+    size += added;
+    if (size >= FULL_BYTES) {
+      flush();
+    }
+    return added;
+  }
+
   /** Sends what has been added so far, if anything. */
   public void flush() {
     if (size > 0) {
@@ -60,13 +79,12 @@ public final class FrameBuilder {
   private void emit(Seal seal) {
     scratch.clear();
     Frame.writeHead(scratch, epoch, sequence++, seal);
-    scratch.fixed(present, 8);
+    scratch.fixed(present | (pack.size() > 0 ? Frame.HAS_PACK : 0), 8);
     for (; present != 0; present &= present - 1) {
       ByteSink section = sections[Long.numberOfTrailingZeros(present)];
       scratch.varint(section.size()).append(section);
       section.clear();
     }
-    size = 0;
-    output.frame(epoch, scratch.toArray(), seal != null);
+    scratch.append(pack); pack.clear(); size = 0; output.frame(epoch, scratch.toArray(), seal != null);
   }
 }

@@ -1,0 +1,89 @@
+package org.highwater.core.bound;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
+
+
+/**
+ * Chooses the sampling level of distinct counts. The more pairs an epoch has, the more keys can lie
+ * near the threshold, and the finer the sample must be. So a query gets a level that is <em>ample</em>
+ * for any traffic while uplinks have room, and one that is <em>thrifty</em>, and covers its envelope
+ * twice over, once they are crowded. Admission books the thrifty one. Safe for any thread.
+ */
+public final class PairLevels {
+  /** An ample level is good for at least so many pairs in the network. */
+public static final double AMPLE_PAIRS = 0x1p30;
+
+  /** Resent pairs count towards what the bound takes for the traffic, and storms pass envelopes. */
+  private static final double ENVELOPE_MARGIN = 2;
+
+  /** A query that costs its busiest switch no more reports than this always gets an ample level. */
+  private static final double FEW_REPORTS = 300;
+
+  /** A plan is crowded if ample levels could cost a switch more reports than this. */
+  private static final double MANY_REPORTS = 40_000;
+
+  private static final int MOST_KEPT = 8_192;
+
+  private record Need(
+      double threshold, double epsilon, double delta, PairSampling sampling, double pairs) {}
+
+  /** Finding a level takes longer than all the rest of a query's cost. */
+  private final Map<Need, Integer> known = new ConcurrentHashMap<>();
+
+  /** The level of each distinct query among those that run together. */
+  public ToIntFunction<PlannedQuery> within(List<PlannedQuery> active) {
+    Map<Long, Double> reports = new HashMap<>();
+    for (PlannedQuery each : active) {
+      if (each.query().measure().isDistinct()) {
+        double own = ampleReports(each.query(), each.envelope());
+        reports.merge(each.measurement().id(), own, Math::max);
+      }
+    }
+    return reports.values().stream().mapToDouble(Double::doubleValue).sum() > MANY_REPORTS
+        ? planned -> thrifty(planned.query(), planned.envelope())
+        : planned -> ample(planned.query(), planned.envelope());
+  }
+
+  public int ample(Query query, Envelope envelope) {
+    return level(query, Math.max(AMPLE_PAIRS, covering(envelope)));
+  }
+
+  public int thrifty(Query query, Envelope envelope) {
+    return ampleReports(query, envelope) <= FEW_REPORTS
+        ? ample(query, envelope)
+        : level(query, covering(envelope));
+  }
+
+  private double ampleReports(Query query, Envelope envelope) {
+    double probability = PairSampling.neededBy(query).probability(ample(query, envelope));
+    return probability * envelope.busiestSwitch();
+  }
+
+  /** Rounded up to half an octave, so that like envelopes share a level that is known already. */
+  private static double covering(Envelope envelope) {
+    double octaves = Math.log(Math.max(1, ENVELOPE_MARGIN * envelope.total())) / Math.log(2);
+    return Math.pow(2, Math.ceil(2 * octaves) / 2);
+  }
+
+  private int level(Query query, double pairs) {
+    PairSampling sampling = PairSampling.neededBy(query);
+    Need need =
+        new Need(query.threshold().value(), query.epsilon(), query.delta(), sampling, pairs);
+    Integer level = known.get(need);
+    if (level == null) {
+      level = DistinctBound.levelFor(query, sampling, pairs);
+      if (known.size() >= MOST_KEPT) {
+        known.clear();
+      }
+      known.put(need, level);
+    }
+    return level;
+  }
+}

@@ -1,0 +1,42 @@
+package org.highwater.wire.codec;
+
+
+/** Writes numbers of any width, from their highest bit down, for {@link BitSource} to read. */
+public final class BitSink {
+  private final ByteSink bytes = new ByteSink();
+  private long pending;
+  private int pendingBits;
+
+  /** The value's lowest {@code count} bits, for a count from 0 to 64. */
+  public void bits(long value, int count) {
+    if (count > Integer.SIZE) {
+      bits(value >>> Integer.SIZE, count - Integer.SIZE);
+      count = Integer.SIZE;
+    }
+    pending = pending << count | value & ~(-1L << count);
+    pendingBits += count;
+    if (pendingBits >= Integer.SIZE) {
+      pendingBits -= Integer.SIZE;
+      bytes.fixed(Integer.reverseBytes((int) (pending >>> pendingBits)), Integer.BYTES);
+    }
+  }
+
+  /** A value in {@code [0, limit)}, in the truncated binary code. */
+  public void below(long value, long limit) {
+    int shorter = 63 - Long.numberOfLeadingZeros(limit);
+    long shortCodes = (2L << shorter) - limit;
+    if (value < shortCodes) {
+      bits(value, shorter);
+    } else {
+      bits(value + shortCodes, shorter + 1);
+    }
+  }
+
+  /** Pads to a whole byte, and is then empty. */
+  public void moveTo(ByteSink sink) {
+    int rest = Integer.reverseBytes((int) (pending << Integer.SIZE - pendingBits));
+    sink.append(bytes.fixed(rest, (pendingBits + 7) / 8));
+    bytes.clear();
+    pendingBits = 0;
+  }
+}

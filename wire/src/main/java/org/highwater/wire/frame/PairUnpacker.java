@@ -1,0 +1,153 @@
+package org.highwater.wire.frame;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.BitSource;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+
+
+/** Turns a {@link PairPack} into {@link Block}s, which a coordinator can route by shard. */
+final class PairUnpacker {
+  private static final ThreadLocal<PairUnpacker> OF_THREAD =
+      ThreadLocal.withInitial(PairUnpacker::new);
+
+  private final Huffman huffman = new Huffman();
+  private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
+  private final ByteSink scratch = new ByteSink();
+  private final List<BlockBuilder> blocks = new ArrayList<>();
+  private final long[] ids = new long[PairPack.MOST_REPORTS];
+  private final int[] levels = new int[PairPack.MOST_REPORTS];
+  private final long[] cuts = new long[PairPack.MOST_REPORTS];
+  private final int[] couponBytes = new int[PairPack.MOST_REPORTS];
+  private final int[] sameCoupon = new int[PairPack.MOST_REPORTS];
+
+  /** Every key so far, each after its kind. */
+  private final ByteSink keys = new ByteSink();
+
+  private int measurements;
+  private int keyAt;
+
+  private PairUnpacker() {
+    Arrays.setAll(sections, shard -> new ByteSink());
+  }
+
+  /** Each shard's blocks, valid until this thread's next call. */
+  static ByteSink[] unpack(ByteSource pack) {
+    try {
+      return OF_THREAD.get().read(pack);
+    } catch (BadFrameException e) {
+      // Its blocks are half built.
+      OF_THREAD.remove();
+      throw e;
+    }
+  }
+
+  private ByteSink[] read(ByteSource pack) {
+    readMeasurements(pack);
+    int keyCount = pack.varintUpTo(PairPack.MOST_REPORTS);
+    int end = keyCount + pack.varintUpTo(PairPack.MOST_REPORTS);
+    byte[] symbols = huffman.decode(pack, end);
+    BitSource bits = new BitSource(pack);
+    keys.clear();
+    for (int key = 0, report = keyCount; key < keyCount; key++) {
+      readKey(symbols[key] & 0xff, bits);
+      report = readReports(symbols, report, end, bits);
+    }
+    for (ByteSink section : sections) {
+      section.clear();
+    }
+    for (int place = 0; place < measurements; place++) {
+      ByteSink section = sections[(int) (ids[place] % Measurement.SHARDS)];
+      blocks.get(place).writeTo(section, ids[place], levels[place], null, scratch);
+    }
+    return sections;
+  }
+
+  private void readMeasurements(ByteSource pack) {
+    measurements = pack.varintUpTo(PairPack.MOST_REPORTS);
+    long id = 0;
+    for (int place = 0; place < measurements; place++) {
+      id += pack.varint();
+      if (id < 0) {
+        throw new BadFrameException("a measurement's id is too large");
+      }
+      int code = pack.varintUpTo(2 * PairSampling.MAX_LEVEL + 1);
+      PairSampling sampling = PairSampling.of(code % 2 == 1);
+      ids[place] = id;
+      levels[place] = code / 2;
+      cuts[place] = sampling.cut(code / 2);
+      couponBytes[place] = sampling.couponBytes(code / 2);
+      if (place == blocks.size()) {
+        blocks.add(new BlockBuilder());
+      }
+    }
+  }
+
+  private void readKey(int shared, BitSource bits) {
+    int lastAt = keyAt;
+    keyAt = keys.size();
+    keys.reserve(1 + PairPack.LENGTH);
+    int bit = 8;
+    if (shared == PairPack.NEW_KIND) {
+      int kind = (int) bits.bits(8);
+      keys.oneByte(kind).append(keys.array(), 0, kind & PairPack.LENGTH);
+    } else if (keyAt == 0 || shared >= 8 * keyLength(lastAt)) {
+      throw new BadFrameException("a key shares bits that the one before does not have");
+    } else {
+      keys.append(keys.array(), lastAt, 1 + keyLength(lastAt));
+      bit += shared;
+      if (shared < PairPack.MOST_SHARED) {
+        keys.array()[keyAt + bit / 8] ^= (byte) (0x80 >>> bit % 8);
+        bit++;
+      }
+    }
+    byte[] bytes = keys.array();
+    for (int end = 8 + 8 * keyLength(keyAt); bit < end; bit = (bit | 7) + 1) {
+      int count = 8 - bit % 8;
+      bytes[keyAt + bit / 8] = (byte) (bytes[keyAt + bit / 8] & -1 << count | bits.bits(count));
+    }
+  }
+
+  /** Reads the reports of the last key, and returns the next one's first symbol. */
+  private int readReports(byte[] symbols, int first, int end, BitSource bits) {
+    boolean v6 = (keys.array()[keyAt] & PairPack.V6) != 0;
+    int rounds = PairPack.rounds(measurements);
+    long limit = Long.MAX_VALUE;
+    int waiting = 0;
+    for (int at = first; at < end; at++) {
+      int symbol = symbols[at] & 0xff;
+      int place = symbol / PairPack.WHAT_NEXT;
+      place += rounds == 1 ? 0 : PairPack.PLACES * (int) bits.below(rounds);
+      if (place >= measurements) {
+        throw new BadFrameException("a report of no measurement");
+      }
+      sameCoupon[waiting++] = place;
+      limit = Math.min(limit, cuts[place]);
+      if (symbol % PairPack.WHAT_NEXT == PairPack.SAME_COUPON) {
+        continue;
+      }
+      long coupon = bits.below(limit);
+      for (; waiting > 0; waiting--) {
+        place = sameCoupon[waiting - 1];
+        blocks
+            .get(place)
+            .reportPair(v6, keys.array(), keyAt + 1, keyLength(keyAt))
+            .fixed(coupon, couponBytes[place]);
+      }
+      if (symbol % PairPack.WHAT_NEXT == PairPack.NEW_KEY) {
+        return at + 1;
+      }
+      limit = coupon;
+    }
+    throw new BadFrameException("fewer reports than its keys need");
+  }
+
+  private int keyLength(int at) {
+    return keys.array()[at] & PairPack.LENGTH;
+  }
+}
