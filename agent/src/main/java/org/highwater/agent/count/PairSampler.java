@@ -226,7 +226,7 @@ if (level != levels[slot]) { pack(); }
       return;
     }
     PairSampling sampling = pairs.sampling();
-waiting.add(slot, pairs.key(), batch, row, sampling, hash >>> 64 - sampling.couponBits());
+waiting.add(slot, pairs.key(), batch, row, sampling, sampling.coupon(hash));
     if (waiting.isFull()) {
       flush();
     }

@@ -14,6 +14,6 @@ public record PairSlot(
 
   /** The cut of a level, on the top 62 bits of a hash. */
   public long cut(int atLevel) {
-    return sampling.cut(atLevel) << 62 - sampling.couponBits();
+    return sampling.hashCut(atLevel);
   }
 }

@@ -7,8 +7,7 @@ import org.highwater.core.query.Query;
  * The bound for distinct counts.
  *
  * <p>A key with {@code n} items shows at most {@code Binomial(n, p)} coupons, and at least a
- * binomial with {@code p} reduced by false suppression and by collisions. Where collisions are
- * many, it is better seen as balls in bins. Both tails get the Chernoff bound in its
+ * binomial with {@code p} reduced by false suppression and by collisions. Where collisions matter, it is better seen as items in {@link Cells}. Both tails get the Chernoff bound in its
  * relative-entropy form, sharpened for a binomial, by whichever view is tighter. A key gets the share
  * {@code n / pairs} of delta, and the number of reports bounds the pairs.
  */
@@ -19,13 +18,17 @@ public final class DistinctBound implements Bound {
   /** The part that the start level gets. The levels beyond it share the rest. */
   private static final double START_PART = 7.0 / 8;
 
-  /** The most that 64-bit hashes lose to collisions, among under 2⁴¹ pairs. */
-  private static final double MOST_CLASHES = 0x1p-20;
+  /** No network has this many pairs in an epoch: it is over 400 billion a second. */
+  private static final double MOST_PAIRS = 0x1p41;
 
-  private final PairSampling sampling;
+  /** The chance that one pair is lost to another with the same 64-bit hash. */
+  private static final double CLASH = 0x1p-61;
+
+  private record Bracket(double fails, double passes) {}
+
+private final PairSampling sampling;
   private final double probability;
-  private final double coupons;
-  private final double couponChance;
+  private final double widestCell; private final double clash; private final Cells most; private final Cells least;
   private final double pairs;
   private final double logUnion;
 
@@ -37,15 +40,18 @@ public final class DistinctBound implements Bound {
   public DistinctBound(
       PairSampling sampling, int level, int startLevel, double reports, double delta) { this.sampling = sampling;
     probability = sampling.probability(level);
-    coupons = sampling.cut(level);
-    couponChance = Math.scalb(1.0, -sampling.couponBits());
+    widestCell = sampling.widestCell(level);
     double raised = level - startLevel;
     double weight = raised == 0 ? START_PART : (1 - START_PART) / (raised * (raised + 1));
     double logDelta = Math.log(weight) + Math.log(delta);
     // Chernoff's lower tail, solved for the mean.
     double exponent = -Math.log(PAIRS_PART) - logDelta;
     double mean = reports + exponent + Math.sqrt(exponent * (exponent + 2 * reports));
-    pairs = mean / (probability * (1 - sampling.falseSuppression() - MOST_CLASHES));
+    double passing = probability * (1 - sampling.falseSuppression() - MOST_PAIRS * CLASH);
+    pairs = Math.min(MOST_PAIRS, mean / passing);
+    clash = pairs * CLASH;
+    most = new Cells(sampling, level, 1, 1);
+    least = new Cells(sampling, level, 1 - sampling.falseSuppression() - clash, 1 - clash);
     logUnion = Math.log(2 * pairs / (1 - PAIRS_PART)) - logDelta;
   }
 
@@ -76,30 +82,24 @@ public final class DistinctBound implements Bound {
   public static double epsilonAt(Query query, PairSampling sampling, int level, double pairs) {double reports = pairs * sampling.probability(level); DistinctBound bound = new DistinctBound(sampling, level, level, reports, query.delta());
     double threshold = query.threshold().value();
     Listing listing = Listing.best(bound, threshold);
-    long typical =
-        Math.max(
-            listing.cutoff(),
-            (long) Math.ceil(-bound.coupons * Math.expm1(-threshold * bound.couponChance)));
-    double width = bound.upper(typical) - bound.lower(typical);
+    long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold))); double width = bound.upper(typical) - bound.lower(typical);
     return Math.max(listing.epsilon(), width / (Listing.WIDTH_FACTOR * threshold));
   }
 
   @Override
   public double lower(long observed) {
-    double lower = observed;
-    for (int round = 0; round < 2 && observed > 0; round++) {
+    double lower = observed; double possible = estimate(observed) + 1; for (int round = 0; round < 2 && observed > 0; round++) {
       double allowed = allowedExponent(lower);
       double floor = lower - 1;
       lower =
-          firstWhere(items -> tooMany(observed, items) <= allowed, floor, estimate(observed) + 1);
+          bracket(items -> tooMany(observed, items) <= allowed, floor, possible).fails + 1;
     }
     return lower;
   }
 
   @Override
   public double upper(long observed) {
-    double allowed = allowedExponent(estimate(observed));
-    double possible = estimate(observed);
+    double possible = estimate(observed); double allowed = allowedExponent(possible);
     double beyond = 2 * possible + 1;
     while (tooFew(observed, beyond) <= allowed) {
       beyond *= 2;
@@ -107,12 +107,13 @@ public final class DistinctBound implements Bound {
         return 0x1p63;
       }
     }
-    return firstWhere(items -> tooFew(observed, items) > allowed, possible, beyond) - 1;
+    return bracket(items -> tooFew(observed, items) > allowed, possible, beyond).passes - 1;
   }
 
-  /** The first whole number above {@code from} that passes a monotone test; {@code to} at most. */
-  private static double firstWhere(DoublePredicate test, double from, double to) {
-    while (to - from > Math.max(1, to * 0x1p-50)) {
+  /** Closes in on where a test turns true, taking it to fail at {@code from} and pass at {@code to}. */
+  private Bracket bracket(DoublePredicate test, double from, double to) {
+    double precision = sampling == PairSampling.EXACT ? 0x1p-50 : 0x1p-12;
+    while (to - from > Math.max(1, to * precision)) {
       double middle = Math.floor((from + to) / 2);
       if (test.test(middle)) {
         to = middle;
@@ -120,41 +121,33 @@ public final class DistinctBound implements Bound {
         from = middle;
       }
     }
-    return to;
-  }
+    return new Bracket(from, to); }
 
   /** The exponent of the chance that so many items show this many coupons or more. */
   private double tooMany(long observed, double items) {
-    double logEmpty = items * Math.log1p(-couponChance);
-    double filled = -Math.expm1(logEmpty);
     return Math.max(
         observed > items * probability
             ? exponent(observed, items, Math.log(probability), Math.log1p(-probability)) + sharpening(observed, items - observed, probability, 1 - probability)
             : 0,
-        observed > coupons * filled ? exponent(observed, coupons, Math.log(filled), logEmpty) : 0);
+        most.exponent(observed, items, 1));
   }
 
   /** The exponent of the chance that so many items show this many coupons or fewer. */
   private double tooFew(long observed, double items) {
-    double clash = pairs * 0x1p-61;
+    
     // Kept as a loss, since 1 - loss rounds to 1 for exact pairs.
-    double loss = observed * couponChance + clash + probability * sampling.falseSuppression();
+    double loss = observed * widestCell + clash + probability * sampling.falseSuppression();
     double success = probability - loss;
-    double kept = 1 - sampling.falseSuppression() - clash;
-    double filled = -Math.expm1(items * Math.log1p(-couponChance * kept)) * (1 - clash);
     return Math.max(
         observed < items * success
             ? exponent(observed, items, Math.log(success), Math.log(1 - probability + loss)) + sharpening(items - observed, observed, 1 - probability + loss, success)
             : 0,
-        observed < coupons * filled
-            ? exponent(observed, coupons, Math.log(filled), Math.log1p(-filled))
-            : 0);
+        least.exponent(observed, items, -1));
   }
 
   @Override
   public double estimate(long observed) {
-    double filled = Math.min(observed, coupons - 0.5) / coupons;
-    return Math.max(observed, Math.rint(-Math.log1p(-filled) / couponChance));
+    return Math.max(observed, Math.rint(most.itemsFilling(observed)));
   }
 
   private double allowedExponent(double itemsAtLeast) {

@@ -3,31 +3,28 @@ package org.highwater.core.bound;
 import org.highwater.core.query.Query;
 
 /**
- * The two ways to sample (key, item) pairs. A pair's <em>coupon</em> is the top bits of its keyed
- * hash, and the pair is reported if that is below a cut. A <em>level</em> names the cut: the
+ * The two ways to sample (key, item) pairs. A pair's <em>coupon</em> is its keyed hash as a floating-point number, rounded down, and the pair is reported if that is below a cut. A <em>level</em> names the cut: the
  * probability halves every {@link #LEVELS_PER_HALVING} levels.
  */
 public enum PairSampling {
-  /** Three bytes a coupon at most, and about ten bits a pair in the duplicate filter. */
-  COMPACT(24, 1.0 / 64),
+  /** About 16 bits a coupon, and about nine bits a pair in the duplicate filter. */ COMPACT(46, 14, 1.0 / 64),
   /** A new pair's 64-bit hash may equal one of under 2¹⁶ that its filter holds, of any slot. */
-  EXACT(62, 0x1p-48);
+  EXACT(62, 62, 0x1p-48);
 
   public static final int LEVELS_PER_HALVING = 32;
   public static final int MAX_LEVEL = 24 * LEVELS_PER_HALVING;
 
-  private final int couponBits;
+  private final int hashBits; private final int mantissaBits;
   private final double falseSuppression;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final long[] cuts = new long[MAX_LEVEL + 1];
 
-  PairSampling(int couponBits, double falseSuppression) {
-    this.couponBits = couponBits;
+  PairSampling(int hashBits, int mantissaBits, double falseSuppression) { this.hashBits = hashBits; this.mantissaBits = mantissaBits;
     this.falseSuppression = falseSuppression;
     for (int level = 0; level <= MAX_LEVEL; level++) {
       double probability = StrictMath.pow(0.5, (double) level / LEVELS_PER_HALVING);
-      cuts[level] = (long) Math.scalb(probability, couponBits);
+      cuts[level] = roundedDown((long) Math.scalb(probability, hashBits));
     }
   }
 
@@ -35,18 +32,37 @@ public enum PairSampling {
     return exactPairs ? EXACT : COMPACT;
   }
 
-  /**
-   * Compact, unless its rare lost pairs would use up much of the error that the query allows, or
-   * its coupons run out.
-   */
+  /** Compact, unless its rare lost pairs would use up much of the error that the query allows. */
   public static PairSampling neededBy(Query query) {
     double allowed = query.epsilon() * query.threshold().value();
-    boolean huge = query.threshold().value() > 0x1p24;
-    return of(huge || query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
+    return of( query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
   }
 
-  public int couponBits() {
-    return couponBits;
+  public long coupon(long hash) {
+    return roundedDown(hash >>> Long.SIZE - hashBits);
+  }
+
+  private long roundedDown(long value) {
+    int exponent = Math.max(0, 63 - Long.numberOfLeadingZeros(value) - mantissaBits);
+    return coupon(exponent, value >>> exponent);
+  }
+
+  /** The coupon of the hashes from {@code significand << exponent} up. */
+  public long coupon(int exponent, long significand) {
+    return ((long) exponent << mantissaBits) + significand;
+  }
+
+  public int exponent(long coupon) {
+    return (int) Math.max(0, (coupon >>> mantissaBits) - 1);
+  }
+
+  /** Has a 1 above its {@link #mantissaBits}, unless the exponent is 0. */
+  public long significand(long coupon) {
+    return coupon - ((long) exponent(coupon) << mantissaBits);
+  }
+
+  public int mantissaBits() {
+    return mantissaBits;
   }
 
   /** The most that a switch's duplicate filter may hold back a pair that it has not seen. */
@@ -59,8 +75,18 @@ public enum PairSampling {
     return cuts[level];
   }
 
+  /** The same cut, on the top 62 bits of a hash. */
+  public long hashCut(int level) {
+    return significand(cut(level)) << exponent(cut(level)) + 62 - hashBits;
+  }
+
   public double probability(int level) {
-    return Math.scalb((double) cut(level), -couponBits);
+    return Math.scalb((double) hashCut(level), -62);
+  }
+
+  /** The chance of the likeliest coupon below the cut. */
+  double widestCell(int level) {
+    return Math.scalb(1.0, exponent(cut(level) - 1) - hashBits);
   }
 
   public int couponBytes(int level) {

@@ -29,11 +29,9 @@ public final class BitSource {
     return value;
   }
 
-  /** A value in {@code [0, limit)}. */
+  /** A value in {@code [0, limit)}, for a positive limit. */
   public long below(long limit) {
-    if (limit <= 0) {
-      throw new BadFrameException("no value is left at bit " + position);
-    }
+    
     int shorter = 63 - Long.numberOfLeadingZeros(limit);
     long shortCodes = (2L << shorter) - limit;
     long value = bits(shorter);

@@ -1,5 +1,10 @@
 package org.highwater.wire.frame;
 
+import org.highwater.core.bound.PairSampling;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.BitSink;
+import org.highwater.wire.codec.BitSource;
+
 
 /**
  * The layout in which a switch sends sampled pairs. Distinct counts share few keys and few pair
@@ -40,6 +45,28 @@ final class PairPack {
   static final int WHAT_NEXT = 3;
 
   private PairPack() {}
+
+  /** Its hash at the precision of the limit, and then as many more bits as the coupon keeps. */
+  static void writeCoupon(BitSink bits, PairSampling sampling, long coupon, long limit) {
+    int finer = sampling.exponent(limit - 1) - sampling.exponent(coupon);
+    bits.below(sampling.significand(coupon) >>> finer, sampling.significand(limit - 1) + 1);
+    bits.bits(sampling.significand(coupon), finer);
+  }
+
+  static long readCoupon(BitSource bits, PairSampling sampling, long limit) {
+    if (limit <= 0 || limit > sampling.cut(0)) {
+      throw new BadFrameException("no coupon is below " + limit);
+    }
+    int exponent = sampling.exponent(limit - 1);
+    long significand = bits.below(sampling.significand(limit - 1) + 1);
+    while (exponent > 0 && significand >>> sampling.mantissaBits() == 0) {
+      int missing = Long.numberOfLeadingZeros(significand) - (63 - sampling.mantissaBits());
+      int count = Math.min(exponent, missing);
+      significand = significand << count | bits.bits(count);
+      exponent -= count;
+    }
+    return sampling.coupon(exponent, significand);
+  }
 
   /** How many values a place divided by {@link #PLACES} can have. */
   static int rounds(int measurements) {

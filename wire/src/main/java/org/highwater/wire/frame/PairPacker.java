@@ -18,7 +18,7 @@ public final class PairPacker {
   private static final int FULL_BYTES = 38_000;
 
   private static final int INDEX_BITS = 12;
-  private static final int DIGIT_BYTES = 6;
+  private static final int DIGIT_BYTES = 6; private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
 
   /** Its native tables are large, and the switches of one thread pack in turn. */
   private static final ThreadLocal<Huffman> HUFFMAN = ThreadLocal.withInitial(Huffman::new);
@@ -161,7 +161,7 @@ public final class PairPacker {
       bits.below(places[slot] / PairPack.PLACES, rounds);
       limit = Math.min(limit, slots.sampling(slot).cut(slots.level(slot)));
       if (next != PairPack.SAME_COUPON) {
-        bits.below(coupon, limit);
+        PairPack.writeCoupon(bits, slots.sampling(slot), coupon, limit);
         limit = coupon;
       }
       if (next == PairPack.NEW_KEY) {
@@ -210,7 +210,7 @@ public final class PairPacker {
   }
 
   private static int couponBytes(int kind) {
-    return (PairSampling.of((kind & PairPack.EXACT) != 0).couponBits() + 7) / 8;
+    return (kind & PairPack.EXACT) != 0 ? Long.BYTES : COMPACT_BYTES;
   }
 
   private int pairAt(int place) {

@@ -116,7 +116,7 @@ final class PairUnpacker {
   /** Reads the reports of the last key, and returns the next one's first symbol. */
   private int readReports(byte[] symbols, int first, int end, BitSource bits) {
     boolean v6 = (keys.array()[keyAt] & PairPack.V6) != 0;
-    int rounds = PairPack.rounds(measurements);
+    PairSampling sampling = PairSampling.of((keys.array()[keyAt] & PairPack.EXACT) != 0); int rounds = PairPack.rounds(measurements);
     long limit = Long.MAX_VALUE;
     int waiting = 0;
     for (int at = first; at < end; at++) {
@@ -131,7 +131,7 @@ final class PairUnpacker {
       if (symbol % PairPack.WHAT_NEXT == PairPack.SAME_COUPON) {
         continue;
       }
-      long coupon = bits.below(limit);
+      long coupon = PairPack.readCoupon(bits, sampling, limit);
       for (; waiting > 0; waiting--) {
         place = sameCoupon[waiting - 1];
         blocks

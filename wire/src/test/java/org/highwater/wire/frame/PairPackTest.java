@@ -1,0 +1,142 @@
+package org.highwater.wire.frame;
+
+import java.util.HexFormat;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.Messages;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+
+class PairPackTest {
+  private static final List<KeyLayout> KEYS =
+      Stream.of(
+              List.of(KeyPart.whole(Field.SRC_IP)),
+              List.of(KeyPart.whole(Field.DST_IP)),
+              List.of(KeyPart.whole(Field.PROTO)),
+              Arrays.stream(Field.values()).map(KeyPart::whole).toList())
+          .map(KeyLayout::new)
+          .toList();
+
+  private record Slots(int count) implements PairPacker.Slots {
+    @Override
+    public long id(int slot) {
+      return 7L * slot + 3;
+    }
+
+    @Override
+    public PairSampling sampling(int slot) {
+      return PairSampling.of(slot % 5 == 4);
+    }
+
+    @Override
+    public int level(int slot) {
+      return slot * 37 % (PairSampling.MAX_LEVEL + 1);
+    }
+  }
+
+  @Test
+  void everyPairComesOutAsItWentIn() {
+    for (int seed = 0; seed < 200; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<String> sent = new ArrayList<>();
+      List<String> read = new ArrayList<>();
+      for (byte[] message : frames(random, new Slots(1 + random.nextInt(400)), sent)) {
+        assertThat(message.length).isLessThanOrEqualTo(Messages.MAX_UPSTREAM_BYTES);
+        read(Frame.fromSwitch(message, 0, 1), read);
+      }
+      Collections.sort(sent);
+      Collections.sort(read);
+      assertThat(read).as("seed %d", seed).isEqualTo(sent);
+    }
+  }
+
+  @Test
+  void aDamagedPackIsRefusedOrReadAndSpoilsNoOther() {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] honest = frames(random, new Slots(100), new ArrayList<>()).get(0);
+    byte[] unpacked = Frame.unpacked(honest);
+    for (int trial = 0; trial < 2_000; trial++) {
+      byte[] damaged = Arrays.copyOf(honest, honest.length - (trial % 9 == 0 ? trial / 9 : 0));
+      damaged[random.nextInt(Math.min(damaged.length, 50 << trial % 8))] = (byte) random.nextInt();
+      try {
+        assertThat(Frame.unpacked(damaged)).isNotEmpty();
+      } catch (BadFrameException expected) {
+        assertThat(Frame.unpacked(honest)).isEqualTo(unpacked);
+      }
+    }
+  }
+
+  /** Few keys and few hashes, so that slots often share both. */
+  private static List<byte[]> frames(SplittableRandom random, Slots slots, List<String> sent) {
+    List<byte[]> messages = new ArrayList<>();
+    FrameBuilder frames = new FrameBuilder((epoch, message, sealed) -> messages.add(message));
+    PairPacker packer = new PairPacker();
+    long[] words = random.longs(1 + random.nextInt(300)).toArray();
+    RecordBatch batch = new RecordBatch();
+    for (int left = 1 + random.nextInt(6_000); left > 0; left--) {
+      boolean v6 = random.nextInt(3) == 0;
+      long word = words[random.nextInt(words.length)];
+      long low = v6 ? word ^ random.nextInt(3) : word >>> 32;
+      long header = Header.of(v6, random.nextInt(2), random.nextInt(3), random.nextInt(2), 0);
+      batch.size = 0;
+      batch.add(0, v6 ? word : 0, low, v6 ? word : 0, low, header, 1, 1);
+      int slot = random.nextInt(slots.count());
+      PairSampling sampling = slots.sampling(slot);
+      long coupon = (words[random.nextInt(words.length)] >>> 1) % sampling.cut(slots.level(slot));
+      KeyLayout key = KEYS.get(slot % KEYS.size());
+      ByteSink bytes = new ByteSink();
+      if (Header.isV6(header & key.headerMask)) {
+        key.writeV6(bytes, word, low, word, low, header);
+      } else {
+        key.writeV4(bytes, low << 32 | low, header);
+      }
+      sent.add(text(slots.id(slot), slots.level(slot), bytes.toArray(), coupon));
+      packer.add(slot, key, batch, 0, sampling, coupon);
+      if (packer.isFull() || left == 1 || random.nextInt(2_000) == 0) {
+        frames.add(packer, slots, new int[slots.count()]);
+      }
+    }
+    frames.flush();
+    return messages;
+  }
+
+  private static void read(Frame frame, List<String> pairs) {
+    Block block = new Block();
+    for (int shard = 0; shard < Measurement.SHARDS; shard++) {
+      for (block.open(frame, shard); block.next(); ) {
+        int slot = (int) (block.measurement() / 7);
+        int couponBytes = new Slots(0).sampling(slot).couponBytes((int) block.scale());
+        ByteSource source = block.reports();
+        byte[] key = {};
+        for (int report = 0; source.remaining() > 0; report++) {
+          int head = source.oneByte();
+          int shared = head >>> 4;
+          key = Arrays.copyOf(key, KEYS.get(slot % KEYS.size()).bytes(report >= block.v4Reports()));
+          int rest = key.length - shared;
+          System.arraycopy(source.array(), source.skip(rest), key, shared, rest);
+          for (int i = 0; i <= (head & Block.NIBBLE); i++) {
+            pairs.add(text(block.measurement(), block.scale(), key, source.fixed(couponBytes)));
+          }
+        }
+      }
+    }
+  }
+
+  private static String text(long measurement, long level, byte[] key, long coupon) {
+    return measurement + " " + level + " " + HexFormat.of().formatHex(key) + " " + coupon;
+  }
+}
