@@ -1,7 +1,5 @@
 package org.highwater.agent.count;
 
-import org.highwater.wire.frame.PairPacker;
-
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -13,6 +11,7 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
 import org.highwater.traffic.Fidelity;
 import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Seal;
 import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;

@@ -1,7 +1,5 @@
 package org.highwater.agent.count;
 
-import org.highwater.wire.frame.PairPacker;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SplittableRandom;
@@ -13,6 +11,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
 
 /**
@@ -66,7 +65,6 @@ final class PairSampler implements PairPacker.Slots {
   private long recordsLastEpoch;
   private long pairsLastEpoch;
   private int[] reported = {};
-   
 
   private short[] levels = {};
   private short[] startLevels;
@@ -131,7 +129,7 @@ final class PairSampler implements PairPacker.Slots {
       int level = next.pairs[slot].level() + (before >= 0 ? handicaps[before] : 0);
       nextLevels[slot] = (short) Math.min(PairSampling.MAX_LEVEL, level);
     }
-     program = next;
+    program = next;
     slots = next.pairs;
     levels = nextLevels;
     startLevels = levels.clone();
@@ -147,7 +145,7 @@ final class PairSampler implements PairPacker.Slots {
     slotSalt = random.nextLong();
     salt = random.nextLong();
     reported = new int[slots.length];
-    
+
     sizeFilters(sumsNeed, previousSlot);
   }
 
@@ -214,7 +212,9 @@ final class PairSampler implements PairPacker.Slots {
   }
 
   private void setLevel(int slot, int level) {
-if (level != levels[slot]) { pack(); }
+    if (level != levels[slot]) {
+      pack();
+    }
     levels[slot] = (short) level;
 
     picker.setLevel(slot, level);
@@ -226,7 +226,7 @@ if (level != levels[slot]) { pack(); }
       return;
     }
     PairSampling sampling = pairs.sampling();
-waiting.add(slot, pairs.key(), batch, row, sampling, sampling.coupon(hash));
+    waiting.add(slot, pairs.key(), batch, row, sampling, sampling.coupon(hash));
     if (waiting.isFull()) {
       flush();
     }
@@ -283,7 +283,7 @@ waiting.add(slot, pairs.key(), batch, row, sampling, sampling.coupon(hash));
   }
 
   void observe(int elapsedMs) {
-    if (probation.ends(elapsedMs)) { 
+    if (probation.ends(elapsedMs)) {
       for (int slot = 0; slot < slots.length; slot++) {
         long records = totals.matchedRecords(slots[slot].filter());
         setLevel(slot, Math.max(levels[slot], probation.levelFor(slot, records, elapsedMs)));
@@ -300,15 +300,28 @@ waiting.add(slot, pairs.key(), batch, row, sampling, sampling.coupon(hash));
   }
 
   int reported() {
-    return Arrays.stream(reported).sum(); }
+    return Arrays.stream(reported).sum();
+  }
 
-@Override public int count() { return slots.length; }
+  @Override
+  public int count() {
+    return slots.length;
+  }
 
-@Override public long id(int slot) { return slots[slot].id(); }
+  @Override
+  public long id(int slot) {
+    return slots[slot].id();
+  }
 
-@Override public PairSampling sampling(int slot) { return slots[slot].sampling(); }
+  @Override
+  public PairSampling sampling(int slot) {
+    return slots[slot].sampling();
+  }
 
-@Override public int level(int slot) { return levels[slot]; }
+  @Override
+  public int level(int slot) {
+    return levels[slot];
+  }
 
   int countersNeeded() {
     return filters[0].countersWanted() + filters[1].countersWanted();

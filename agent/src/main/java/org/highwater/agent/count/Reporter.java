@@ -1,11 +1,10 @@
 package org.highwater.agent.count;
 
-import org.highwater.wire.frame.PairPacker;
-
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
 
 /** Writes blocks into frames, and keeps account of each measurement's use of the uplink. */

@@ -1,15 +1,11 @@
 package org.highwater.agent.plan;
 
-import org.highwater.core.bound.PairLevels;
-
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.highwater.core.bound.DistinctBound;
-import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.PairLevels;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.codec.PlanCodec;
@@ -71,7 +67,6 @@ public final class PlanCompiler {
     if (plan.baseVersion() != compiledBaseVersion) {
       compiledBaseVersion = plan.baseVersion();
       programs.clear();
-      
     }
     if (plan == lastPlan && epoch == lastEpoch) {
       return lastProgram;
@@ -79,7 +74,8 @@ public final class PlanCompiler {
     List<PlannedQuery> active = plan.activeIn(epoch);
     lastProgram =
         programs.computeIfAbsent(
-            active.stream().map(PlannedQuery::number).toList(), unused -> new Program(active, levels.within(active)));
+            active.stream().map(PlannedQuery::number).toList(),
+            unused -> new Program(active, levels.within(active)));
     lastPlan = plan;
     lastEpoch = epoch;
     keepNewest(programs, PROGRAMS_KEPT);

@@ -1,8 +1,7 @@
 package org.highwater.coordinator.admit;
 
-import org.highwater.core.bound.PairLevels;
-
 import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
 import org.highwater.core.plan.Envelope;

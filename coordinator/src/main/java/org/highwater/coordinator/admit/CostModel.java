@@ -1,11 +1,7 @@
 package org.highwater.coordinator.admit;
 
-import org.highwater.core.bound.PairLevels;
-
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Lending;
+import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
 import org.highwater.core.plan.Budgets;
@@ -64,8 +60,8 @@ final class CostModel {
 
   private static final double COUNT_BYTES = 1.3;
   private static final double FILTER_BITS_A_PAIR = 10.5;
-  
-private final PairLevels levels = new PairLevels();
+
+  private final PairLevels levels = new PairLevels();
 
   /**
    * @param growth how many times the surveyed matching traffic to assume
@@ -158,7 +154,9 @@ private final PairLevels levels = new PairLevels();
     }
   }
 
-  private void addPairs(Load load, Query query, Envelope envelope, Matching matching, double growth) { PairSampling sampling = PairSampling.neededBy(query);
+  private void addPairs(
+      Load load, Query query, Envelope envelope, Matching matching, double growth) {
+    PairSampling sampling = PairSampling.neededBy(query);
     int level = levels.thrifty(query, envelope);
     double sampled = sampling.probability(level) * growth;
     double reportBytes = matching.keyBytes + sampling.couponBytes(level);
@@ -174,8 +172,6 @@ private final PairLevels levels = new PairLevels();
       load.mergeReports += reports + present;
     }
   }
-
-  
 
   /** About how many keys an answer would list. */
   private static double listedKeys(

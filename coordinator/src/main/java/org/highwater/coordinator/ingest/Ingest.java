@@ -178,7 +178,8 @@ public final class Ingest implements Connection.Listener {
       return;
     }
     try {
-      receivedBytes.increment(sentBytes); admit(session, message.length);
+      receivedBytes.increment(sentBytes);
+      admit(session, message.length);
       if (Messages.isFrame(message)) {
         takeFrame(session, message);
       } else {
@@ -192,7 +193,7 @@ public final class Ingest implements Connection.Listener {
 
   private void admit(Session session, int bytes) {
     long now = clock.monotonicMs();
-    
+
     session.heardMs = now;
     if (now - session.secondStartMs >= 1_000) {
       session.secondStartMs = now;

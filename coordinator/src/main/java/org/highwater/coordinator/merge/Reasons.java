@@ -1,10 +1,8 @@
 package org.highwater.coordinator.merge;
 
-import org.highwater.core.bound.PairLevels;
-
 import java.util.Locale;
-import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
+import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;
 

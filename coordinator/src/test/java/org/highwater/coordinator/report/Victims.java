@@ -77,7 +77,9 @@ final class Victims {
         if (distinct) {
           block
               .reportPair(false, zeros, 0, zeros.length)
-              .fixed(PairSampling.COMPACT.coupon(random.nextLong()), PairSampling.COMPACT.couponBytes(0));
+              .fixed(
+                  PairSampling.COMPACT.coupon(random.nextLong()),
+                  PairSampling.COMPACT.couponBytes(0));
         } else {
           block.reportV4(layout, 0, 0).varint(HEAVY);
         }

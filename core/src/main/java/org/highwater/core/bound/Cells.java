@@ -1,6 +1,5 @@
 package org.highwater.core.bound;
 
-
 /**
  * The coupons below a cut, seen as cells that a key's items fall into. Each octave of cells is half
  * as wide as the one above. This bounds how many cells a given number of items fills, collisions
@@ -11,8 +10,8 @@ final class Cells {
   private static final double SPARSE = 0.002;
 
   /**
-   * No sum of independent coins takes a value with a chance above this, over its standard
-   * deviation (Baillon, Cominetti and Vaisman 2016).
+   * No sum of independent coins takes a value with a chance above this, over its standard deviation
+   * (Baillon, Cominetti and Vaisman 2016).
    */
   private static final double PEAK = 0.4689;
 

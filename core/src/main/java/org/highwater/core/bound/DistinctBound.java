@@ -7,9 +7,10 @@ import org.highwater.core.query.Query;
  * The bound for distinct counts.
  *
  * <p>A key with {@code n} items shows at most {@code Binomial(n, p)} coupons, and at least a
- * binomial with {@code p} reduced by false suppression and by collisions. Where collisions matter, it is better seen as items in {@link Cells}. Both tails get the Chernoff bound in its
- * relative-entropy form, sharpened for a binomial, by whichever view is tighter. A key gets the share
- * {@code n / pairs} of delta, and the number of reports bounds the pairs.
+ * binomial with {@code p} reduced by false suppression and by collisions. Where collisions matter,
+ * it is better seen as items in {@link Cells}. Both tails get the Chernoff bound in its
+ * relative-entropy form, sharpened for a binomial, by whichever view is tighter. A key gets the
+ * share {@code n / pairs} of delta, and the number of reports bounds the pairs.
  */
 public final class DistinctBound implements Bound {
   /** The part of delta that goes on bounding the number of pairs. */
@@ -26,9 +27,12 @@ public final class DistinctBound implements Bound {
 
   private record Bracket(double fails, double passes) {}
 
-private final PairSampling sampling;
+  private final PairSampling sampling;
   private final double probability;
-  private final double widestCell; private final double clash; private final Cells most; private final Cells least;
+  private final double widestCell;
+  private final double clash;
+  private final Cells most;
+  private final Cells least;
   private final double pairs;
   private final double logUnion;
 
@@ -38,7 +42,8 @@ private final PairSampling sampling;
    * @param reports how many pairs the contributors reported, repeats included
    */
   public DistinctBound(
-      PairSampling sampling, int level, int startLevel, double reports, double delta) { this.sampling = sampling;
+      PairSampling sampling, int level, int startLevel, double reports, double delta) {
+    this.sampling = sampling;
     probability = sampling.probability(level);
     widestCell = sampling.widestCell(level);
     double raised = level - startLevel;
@@ -79,27 +84,32 @@ private final PairSampling sampling;
   }
 
   /** The epsilon that an answer would achieve, predicted before any data. */
-  public static double epsilonAt(Query query, PairSampling sampling, int level, double pairs) {double reports = pairs * sampling.probability(level); DistinctBound bound = new DistinctBound(sampling, level, level, reports, query.delta());
+  public static double epsilonAt(Query query, PairSampling sampling, int level, double pairs) {
+    double reports = pairs * sampling.probability(level);
+    DistinctBound bound = new DistinctBound(sampling, level, level, reports, query.delta());
     double threshold = query.threshold().value();
     Listing listing = Listing.best(bound, threshold);
-    long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold))); double width = bound.upper(typical) - bound.lower(typical);
+    long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold)));
+    double width = bound.upper(typical) - bound.lower(typical);
     return Math.max(listing.epsilon(), width / (Listing.WIDTH_FACTOR * threshold));
   }
 
   @Override
   public double lower(long observed) {
-    double lower = observed; double possible = estimate(observed) + 1; for (int round = 0; round < 2 && observed > 0; round++) {
+    double lower = observed;
+    double possible = estimate(observed) + 1;
+    for (int round = 0; round < 2 && observed > 0; round++) {
       double allowed = allowedExponent(lower);
       double floor = lower - 1;
-      lower =
-          bracket(items -> tooMany(observed, items) <= allowed, floor, possible).fails + 1;
+      lower = bracket(items -> tooMany(observed, items) <= allowed, floor, possible).fails + 1;
     }
     return lower;
   }
 
   @Override
   public double upper(long observed) {
-    double possible = estimate(observed); double allowed = allowedExponent(possible);
+    double possible = estimate(observed);
+    double allowed = allowedExponent(possible);
     double beyond = 2 * possible + 1;
     while (tooFew(observed, beyond) <= allowed) {
       beyond *= 2;
@@ -110,7 +120,9 @@ private final PairSampling sampling;
     return bracket(items -> tooFew(observed, items) > allowed, possible, beyond).passes - 1;
   }
 
-  /** Closes in on where a test turns true, taking it to fail at {@code from} and pass at {@code to}. */
+  /**
+   * Closes in on where a test turns true, taking it to fail at {@code from} and pass at {@code to}.
+   */
   private Bracket bracket(DoublePredicate test, double from, double to) {
     double precision = sampling == PairSampling.EXACT ? 0x1p-50 : 0x1p-12;
     while (to - from > Math.max(1, to * precision)) {
@@ -121,26 +133,29 @@ private final PairSampling sampling;
         from = middle;
       }
     }
-    return new Bracket(from, to); }
+    return new Bracket(from, to);
+  }
 
   /** The exponent of the chance that so many items show this many coupons or more. */
   private double tooMany(long observed, double items) {
     return Math.max(
         observed > items * probability
-            ? exponent(observed, items, Math.log(probability), Math.log1p(-probability)) + sharpening(observed, items - observed, probability, 1 - probability)
+            ? exponent(observed, items, Math.log(probability), Math.log1p(-probability))
+                + sharpening(observed, items - observed, probability, 1 - probability)
             : 0,
         most.exponent(observed, items, 1));
   }
 
   /** The exponent of the chance that so many items show this many coupons or fewer. */
   private double tooFew(long observed, double items) {
-    
+
     // Kept as a loss, since 1 - loss rounds to 1 for exact pairs.
     double loss = observed * widestCell + clash + probability * sampling.falseSuppression();
     double success = probability - loss;
     return Math.max(
         observed < items * success
-            ? exponent(observed, items, Math.log(success), Math.log(1 - probability + loss)) + sharpening(items - observed, observed, 1 - probability + loss, success)
+            ? exponent(observed, items, Math.log(success), Math.log(1 - probability + loss))
+                + sharpening(items - observed, observed, 1 - probability + loss, success)
             : 0,
         least.exponent(observed, items, -1));
   }
@@ -155,8 +170,8 @@ private final PairSampling sampling;
   }
 
   /**
-   * By how much the exponent of a binomial's upper tail exceeds Chernoff's. Stirling's formula bounds
-   * the first term, and the others fall faster than a geometric series.
+   * By how much the exponent of a binomial's upper tail exceeds Chernoff's. Stirling's formula
+   * bounds the first term, and the others fall faster than a geometric series.
    */
   private static double sharpening(double hits, double misses, double hit, double miss) {
     double ratio = misses * hit / (hits * miss);

@@ -3,22 +3,22 @@ package org.highwater.core.bound;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToIntFunction;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToIntFunction;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 
-
 /**
  * Chooses the sampling level of distinct counts. The more pairs an epoch has, the more keys can lie
- * near the threshold, and the finer the sample must be. So a query gets a level that is <em>ample</em>
- * for any traffic while uplinks have room, and one that is <em>thrifty</em>, and covers its envelope
- * twice over, once they are crowded. Admission books the thrifty one. Safe for any thread.
+ * near the threshold, and the finer the sample must be. So a query gets a level that is
+ * <em>ample</em> for any traffic while uplinks have room, and one that is <em>thrifty</em>, and
+ * covers its envelope twice over, once they are crowded. Admission books the thrifty one. Safe for
+ * any thread.
  */
 public final class PairLevels {
   /** An ample level is good for at least so many pairs in the network. */
-public static final double AMPLE_PAIRS = 0x1p30;
+  public static final double AMPLE_PAIRS = 0x1p30;
 
   /** Resent pairs count towards what the bound takes for the traffic, and storms pass envelopes. */
   private static final double ENVELOPE_MARGIN = 2;

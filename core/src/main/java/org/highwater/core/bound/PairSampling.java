@@ -3,24 +3,29 @@ package org.highwater.core.bound;
 import org.highwater.core.query.Query;
 
 /**
- * The two ways to sample (key, item) pairs. A pair's <em>coupon</em> is its keyed hash as a floating-point number, rounded down, and the pair is reported if that is below a cut. A <em>level</em> names the cut: the
- * probability halves every {@link #LEVELS_PER_HALVING} levels.
+ * The two ways to sample (key, item) pairs. A pair's <em>coupon</em> is its keyed hash as a
+ * floating-point number, rounded down, and the pair is reported if that is below a cut. A
+ * <em>level</em> names the cut: the probability halves every {@link #LEVELS_PER_HALVING} levels.
  */
 public enum PairSampling {
-  /** About 16 bits a coupon, and about nine bits a pair in the duplicate filter. */ COMPACT(46, 14, 1.0 / 64),
+  /** About 16 bits a coupon, and about nine bits a pair in the duplicate filter. */
+  COMPACT(46, 14, 1.0 / 64),
   /** A new pair's 64-bit hash may equal one of under 2¹⁶ that its filter holds, of any slot. */
   EXACT(62, 62, 0x1p-48);
 
   public static final int LEVELS_PER_HALVING = 32;
   public static final int MAX_LEVEL = 24 * LEVELS_PER_HALVING;
 
-  private final int hashBits; private final int mantissaBits;
+  private final int hashBits;
+  private final int mantissaBits;
   private final double falseSuppression;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final long[] cuts = new long[MAX_LEVEL + 1];
 
-  PairSampling(int hashBits, int mantissaBits, double falseSuppression) { this.hashBits = hashBits; this.mantissaBits = mantissaBits;
+  PairSampling(int hashBits, int mantissaBits, double falseSuppression) {
+    this.hashBits = hashBits;
+    this.mantissaBits = mantissaBits;
     this.falseSuppression = falseSuppression;
     for (int level = 0; level <= MAX_LEVEL; level++) {
       double probability = StrictMath.pow(0.5, (double) level / LEVELS_PER_HALVING);
@@ -35,7 +40,7 @@ public enum PairSampling {
   /** Compact, unless its rare lost pairs would use up much of the error that the query allows. */
   public static PairSampling neededBy(Query query) {
     double allowed = query.epsilon() * query.threshold().value();
-    return of( query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
+    return of(query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
   }
 
   public long coupon(long hash) {

@@ -1,11 +1,11 @@
 package org.highwater.core.bound;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 
 class CellsTest {
   private static final PairSampling SAMPLING = PairSampling.COMPACT;

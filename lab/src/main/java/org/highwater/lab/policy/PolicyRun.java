@@ -1,7 +1,5 @@
 package org.highwater.lab.policy;
 
-import org.highwater.core.bound.PairLevels;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,8 +25,7 @@ import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ShardMerge;
 import org.highwater.coordinator.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.bound.DistinctBound;
-import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.PairLevels;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
@@ -187,7 +184,8 @@ public final class PolicyRun {
   }
 
   private Program compile(List<PlannedQuery> active) {
-    Program program = new Program(active, policy == Policy.EXACT ? planned -> 0 : levels.within(active));
+    Program program =
+        new Program(active, policy == Policy.EXACT ? planned -> 0 : levels.within(active));
     if (policy != Policy.OURS) {
       for (SumSlot slot : program.sums) {
         int index = 0;
@@ -203,8 +201,6 @@ public final class PolicyRun {
     }
     return program;
   }
-
-  
 
   /** Switches differ a hundredfold in work, so threads take them one at a time. */
   private void atEverySwitch(Consumer<VirtualSwitch> action) {

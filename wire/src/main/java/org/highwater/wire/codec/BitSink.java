@@ -1,6 +1,5 @@
 package org.highwater.wire.codec;
 
-
 /** Writes numbers of any width, from their highest bit down, for {@link BitSource} to read. */
 public final class BitSink {
   private final ByteSink bytes = new ByteSink();

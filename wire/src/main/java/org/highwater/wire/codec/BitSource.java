@@ -1,6 +1,5 @@
 package org.highwater.wire.codec;
 
-
 /** Reads what {@link BitSink} wrote, and throws {@link BadFrameException} past the end. */
 public final class BitSource {
   private final byte[] bytes;
@@ -31,7 +30,7 @@ public final class BitSource {
 
   /** A value in {@code [0, limit)}, for a positive limit. */
   public long below(long limit) {
-    
+
     int shorter = 63 - Long.numberOfLeadingZeros(limit);
     long shortCodes = (2L << shorter) - limit;
     long value = bits(shorter);

@@ -20,14 +20,14 @@ import org.highwater.wire.codec.Messages;
  * If the highest bit of the shards is set, a {@link PairPack} follows. The home coordinator turns
  * that into blocks, so no other sees one.
  *
- * Between coordinators the first byte is followed by an {@link Origin}.
+ * <p>Between coordinators the first byte is followed by an {@link Origin}.
  */
 public final class Frame {
   public static final long ALL_SHARDS = (1L << Measurement.SHARDS) - 1;
 
   static final long HAS_PACK = 1L << 63;
 
-/** A switch sends far fewer frames in one epoch. */
+  /** A switch sends far fewer frames in one epoch. */
   public static final int MAX_SEQUENCE = 1023;
 
   /**
@@ -50,8 +50,8 @@ public final class Frame {
   /** Where each present section's length begins, and at the end where the last one ends. */
   private final int[] starts;
 
-/** Whether a pack follows the sections. */
-private final boolean packed;
+  /** Whether a pack follows the sections. */
+  private final boolean packed;
 
   private Frame(ByteSource source, Origin origin) {
     this.origin = origin;
@@ -62,7 +62,9 @@ private final boolean packed;
     sequence = sequenceAndSeal / 2;
     seal = sequenceAndSeal % 2 == 0 ? null : readSeal(source);
     headEnd = source.position();
-    long shards = source.fixed(8); packed = (shards & HAS_PACK) != 0; present = shards & ~HAS_PACK;
+    long shards = source.fixed(8);
+    packed = (shards & HAS_PACK) != 0;
+    present = shards & ~HAS_PACK;
     starts = new int[Long.bitCount(present) + 1];
     for (int i = 0; i < starts.length - 1; i++) {
       starts[i] = source.position();
@@ -79,10 +81,14 @@ private final boolean packed;
     ByteSource source = new ByteSource(message);
     source.skip(1);
     Frame frame = new Frame(source, new Origin(device, incarnation, 0, ALL_SHARDS));
-    return frame.packed ? fromSwitch(frame.with(PairUnpacker.unpack(source)), device, incarnation) : frame;
+    return frame.packed
+        ? fromSwitch(frame.with(PairUnpacker.unpack(source)), device, incarnation)
+        : frame;
   }
 
-  /** A switch's message with its pack turned into blocks, which is most of the work of reading it. */
+  /**
+   * A switch's message with its pack turned into blocks, which is most of the work of reading it.
+   */
   public static byte[] unpacked(byte[] message) {
     return fromSwitch(message, 0, 0).bytes;
   }
@@ -112,8 +118,11 @@ private final boolean packed;
     ByteSource source = new ByteSource(message);
     source.skip(1);
     int device = source.varintUpTo(DeviceSet.ID_LIMIT - 1);
-    Frame frame = new Frame(source, new Origin(device, source.fixed(8), source.varint(), source.fixed(8)));
-    if (frame.packed) { throw new BadFrameException("a pack from a peer"); }
+    Frame frame =
+        new Frame(source, new Origin(device, source.fixed(8), source.varint(), source.fixed(8)));
+    if (frame.packed) {
+      throw new BadFrameException("a pack from a peer");
+    }
     return frame;
   }
 

@@ -17,7 +17,7 @@ public final class FrameBuilder {
   private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
   private final ByteSink scratch = new ByteSink();
   private final ByteSink pack = new ByteSink();
-private long present;
+  private long present;
   private int size;
   private long epoch;
   private int sequence;
@@ -85,6 +85,9 @@ private long present;
       scratch.varint(section.size()).append(section);
       section.clear();
     }
-    scratch.append(pack); pack.clear(); size = 0; output.frame(epoch, scratch.toArray(), seal != null);
+    scratch.append(pack);
+    pack.clear();
+    size = 0;
+    output.frame(epoch, scratch.toArray(), seal != null);
   }
 }

@@ -7,7 +7,6 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
-
 /** Huffman coding of bytes, by zlib: a raw DEFLATE stream without matches, after its length. */
 final class Huffman {
   private Deflater deflater;

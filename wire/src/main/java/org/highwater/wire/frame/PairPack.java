@@ -5,11 +5,10 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.BitSink;
 import org.highwater.wire.codec.BitSource;
 
-
 /**
  * The layout in which a switch sends sampled pairs. Distinct counts share few keys and few pair
- * shapes, so one record is often sampled by several, with the same coupon. A pack holds the pairs of
- * all measurements in one sorted list, and has each key and each coupon once:
+ * shapes, so one record is often sampled by several, with the same coupon. A pack holds the pairs
+ * of all measurements in one sorted list, and has each key and each coupon once:
  *
  * <pre>
  * varint  measurements; for each, varint its id less the last one's, varint level × 2, plus 1 if exact

@@ -8,7 +8,6 @@ import org.highwater.wire.codec.BitSink;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
-
 /** Collects sampled pairs, and writes them as a {@link PairPack}. */
 public final class PairPacker {
   /** The most pairs that wait. Each holds a counter meanwhile. */
@@ -18,7 +17,8 @@ public final class PairPacker {
   private static final int FULL_BYTES = 38_000;
 
   private static final int INDEX_BITS = 12;
-  private static final int DIGIT_BYTES = 6; private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
+  private static final int DIGIT_BYTES = 6;
+  private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
 
   /** Its native tables are large, and the switches of one thread pack in turn. */
   private static final ThreadLocal<Huffman> HUFFMAN = ThreadLocal.withInitial(Huffman::new);

@@ -10,7 +10,6 @@ import org.highwater.wire.codec.BitSource;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
-
 /** Turns a {@link PairPack} into {@link Block}s, which a coordinator can route by shard. */
 final class PairUnpacker {
   private static final ThreadLocal<PairUnpacker> OF_THREAD =
@@ -116,7 +115,8 @@ final class PairUnpacker {
   /** Reads the reports of the last key, and returns the next one's first symbol. */
   private int readReports(byte[] symbols, int first, int end, BitSource bits) {
     boolean v6 = (keys.array()[keyAt] & PairPack.V6) != 0;
-    PairSampling sampling = PairSampling.of((keys.array()[keyAt] & PairPack.EXACT) != 0); int rounds = PairPack.rounds(measurements);
+    PairSampling sampling = PairSampling.of((keys.array()[keyAt] & PairPack.EXACT) != 0);
+    int rounds = PairPack.rounds(measurements);
     long limit = Long.MAX_VALUE;
     int waiting = 0;
     for (int at = first; at < end; at++) {

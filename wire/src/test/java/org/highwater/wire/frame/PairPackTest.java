@@ -1,9 +1,11 @@
 package org.highwater.wire.frame;
 
-import java.util.HexFormat;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -18,8 +20,6 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 
 class PairPackTest {
   private static final List<KeyLayout> KEYS =
@@ -83,7 +83,7 @@ class PairPackTest {
   /** Few keys and few hashes, so that slots often share both. */
   private static List<byte[]> frames(SplittableRandom random, Slots slots, List<String> sent) {
     List<byte[]> messages = new ArrayList<>();
-    FrameBuilder frames = new FrameBuilder((epoch, message, sealed) -> messages.add(message));
+    FrameBuilder frames = new FrameBuilder((epoch, message, last) -> messages.add(message));
     PairPacker packer = new PairPacker();
     long[] words = random.longs(1 + random.nextInt(300)).toArray();
     RecordBatch batch = new RecordBatch();
