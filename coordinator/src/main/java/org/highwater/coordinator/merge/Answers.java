@@ -194,7 +194,7 @@ public final class Answers {
     }
     double most = sampled ? 0x1p62 : declared.mass();
     Bound bound = boundOf(planned, declared, basis, threshold, most);
- most = bound instanceof DistinctBound distinct ? Math.floor(distinct.mostPairs()) : most;
+    most = bound instanceof DistinctBound distinct ? Math.floor(distinct.mostPairs()) : most;
     return new Question(
         wanted, total, threshold, most, bound, Listing.best(bound, threshold).cutoff());
   }
