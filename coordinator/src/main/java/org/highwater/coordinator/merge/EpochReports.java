@@ -24,10 +24,10 @@ public final class EpochReports {
   /**
    * A frame, and the shards for which this copy of it counts.
    *
-   * @param shards only those that it has a section for
+   * @param sections those of them that have blocks here
    * @param own whether it came straight from the switch, and so has every shard
    */
-  public record Piece(Frame frame, Contribution from, long shards, boolean own) {}
+  public record Piece(Frame frame, Contribution from, long shards, long sections, boolean own) {}
 
   private final Map<Integer, Contribution> byDevice = new HashMap<>();
   private final List<Contribution> contributions = new ArrayList<>();
@@ -66,7 +66,7 @@ public final class EpochReports {
     if (count == pieces.length) {
       pieces = Arrays.copyOf(pieces, 2 * count);
     }
-    pieces[count++] = new Piece(frame, from, fresh & frame.sections(), own);
+    pieces[count++] = new Piece(frame, from, fresh, fresh & frame.sections(), own);
     bytes += frame.size();
     return true;
   }

@@ -91,7 +91,7 @@ public final class ShardMerge {
     List<Piece> within = new ArrayList<>();
     List<Piece> without = new ArrayList<>();
     for (Piece piece : pieces.subList(cursor, pieces.size())) {
-      if ((piece.shards() >>> shard & 1) != 0) {
+      if ((piece.sections() >>> shard & 1) != 0) {
         (wanted.test(piece) ? within : without).add(piece);
       }
     }

@@ -3,6 +3,7 @@ package org.highwater.coordinator.peer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ReportStore;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.message.Wanted;
@@ -21,6 +23,9 @@ import org.highwater.wire.message.Wanted;
 public final class Forwarder {
   /** Enough to outlive any two coordinators. */
   private static final int MOST_COPIES = 3;
+
+  /** Into an epoch: the last one has its answers, and a new merger has time to work ahead. */
+  private static final int BALANCE_AT_MS = 3_000;
 
   private final String name;
   private final Collection<Peer> peers;
@@ -31,6 +36,8 @@ public final class Forwarder {
   private final Acknowledgements acknowledgements = new Acknowledgements();
   private final ByteSink scratch = new ByteSink();
   private final int[] ranks = new int[Measurement.SHARDS];
+  private final Balance balance = new Balance();
+  private long balancedEpoch;
   private long frames;
 
   /**
@@ -55,6 +62,7 @@ public final class Forwarder {
   public long forward(Frame frame, boolean late) {
     if (store.add(frame, true)) {
       frames++;
+      balance.weigh(frame);
       for (Peer peer : peers) {
         if (peer.reachable) {
           long shards = late ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
@@ -103,16 +111,49 @@ public final class Forwarder {
     }
   }
 
+  /** Returns whether the shards must be placed again. */
+  boolean rebalance(List<Member> members, long clusterTimeMs) {
+    long epoch = Epochs.at(clusterTimeMs - BALANCE_AT_MS);
+    if (epoch == balancedEpoch) {
+      return false;
+    }
+    balancedEpoch = epoch;
+    List<String> names = members.stream().map(Member::name).toList();
+    boolean changed = decides(name) && balance.follow(balance.decide(names, reachable()));
+    balance.age();
+    return changed;
+  }
+
+  /** Returns whether the shards must be placed again. */
+  boolean hearSwapped(Peer peer, long swapped) {
+    return decides(peer.member.name()) && balance.follow(swapped);
+  }
+
+  long swapped() {
+    return balance.swapped();
+  }
+
+  private boolean decides(String member) {
+    return Collections.min(reachable()).equals(member);
+  }
+
+  private Set<String> reachable() {
+    Set<String> reachable = new HashSet<>(Set.of(name));
+    peers.stream()
+        .filter(peer -> peer.reachable)
+        .forEach(peer -> reachable.add(peer.member.name()));
+    return reachable;
+  }
+
   private Map<String, Long> deal(List<Member> members) {
     List<String> names = members.stream().map(Member::name).toList();
     List<Peer> reached = peers.stream().filter(peer -> peer.reachable).toList();
-    Set<String> reachable = new HashSet<>(Set.of(name));
-    reached.forEach(peer -> reachable.add(peer.member.name()));
+    Set<String> reachable = reachable();
     List<List<String>> unreachedByPeers = reached.stream().map(peer -> peer.unreached).toList();
     long copies = Math.min(MOST_COPIES, (members.stream().filter(Member::voter).count() + 1) / 2);
     Map<String, Long> shards = new HashMap<>();
     for (int shard = 0; shard < Measurement.SHARDS; shard++) {
-      List<String> order = Placement.order(shard, names, reachable);
+      List<String> order = Placement.order(shard, names, reachable, balance.swapped());
       ranks[shard] = order.indexOf(name);
       Set<String> holders = new HashSet<>(Placement.mergers(order, unreachedByPeers));
       holders.add(name);

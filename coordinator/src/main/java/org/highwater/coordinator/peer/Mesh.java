@@ -134,6 +134,7 @@ public final class Mesh implements Connection.Listener {
         placementStale = true;
       }
     }
+    placementStale |= self != null && forwarder.rebalance(catalog.members(), clusterTimeMs());
     if (placementStale && self != null) {
       placementStale = false;
       forwarder.place(catalog.members(), firstOpenEpoch, Epochs.at(clusterTimeMs()));
@@ -144,7 +145,7 @@ public final class Mesh implements Connection.Listener {
 
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
-    common.setIncarnation(incarnation).setUnixMs(clock.unixMs());
+    common.setIncarnation(incarnation).setUnixMs(clock.unixMs()).setSwapped(forwarder.swapped());
     for (Peer peer : peers.values()) {
       if (!peer.reachable && hasMajority() && steadyForMs() > CONNECT_MS) {
         common.addUnreached(peer.member.name());
@@ -247,6 +248,7 @@ public final class Mesh implements Connection.Listener {
       peer.hear(heartbeat, incarnation, now);
       placementStale |= !peer.unreached.equals(heartbeat.getUnreachedList());
       peer.unreached = heartbeat.getUnreachedList();
+      placementStale |= forwarder.hearSwapped(peer, heartbeat.getSwapped());
       heartbeat.getWantedList().forEach(wanted -> forwarder.supply(peer, wanted));
       gossip.hear(peer.member.name(), heartbeat);
     }

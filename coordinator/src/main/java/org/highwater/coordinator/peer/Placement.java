@@ -16,12 +16,19 @@ final class Placement {
 
   private Placement() {}
 
-  /** The shard's order among the reachable members. */
-  static List<String> order(int shard, List<String> members, Set<String> reachable) {
+  /**
+   * The shard's order among the reachable members.
+   *
+   * @param swapped the shards whose first two change places, as the {@link Balance} has it
+   */
+  static List<String> order(int shard, List<String> members, Set<String> reachable, long swapped) {
     List<String> order = new ArrayList<>(members);
     Collections.rotate(order, -shard);
     // So that a failed node's shards fall to all the others, not to one neighbour.
     Collections.rotate(order.subList(1, order.size()), -(shard / order.size()));
+    if ((swapped >>> shard & 1) != 0 && order.size() > 1) {
+      Collections.swap(order, 0, 1);
+    }
     order.retainAll(reachable);
     return order;
   }
