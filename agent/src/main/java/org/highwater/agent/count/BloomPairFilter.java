@@ -1,16 +1,25 @@
 package org.highwater.agent.count;
 
+import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 
+
 /**
- * A Bloom filter with five bits of one word for each pair. The chance of holding back a new pair is
- * exactly the mean of {@code (set bits / 64)^5} over the words, which is kept up to date; words are
- * wiped in turn whenever it would pass {@link PairSampling#COMPACT}'s limit.
+ * A Bloom filter with six bits of one 512-bit block for each pair. The chance of holding back a new
+ * pair is exactly the mean of {@code (set bits / 512)^6} over the blocks, which is kept up to date;
+ * blocks are wiped in turn whenever it would pass {@link PairSampling#COMPACT}'s limit.
  */
 final class BloomPairFilter implements PairFilter {
-  static final int PAIRS_PER_WORD = 6;
-  private static final double FULL_WORD = 0x1p30;
+  static final int BLOCK_WORDS = 8;
+
+  private static final int PLACES = 6;
+  private static final int PLACE_BITS = 9;
+
+  /** Risks drop this many bits, rounding up, so that their sum fits a word. */
+  private static final int RISK_SHIFT = 14;
+
+  private static final long FULL_BLOCK = 1L << PLACES * PLACE_BITS - RISK_SHIFT;
 
   private long[] words = {};
   private long risk;
@@ -21,40 +30,46 @@ final class BloomPairFilter implements PairFilter {
 
   @Override
   public boolean add(long hash) {
-    int at = Hashing.index(hash, words.length);
-    long before = words[at];
-    long after =
-        before
-            | 1L << hash
-            | 1L << (hash >>> 6)
-            | 1L << (hash >>> 12)
-            | 1L << (hash >>> 18)
-            | 1L << (hash >>> 24);
-    if (after == before) {
+    int block = BLOCK_WORDS * Hashing.index(Hashing.scramble(hash), words.length / BLOCK_WORDS);
+    long present = 1;
+    for (int place = 0; place < PLACES; place++) {
+      int bit = (int) (hash >>> PLACE_BITS * place);
+      present &= words[block + (bit >>> 6 & BLOCK_WORDS - 1)] >>> bit;
+    }
+    if (present != 0) {
       return false;
     }
-    words[at] = after;
-    risk += risk(after) - risk(before);
+    risk -= riskOf(block);
+    for (int place = 0; place < PLACES; place++) {
+      int bit = (int) (hash >>> PLACE_BITS * place);
+      words[block + (bit >>> 6 & BLOCK_WORDS - 1)] |= 1L << bit;
+    }
+    risk += riskOf(block);
     added++;
     while (risk > riskLimit) {
       crowded = true;
-      risk -= risk(words[nextToWipe]);
-      words[nextToWipe] = 0;
-      nextToWipe = nextToWipe + 1 == words.length ? 0 : nextToWipe + 1;
+      risk -= riskOf(nextToWipe);
+      Arrays.fill(words, nextToWipe, nextToWipe + BLOCK_WORDS, 0);
+      nextToWipe = (nextToWipe + BLOCK_WORDS) % words.length;
     }
     return true;
   }
 
-  private static long risk(long word) {
-    long bits = Long.bitCount(word);
-    return bits * bits * bits * bits * bits;
+  private long riskOf(int block) {
+    long bits = 0;
+    for (int word = 0; word < BLOCK_WORDS; word++) {
+      bits += Long.bitCount(words[block + word]);
+    }
+    long cubed = bits * bits * bits;
+    return cubed * cubed + (1L << RISK_SHIFT) - 1 >>> RISK_SHIFT;
   }
 
   @Override
   public void reset(int counters) {
-    words = new long[counters];
+    int blocks = counters / BLOCK_WORDS;
+    words = new long[blocks * BLOCK_WORDS];
     // A little under the limit, as indexing by multiplication is not perfectly even.
-    riskLimit = (long) (0.999 * PairSampling.COMPACT.falseSuppression() * FULL_WORD * counters);
+    riskLimit = (long) (0.999 * PairSampling.COMPACT.falseSuppression() * FULL_BLOCK * blocks);
     risk = 0;
     nextToWipe = 0;
     added = 0;
@@ -73,6 +88,6 @@ final class BloomPairFilter implements PairFilter {
 
   @Override
   public int countersWanted() {
-    return added / PAIRS_PER_WORD;
+    return (int) (added / PairSampling.COMPACT.pairsACounter());
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.agent.count;
 
+import org.highwater.core.bound.PairSampling;
+
 import org.highwater.core.flow.Hashing;
 
 /** Whole hashes in sets of four, for {@link PairSampling#EXACT}. A full set drops one of them. */
@@ -45,6 +47,6 @@ final class ExactPairFilter implements PairFilter {
 
   @Override
   public int countersWanted() {
-    return added * 3 / 2;
+    return (int) (added / PairSampling.EXACT.pairsACounter());
   }
 }

@@ -77,7 +77,7 @@ public final class Meter {
           previousPairs[slot] < 0 ? -1 : lastSums + previousPairs[slot];
     }
     int[] handicaps = pairs.handicaps();
-    pairs.expect(totals.records, flows.pairs());
+    pairs.filters.expect(totals.records, flows.pairs());
     reporter.uplink.open(previous, this::isCoarsened, Budgets.REPORT_BYTES_PER_EPOCH);
     reporter.observe(0, 0);
 
@@ -135,7 +135,7 @@ public final class Meter {
     program.classifier.classify(batch, from, to, scratch, matches);
     sums.gate.finish();
     pairs.picker.finish();
-    pairs.growFilters(sums);
+    pairs.filters.grow(sums);
   }
 
   private void matched(int[] hits, int count) {
@@ -211,7 +211,7 @@ public final class Meter {
             .setPackets(totals.packets)
             .setBytes(totals.bytes)
             .setCountersPeak(budget.peak())
-            .setCountersNeeded(budget.setAside() + sums.needed() + pairs.countersNeeded())
+            .setCountersNeeded(budget.setAside() + sums.needed() + pairs.filters.countersNeeded())
             .setReportBytes((int) reporter.uplink.total())
             .setSampledPairs(pairs.reported())
             .setThrottled(

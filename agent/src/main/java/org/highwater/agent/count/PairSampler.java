@@ -19,18 +19,7 @@ import org.highwater.wire.frame.Summary;
  * uses the same hash in an epoch, so mergers can take the union.
  */
 final class PairSampler implements PairPacker.Slots {
-  private static final int LEAST_FILTER = 256;
-  private static final int MANY_REPEATS = 15;
-  private static final int FILTER_GROWTH = 16;
-
-  /** With a new measurement, a filter starts at a counter for so many of last epoch's records. */
-  private static final int RECORDS_A_COUNTER = 30;
-
-  /** A new measurement with a filter is taken to match this part of the pairs. */
-  private static final double FILTERED_PART = 0.15;
-
-  /** Kept from the filters for each sum, as a start from idle shows no need in advance. */
-  private static final int COUNTERS_A_SUM = 500;
+  
 
   /** Handicaps leave those that get one at least this many bytes between them. */
   private static final int LEAST_ROOM = 20_000;
@@ -47,23 +36,19 @@ final class PairSampler implements PairPacker.Slots {
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
   private final Probation probation = new Probation();
-  private final CounterBudget budget;
+  
   private final Totals totals;
   private final Reporter reporter;
   private final PairThrottle throttle;
   private final SplittableRandom random;
 
-  /** By {@link PairSampling}. */
-  private final PairFilter[] filters = {new BloomPairFilter(), new ExactPairFilter()};
+  final PairFilters filters;
 
   private Program program;
   private PairSlot[] slots = {};
   private long slotSalt;
   private long salt;
-  private int filterLimit;
-  private double filterPart;
-  private long recordsLastEpoch;
-  private long pairsLastEpoch;
+  
   private int[] reported = {};
 
   private short[] levels = {};
@@ -73,7 +58,7 @@ final class PairSampler implements PairPacker.Slots {
   private float[] demand = {};
 
   PairSampler(CounterBudget budget, Totals totals, Reporter reporter, SplittableRandom random) {
-    this.budget = budget;
+    filters = new PairFilters(budget);
     this.totals = totals;
     this.reporter = reporter;
     this.random = random;
@@ -146,72 +131,9 @@ final class PairSampler implements PairPacker.Slots {
     salt = random.nextLong();
     reported = new int[slots.length];
 
-    sizeFilters(sumsNeed, previousSlot);
-  }
+    filters.open(next, previousSlot, sumsNeed); }
 
-  /** Takes last epoch's traffic, by which the next epoch's filters are sized. */
-  void expect(long records, long addressPairs) {
-    pairsLastEpoch = addressPairs;
-    recordsLastEpoch = records;
-    // A pair that a full filter forgets is resent with its next record, and again after that.
-    filterPart = records > MANY_REPEATS * Math.max(1, addressPairs) ? 0.5 : 0.3;
-  }
-
-  private void sizeFilters(int sumsNeed, int[] previousSlot) {
-    int pool = budget.pool();
-    int forSums =
-        Math.min(
-            (int) (pool * (1 - filterPart)),
-            Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length));
-    filterLimit = pool - Math.max(pool / 5, forSums);
-    long guess = (long) Math.min(filterPart * pool, countersForNew(previousSlot));
-    int[] sizes = new int[filters.length];
-    for (int slot = 0; slot < slots.length; slot++) {
-      int kind = slots[slot].sampling().ordinal();
-      // Growing later would forget everything, and resend it.
-      boolean unknown = previousSlot[slot] < 0 && slots[slot].sampling() == PairSampling.COMPACT;
-      long wanted = filters[kind].countersWanted() * 3L / 2 + (unknown ? guess : 0);
-      sizes[kind] = Math.max(sizes[kind], LEAST_FILTER + (int) Math.min(pool, wanted));
-    }
-    double scale = Math.min(1, (double) filterLimit / (sizes[0] + sizes[1] + 8));
-    // A counter remembers six pairs in the compact filter and one in the exact, which so yields.
-    int compact = (int) Math.max(sizes[0] * scale, Math.min(sizes[0], filterLimit * 7 / 8));
-    int exact = Math.min(sizes[1], filterLimit - 8 - compact);
-    filters[0].reset(sizes[0] == 0 ? 0 : Math.max(4, compact));
-    filters[1].reset(sizes[1] == 0 ? 0 : Math.max(4, exact));
-    budget.holdFilters(filters[0].counters() + filters[1].counters());
-  }
-
-  /** A guess at what the measurements that begin in this epoch will put in the compact filter. */
-  private double countersForNew(int[] previousSlot) {
-    double sampled = 0;
-    for (int slot = 0; slot < slots.length; slot++) {
-      if (previousSlot[slot] < 0 && slots[slot].sampling() == PairSampling.COMPACT) {
-        double matching = slots[slot].filter() == program.unfiltered ? 1 : FILTERED_PART;
-        sampled += matching * PairSampling.COMPACT.probability(slots[slot].level());
-      }
-    }
-    double pairs = pairsLastEpoch * sampled;
-    return Math.max(
-        (double) recordsLastEpoch / RECORDS_A_COUNTER, pairs / BloomPairFilter.PAIRS_PER_WORD);
-  }
-
-  /** Enlarges a crowded filter, with counters that the sums were lent. */
-  void growFilters(SumCounter sums) {
-    for (PairFilter filter : filters) {
-      int others = budget.filters() - filter.counters();
-      int spare = Math.max((int) (filterPart * budget.pool()), budget.pool() - 2 * sums.needed());
-      int size = Math.min(FILTER_GROWTH * filter.counters(), Math.min(filterLimit, spare) - others);
-      // Growing forgets everything, which a small gain would not repay.
-      if (filter.isCrowded() && size > filter.counters() * 3 / 2) {
-        sums.shrinkTo(budget.pool() - others - size);
-        budget.holdFilters(others + size);
-        filter.reset(size);
-      }
-    }
-  }
-
-  private void setLevel(int slot, int level) {
+private void setLevel(int slot, int level) {
     if (level != levels[slot]) {
       pack();
     }
@@ -222,7 +144,7 @@ final class PairSampler implements PairPacker.Slots {
 
   private void sampled(int slot, long hash, RecordBatch batch, int row) {
     PairSlot pairs = slots[slot];
-    if (!filters[pairs.sampling().ordinal()].add(Hashing.mix(hash ^ salt, slotSalt + slot))) {
+    if (!filters.of(pairs.sampling()).add(Hashing.mix(hash ^ salt, slotSalt + slot))) {
       return;
     }
     PairSampling sampling = pairs.sampling();
@@ -323,7 +245,5 @@ final class PairSampler implements PairPacker.Slots {
     return levels[slot];
   }
 
-  int countersNeeded() {
-    return filters[0].countersWanted() + filters[1].countersWanted();
-  }
+  
 }

@@ -8,9 +8,10 @@ import org.highwater.wire.frame.KeyLayout;
  *
  * @param pair the key's and the item's fields together
  * @param level the sampling level that its strictest query needs
+ * @param reservedPairs the most that its queries' envelopes allow at one switch
  */
 public record PairSlot(
-    long id, int filter, KeyLayout key, KeyLayout pair, PairSampling sampling, int level) {
+    long id, int filter, KeyLayout key, KeyLayout pair, PairSampling sampling, int level, double reservedPairs) {
 
   /** The cut of a level, on the top 62 bits of a hash. */
   public long cut(int atLevel) {

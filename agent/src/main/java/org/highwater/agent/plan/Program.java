@@ -86,7 +86,7 @@ public final class Program {
       if (measurement.measure().isDistinct()) {
         int level = sharing.stream().mapToInt(levelOf).min().orElseThrow();
         append(pairsOfFilter, filter, pairSlots.size());
-        pairSlots.add(pairSlot(measurement, filter, level));
+        pairSlots.add(pairSlot(measurement, filter, level, sharing));
       } else {
         SumSlot slot = sumSlot(measurement, filter, sharing);
         append(sumsOfFilter, 2 * filter + (slot.countsBytes() ? 0 : 1), sumSlots.size());
@@ -142,7 +142,7 @@ public final class Program {
             .anyMatch(planned -> planned.query().threshold().basis() != Threshold.Basis.TOTAL));
   }
 
-  private static PairSlot pairSlot(Measurement measurement, int filter, int level) {
+  private static PairSlot pairSlot(Measurement measurement, int filter, int level, List<PlannedQuery> sharing) {
     List<KeyPart> both = new ArrayList<>(measurement.key());
     both.addAll(measurement.measure().items());
     return new PairSlot(
@@ -150,8 +150,7 @@ public final class Program {
         filter,
         new KeyLayout(measurement.key()),
         new KeyLayout(both),
-        PairSampling.of(measurement.exactPairs()),
-        level);
+        PairSampling.of(measurement.exactPairs()), level, sharing.stream().mapToDouble(planned -> planned.envelope().busiestSwitch()).max().orElseThrow());
   }
 
   private static int[] join(int[] filters, IntFunction<int[]> slotsOf) {

@@ -9,21 +9,21 @@ import org.highwater.core.query.Query;
  */
 public enum PairSampling {
   /** About 16 bits a coupon, and about nine bits a pair in the duplicate filter. */
-  COMPACT(46, 14, 1.0 / 64),
+  COMPACT(46, 14, 1.0 / 64, 7.2),
   /** A new pair's 64-bit hash may equal one of under 2¹⁶ that its filter holds, of any slot. */
-  EXACT(62, 62, 0x1p-48);
+  EXACT(62, 62, 0x1p-48, 2.0 / 3);
 
   public static final int LEVELS_PER_HALVING = 32;
   public static final int MAX_LEVEL = 24 * LEVELS_PER_HALVING;
 
   private final int hashBits;
   private final int mantissaBits;
-  private final double falseSuppression;
+  private final double falseSuppression; private final double pairsACounter;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final long[] cuts = new long[MAX_LEVEL + 1];
 
-  PairSampling(int hashBits, int mantissaBits, double falseSuppression) {
+  PairSampling(int hashBits, int mantissaBits, double falseSuppression, double pairsACounter) { this.pairsACounter = pairsACounter;
     this.hashBits = hashBits;
     this.mantissaBits = mantissaBits;
     this.falseSuppression = falseSuppression;
@@ -75,7 +75,10 @@ public enum PairSampling {
     return falseSuppression;
   }
 
-  /** Coupons below this are reported. The same on every machine. */
+  /** How many pairs a counter of the duplicate filter remembers. */
+public double pairsACounter() { return pairsACounter; }
+
+/** Coupons below this are reported. The same on every machine. */
   public long cut(int level) {
     return cuts[level];
   }
