@@ -4,7 +4,6 @@ import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 
-
 /**
  * A Bloom filter with six bits of one 512-bit block for each pair. The chance of holding back a new
  * pair is exactly the mean of {@code (set bits / 512)^6} over the blocks, which is kept up to date;

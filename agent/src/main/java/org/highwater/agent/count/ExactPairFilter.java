@@ -1,7 +1,6 @@
 package org.highwater.agent.count;
 
 import org.highwater.core.bound.PairSampling;
-
 import org.highwater.core.flow.Hashing;
 
 /** Whole hashes in sets of four, for {@link PairSampling#EXACT}. A full set drops one of them. */

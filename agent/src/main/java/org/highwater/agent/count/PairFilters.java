@@ -4,7 +4,6 @@ import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.plan.Program;
 import org.highwater.core.bound.PairSampling;
 
-
 /** The duplicate filter of each kind of sampling, and how many counters each gets. */
 final class PairFilters {
   private static final int LEAST_COUNTERS = 256;

@@ -19,7 +19,6 @@ import org.highwater.wire.frame.Summary;
  * uses the same hash in an epoch, so mergers can take the union.
  */
 final class PairSampler implements PairPacker.Slots {
-  
 
   /** Handicaps leave those that get one at least this many bytes between them. */
   private static final int LEAST_ROOM = 20_000;
@@ -36,7 +35,7 @@ final class PairSampler implements PairPacker.Slots {
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
   private final Probation probation = new Probation();
-  
+
   private final Totals totals;
   private final Reporter reporter;
   private final PairThrottle throttle;
@@ -48,7 +47,7 @@ final class PairSampler implements PairPacker.Slots {
   private PairSlot[] slots = {};
   private long slotSalt;
   private long salt;
-  
+
   private int[] reported = {};
 
   private short[] levels = {};
@@ -131,9 +130,10 @@ final class PairSampler implements PairPacker.Slots {
     salt = random.nextLong();
     reported = new int[slots.length];
 
-    filters.open(next, previousSlot, sumsNeed); }
+    filters.open(next, previousSlot, sumsNeed);
+  }
 
-private void setLevel(int slot, int level) {
+  private void setLevel(int slot, int level) {
     if (level != levels[slot]) {
       pack();
     }
@@ -244,6 +244,4 @@ private void setLevel(int slot, int level) {
   public int level(int slot) {
     return levels[slot];
   }
-
-  
 }

@@ -11,7 +11,13 @@ import org.highwater.wire.frame.KeyLayout;
  * @param reservedPairs the most that its queries' envelopes allow at one switch
  */
 public record PairSlot(
-    long id, int filter, KeyLayout key, KeyLayout pair, PairSampling sampling, int level, double reservedPairs) {
+    long id,
+    int filter,
+    KeyLayout key,
+    KeyLayout pair,
+    PairSampling sampling,
+    int level,
+    double reservedPairs) {
 
   /** The cut of a level, on the top 62 bits of a hash. */
   public long cut(int atLevel) {

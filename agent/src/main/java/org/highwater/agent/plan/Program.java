@@ -142,7 +142,8 @@ public final class Program {
             .anyMatch(planned -> planned.query().threshold().basis() != Threshold.Basis.TOTAL));
   }
 
-  private static PairSlot pairSlot(Measurement measurement, int filter, int level, List<PlannedQuery> sharing) {
+  private static PairSlot pairSlot(
+      Measurement measurement, int filter, int level, List<PlannedQuery> sharing) {
     List<KeyPart> both = new ArrayList<>(measurement.key());
     both.addAll(measurement.measure().items());
     return new PairSlot(
@@ -150,7 +151,12 @@ public final class Program {
         filter,
         new KeyLayout(measurement.key()),
         new KeyLayout(both),
-        PairSampling.of(measurement.exactPairs()), level, sharing.stream().mapToDouble(planned -> planned.envelope().busiestSwitch()).max().orElseThrow());
+        PairSampling.of(measurement.exactPairs()),
+        level,
+        sharing.stream()
+            .mapToDouble(planned -> planned.envelope().busiestSwitch())
+            .max()
+            .orElseThrow());
   }
 
   private static int[] join(int[] filters, IntFunction<int[]> slotsOf) {

@@ -44,22 +44,12 @@ final class CostModel {
   private static final double TAIL_PART = 0.1;
 
   /**
-   * What is left of sampled pairs' bytes after sorting and packing. All measurements share one
-   * batch, so only one with very many pairs has enough in it for keys to repeat.
-   */
-  private static final double PACKED_PART_OF_FEW = 0.9;
-
-  private static final double PACKED_PART_OF_MANY = 0.68;
-  private static final double MANY_PAIRS = 60_000;
-
-  /**
    * A table that overflows is reported early. With fewer records an epoch than this that takes
    * little of the uplink, so such a switch is charged counters in proportion.
    */
   private static final double SPILL_FREELY_RECORDS = 200_000;
 
   private static final double COUNT_BYTES = 1.3;
-  private static final double FILTER_BITS_A_PAIR = 10.5;
 
   private final PairLevels levels = new PairLevels();
 
@@ -80,19 +70,15 @@ final class CostModel {
     Load load = new Load(matching.mass.length, places);
     load.fixedCounters = FIXED_COUNTERS;
     load.planEntries = planEntries(query.filter());
+    double sampled = 0;
     if (query.measure().isDistinct()) {
-      addPairs(load, query, envelope, matching, growth);
+      PairSampling sampling = PairSampling.neededBy(query);
+      sampled = sampling.probability(levels.thrifty(query, envelope));
+      PairCost.add(load, sampling, sampled, matching, growth);
     } else {
       addSums(load, new SumAllowance(query, envelope), matching, growth, wholeGrowth, enrolled);
     }
-    Effort.add(
-        load,
-        query,
-        envelope,
-        matching,
-        query.measure().isDistinct()
-            ? PairSampling.neededBy(query).probability(levels.thrifty(query, envelope))
-            : 0);
+    Effort.add(load, query, envelope, matching, sampled);
     load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
     return load;
   }
@@ -151,25 +137,6 @@ final class CostModel {
       // Lending makes quanta finer, which tells on the mergers long before a light uplink.
       double lent = lends ? 1 / Math.sqrt(lending.lenderKeeps()) : 1;
       load.mergeReports += Math.min(present, lent * reports) + Math.min(1, records);
-    }
-  }
-
-  private void addPairs(
-      Load load, Query query, Envelope envelope, Matching matching, double growth) {
-    PairSampling sampling = PairSampling.neededBy(query);
-    int level = levels.thrifty(query, envelope);
-    double sampled = sampling.probability(level) * growth;
-    double reportBytes = matching.keyBytes + sampling.couponBytes(level);
-    double countersEach = sampling == PairSampling.EXACT ? 1 : FILTER_BITS_A_PAIR / Long.SIZE;
-    for (int at : load.costed) {
-      double reports = matching.mass[at] * sampled;
-      double present = Math.min(1, matching.draws[at] * growth);
-      load.counters[at] = reports * countersEach;
-      load.closingBytes[at] = SUMMARY_BYTES * present;
-      double many = Math.min(1, matching.mass[at] * sampling.probability(level) / MANY_PAIRS);
-      double packed = PACKED_PART_OF_FEW + many * (PACKED_PART_OF_MANY - PACKED_PART_OF_FEW);
-      load.uplinkBytes[at] = reports * packed * reportBytes + load.closingBytes[at];
-      load.mergeReports += reports + present;
     }
   }
 

@@ -2,11 +2,12 @@ package org.highwater.coordinator.admit;
 
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.PairPacker;
 
 /** How much of each budget may be reserved. */
 record Limits(long mergeReportsPerSecond, int coordinators) {
   /** A switch's counters less those of its census, and of pairs that wait to be packed. */
-  static final int COUNTERS = Budgets.COUNTERS - 3_700;
+  static final int COUNTERS = Budgets.COUNTERS - 1_650 - PairPacker.CAPACITY;
 
   /** What is left of them when the plan is as large as it may be. */
   static final int SPARE_COUNTERS = COUNTERS / 2;
@@ -49,7 +50,7 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
    */
   double ofDistinct(Budget budget, double addressPairs) {
     double uplink = 0.7 + 0.2 * Math.min(1, addressPairs / MANY_PAIRS);
-    return of(budget) * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? 0.45 : 1);
+    return of(budget) * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? 0.55 : 1);
   }
 
   /** With one coordinator down, the others must still merge every shard twice. */

@@ -18,12 +18,14 @@ public enum PairSampling {
 
   private final int hashBits;
   private final int mantissaBits;
-  private final double falseSuppression; private final double pairsACounter;
+  private final double falseSuppression;
+  private final double pairsACounter;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final long[] cuts = new long[MAX_LEVEL + 1];
 
-  PairSampling(int hashBits, int mantissaBits, double falseSuppression, double pairsACounter) { this.pairsACounter = pairsACounter;
+  PairSampling(int hashBits, int mantissaBits, double falseSuppression, double pairsACounter) {
+    this.pairsACounter = pairsACounter;
     this.hashBits = hashBits;
     this.mantissaBits = mantissaBits;
     this.falseSuppression = falseSuppression;
@@ -76,9 +78,11 @@ public enum PairSampling {
   }
 
   /** How many pairs a counter of the duplicate filter remembers. */
-public double pairsACounter() { return pairsACounter; }
+  public double pairsACounter() {
+    return pairsACounter;
+  }
 
-/** Coupons below this are reported. The same on every machine. */
+  /** Coupons below this are reported. The same on every machine. */
   public long cut(int level) {
     return cuts[level];
   }
