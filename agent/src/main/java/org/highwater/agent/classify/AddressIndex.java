@@ -38,6 +38,7 @@ final class AddressIndex implements FieldIndex {
   private final long[] v6Highs;
   private final long[] v6Lows;
   private final int[] v6Rows;
+  private final Search v6Search;
 
   AddressIndex(List<List<Prefix>> constraints, boolean source) {
     this.source = source;
@@ -58,6 +59,7 @@ final class AddressIndex implements FieldIndex {
     v6Highs = Arrays.stream(v6).mapToLong(Point::high).toArray();
     v6Lows = Arrays.stream(v6).mapToLong(Point::low).toArray();
     v6Rows = rows.numbersOf(rowsOf(constraints, true, v6));
+    v6Search = new Search(v6Highs);
   }
 
   private int ofNetwork(int network) {
@@ -130,7 +132,6 @@ final class AddressIndex implements FieldIndex {
       int row = rest[i];
       if (Header.isV6(headers[row])) {
         rest[v6++] = row;
-        numbers[row] = 0;
       } else {
         numbers[row] = rowOfV4(lows[row], ~numbers[row]);
       }
@@ -152,17 +153,8 @@ final class AddressIndex implements FieldIndex {
     return v4Rows[at];
   }
 
-  /** All searches go in step, on 63 bits so that a subtraction can stand in for a branch. */
   private void searchV6(long[] highs, long[] lows, int[] listed, int count, int[] numbers) {
-    for (int span = v6Highs.length; span > 1; span -= span / 2) {
-      int half = span / 2;
-      for (int i = 0; i < count; i++) {
-        int row = listed[i];
-        int at = numbers[row];
-        long beyond = ((highs[row] ^ Long.MIN_VALUE) >> 1) - (v6Highs[at + half] >> 1) >> 63;
-        numbers[row] = at + (half & ~(int) beyond);
-      }
-    }
+    v6Search.find(highs, listed, count, numbers);
     for (int i = 0; i < count; i++) {
       int row = listed[i];
       long high = highs[row] ^ Long.MIN_VALUE;

@@ -1,7 +1,6 @@
 package org.highwater.agent.classify;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -27,6 +26,9 @@ final class Group {
 
   private final Step[] steps;
 
+  /** The first step in one table, as it starts from one state. */
+  private final char[] first;
+
   /** The filters of each last state. The first has none. */
   private final Rows classes;
 
@@ -36,6 +38,10 @@ final class Group {
     this.steps = steps;
     this.classes = classes;
     this.firstClass = firstClass;
+    first = new char[steps[0].columns.length];
+    for (int number = 0; number < first.length; number++) {
+      first[number] = steps[0].next[steps[0].columns[number]];
+    }
   }
 
   /**
@@ -98,16 +104,31 @@ final class Group {
 
   /** Lists the records that match any of its filters, and returns how many they are. */
   int classify(int[][] numbersOfField, int from, int to, int[] states, int[] hits) {
-    Arrays.fill(states, from, to, 0);
-    for (int step = 0; step + 1 < steps.length; step++) {
+    int last = steps.length - 1;
+    if (last == 0) {
+      return list(first, numbersOfField[steps[0].field], from, to, hits);
+    }
+    int[] numbers = numbersOfField[steps[0].field];
+    for (int row = from; row < to; row++) {
+      states[row] = first[numbers[row]];
+    }
+    for (int step = 1; step < last; step++) {
       advance(steps[step], numbersOfField[steps[step].field], from, to, states);
     }
-    Step last = steps[steps.length - 1];
-    int[] numbers = numbersOfField[last.field];
+    char[] columns = steps[last].columns;
+    numbers = numbersOfField[steps[last].field];
+    for (int row = from; row < to; row++) {
+      states[row] += columns[numbers[row]];
+    }
+    return list(steps[last].next, states, from, to, hits);
+  }
+
+  private int list(char[] lastStates, int[] cells, int from, int to, int[] hits) {
+    int before = firstClass - 1;
     int count = 0;
     for (int row = from; row < to; row++) {
-      int state = last.next[states[row] + last.columns[numbers[row]]];
-      hits[count] = firstClass - 1 + state << 8 | row;
+      int state = lastStates[cells[row]];
+      hits[count] = before + state << 8 | row;
       count += -state >>> 31;
     }
     return count;

@@ -13,6 +13,7 @@ final class CounterBudget {
 
   private int setAside;
   private int filters;
+  private int flows;
   private int entries;
   private int peak;
 
@@ -27,6 +28,7 @@ final class CounterBudget {
             + (13 * program.classes + 3) / 4
             + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);
     filters = 0;
+    flows = 0;
     entries = 0;
     peak = 0;
     check();
@@ -43,7 +45,7 @@ final class CounterBudget {
 
   /** The most entries that the table may hold. */
   int entryLimit() {
-    return pool() - filters;
+    return pool() - filters - flows;
   }
 
   /** The table tells its size whenever that has peaked, and after it has shrunk. */
@@ -57,6 +59,11 @@ final class CounterBudget {
     check();
   }
 
+  void holdFlows(int count) {
+    flows = count;
+    check();
+  }
+
   int setAside() {
     return setAside;
   }
@@ -66,7 +73,7 @@ final class CounterBudget {
   }
 
   private void check() {
-    peak = Math.max(peak, setAside + filters + entries);
+    peak = Math.max(peak, setAside + filters + flows + entries);
     if (peak > Budgets.COUNTERS) {
       throw new IllegalStateException(peak + " counters is over the budget");
     }

@@ -2,8 +2,8 @@ package org.highwater.agent.count;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
-import org.highwater.agent.classify.Classifier;
 import org.highwater.agent.plan.Program;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
@@ -35,14 +35,19 @@ public final class Meter {
   private final SumCounter sums;
   private final PairSampler pairs;
   private final RecordSample sample;
-  private final Classifier.Scratch scratch = new Classifier.Scratch();
-  private final Classifier.Sink matches = this::matched;
   private final FlowSample flows;
+  private final FlowTally tally;
+  private final Selector selector;
+  private final Selection own = new Selection();
+  private final IntConsumer shrinkSums = this::shrinkSumsTo;
+
+  /** The only field that other threads read. Null before the first epoch. */
+  private volatile Criteria criteria;
 
   private Plan plan;
   private Program program;
   private long epoch;
-  private RecordBatch measuring;
+  private int elapsedMs;
   private long retuneAtRecords;
   private boolean overflowed;
 
@@ -59,6 +64,8 @@ public final class Meter {
     pairs = new PairSampler(budget, totals, reporter, random);
     sample = new RecordSample(random);
     flows = new FlowSample(random);
+    tally = new FlowTally(random);
+    selector = new Selector(random);
   }
 
   /** Starts an epoch. The previous one, if any, has been sealed. */
@@ -85,6 +92,7 @@ public final class Meter {
     plan = newPlan;
     program = next;
 
+    elapsedMs = 0;
     retuneAtRecords = 0;
     overflowed = false;
     frames.open(epoch);
@@ -95,10 +103,13 @@ public final class Meter {
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
     totals.open(next);
-    long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
-    pairs.open(next, previousPairs, epochSecret, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
+    pairs.open(next, previousPairs, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums);
     pairs.suspendHandicaps(previousPairs);
+    Gates gates = new Gates(next);
+    tally.open(gates.unfiltered[0].length + gates.unfiltered[1].length);
+    long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
+    criteria = new Criteria(next, gates, PairPicker.secretsOf(epochSecret), tally.isOpen());
   }
 
   private boolean isCoarsened(int index) {
@@ -108,9 +119,21 @@ public final class Meter {
 
   /** Measures rows {@code [from, to)}, which all belong to the open epoch. */
   public void measure(RecordBatch batch, int from, int to) {
+    measure(batch, from, to, null);
+  }
+
+  /** What another thread may select by, ahead of time. */
+  public Criteria criteria() {
+    return criteria;
+  }
+
+  /**
+   * @param ahead a selection from the whole batch, which is used if it still holds; or null
+   */
+  public void measure(RecordBatch batch, int from, int to, Selection ahead) {
     if (gated && totals.records >= retuneAtRecords) {
       retuneAtRecords = totals.records * 3 / 2 + 4_096;
-      sums.raiseGates();
+      criteria = criteria.with(sums.raise(criteria.gates), criteria.tallying);
     }
     long allBytes = 0;
     long allPackets = 0;
@@ -129,23 +152,51 @@ public final class Meter {
     sample.offer(batch, from, to);
     flows.offer(batch, from, to);
 
-    measuring = batch;
-    sums.begin(batch, from, to);
-    pairs.picker.begin(batch, from, to);
-    program.classifier.classify(batch, from, to, scratch, matches);
-    sums.gate.finish();
-    pairs.picker.finish();
-    pairs.filters.grow(sums);
+    if (tally.accepts(totals, elapsedMs, sums.room())) {
+      tally.add(batch, from, to);
+      sums.lend(tally.counters());
+    } else if (criteria.tallying) {
+      releaseFlows();
+    }
+    boolean usable =
+        ahead != null
+            && to - from == batch.size
+            && ahead.criteria != null
+            && ahead.criteria.holdUnder(criteria);
+    Selection selection = usable ? ahead : own;
+    if (!usable) {
+      selector.select(batch, from, to, criteria, own);
+    }
+    totals.add(batch, selection);
+    sums.count(batch, selection);
+    pairs.take(batch, selection);
+    pairs.filters.grow(sums, shrinkSums);
   }
 
-  private void matched(int[] hits, int count) {
-    totals.add(measuring, hits, count);
-    sums.gate.offer(hits, count);
-    pairs.picker.offer(hits, count);
+  private void shrinkSumsTo(int limit) {
+    int room = sums.room() - (budget.pool() - budget.filters() - limit);
+    if (!tally.accepts(totals, elapsedMs, room)) {
+      releaseFlows();
+    }
+    sums.shrinkTo(limit);
+  }
+
+  /** Ends the tally for this epoch. */
+  private void releaseFlows() {
+    if (criteria.tallying) {
+      criteria = criteria.with(criteria.gates, false);
+    }
+    while (tally.counters() > 0) {
+      RecordBatch released = tally.release();
+      sums.lend(tally.counters());
+      selector.selectReleased(released, criteria, own);
+      sums.count(released, own);
+    }
   }
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
+    this.elapsedMs = elapsedMs;
     reporter.observe(elapsedMs, backlogBytes);
     pairs.observe(elapsedMs);
   }
@@ -181,9 +232,10 @@ public final class Meter {
 
   /** Reports what is left and ends the epoch. */
   public void seal(Fidelity fidelity) {
+    releaseFlows();
     pairs.close();
     pairs.noteRecords();
-    sums.close();
+    sums.close(criteria.gates);
     frames.seal(
         overflowed || !fidelity.complete()
             ? Seal.ABSTAIN

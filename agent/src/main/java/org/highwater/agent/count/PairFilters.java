@@ -1,5 +1,6 @@
 package org.highwater.agent.count;
 
+import java.util.function.IntConsumer;
 import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.plan.Program;
 import org.highwater.core.bound.PairSampling;
@@ -91,7 +92,7 @@ final class PairFilters {
   }
 
   /** Gives a crowded filter all that it can have, from counters that the sums were lent. */
-  void grow(SumCounter sums) {
+  void grow(SumCounter sums, IntConsumer shrinkSumsTo) {
     grow(compact, sums, limit - exact.counters());
     // The exact one leaves the other room to grow.
     grow(exact, sums, compact.counters() > 0 ? limit / 2 - compact.counters() : limit);
@@ -106,7 +107,7 @@ final class PairFilters {
     int size = Math.min(most, spare - others);
     // Growing forgets everything, which a small gain would not repay.
     if (size > filter.counters() * 3 / 2) {
-      sums.shrinkTo(budget.pool() - others - size);
+      shrinkSumsTo.accept(budget.pool() - others - size);
       budget.holdFilters(others + size);
       filter.reset(size);
     }

@@ -1,5 +1,11 @@
 package org.highwater.agent.count;
 
+import static org.highwater.agent.plan.PairShapes.CUT;
+import static org.highwater.agent.plan.PairShapes.HEADER;
+import static org.highwater.agent.plan.PairShapes.STRIDE;
+import static org.highwater.agent.plan.PairShapes.V4;
+import static org.highwater.agent.plan.PairShapes.V6;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.PairShapes;
@@ -7,77 +13,47 @@ import org.highwater.agent.plan.Program;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.wire.frame.KeyLayout;
 
 /**
  * Hashes each record's (key, item) pair for each distinct count that it matches, and picks those
- * below the cut. Like {@link Gate}, it works on lists so that no branch depends on a record.
+ * below the planned cut. Like {@link SumPicker}, it works on lists so that no branch depends on a
+ * record.
  */
 final class PairPicker {
   private static final int ROWS = RecordBatch.CAPACITY;
-  private static final int STRIDE = 8;
-  private static final int HEADER = 0;
-  private static final int CUT = 1;
-  private static final int V4 = 2;
-  private static final int V6 = 3;
 
-  /** Receives a pair whose hash is below its slot's cut. */
-  interface Sink {
-    void picked(int slot, long hash, RecordBatch batch, int row);
-  }
-
-  private final Sink sink;
+  /** Two words for the header and for each word of the addresses, and one to add to their sum. */
+  private static final int SECRETS = 11;
 
   /** Items are {@code slot << 8 | row}; a candidate's slot is still a place in the lists. */
   private final int[] candidates = new int[2 * ROWS + 1];
 
   private final int[] v4Items = new int[2 * ROWS + 1];
   private final int[] v6Items = new int[2 * ROWS + 1];
-  private final int[] picked = new int[4 * ROWS + 1];
-  private final long[] hashes = new long[4 * ROWS + 1];
 
   /** By row: the hash of the shape in hand, and {@link PairShapes#top}s of all shapes. */
   private final long[] shapeHashes = new long[ROWS];
 
   private final long[] tops = new long[ROWS];
   private int candidateCount;
-  private int pickedCount;
 
-  private Program program;
   private RecordBatch batch;
-
-  /** Two words for the header and for each word of the addresses, and one to add to their sum. */
+  private Selection selection;
+  private Program program;
   private long[] secrets;
-
-  /** For each slot: its pair's masks, and the cut on 62 bits of the hash. */
   private long[] slots;
 
-  PairPicker(Sink sink) {
-    this.sink = sink;
-  }
-
-  /** Every switch has the same secret in an epoch. */
-  void open(Program next, long epochSecret) {
-    program = next;
-    slots = new long[STRIDE * next.pairs.length];
-    for (int slot = 0; slot < next.pairs.length; slot++) {
-      KeyLayout pair = next.pairs[slot].pair();
-      long[] masks = {pair.srcHighMask, pair.srcLowMask, pair.dstHighMask, pair.dstLowMask};
-      slots[STRIDE * slot + HEADER] = pair.headerMask;
-      slots[STRIDE * slot + V4] = pair.v4Mask;
-      System.arraycopy(masks, 0, slots, STRIDE * slot + V6, masks.length);
-    }
-    secrets = new SplittableRandom(epochSecret).longs(11).toArray();
-  }
-
-  /** Never below the planned level. */
-  void setLevel(int slot, int level) {
-    slots[STRIDE * slot + CUT] = program.pairs[slot].cut(level);
+  static long[] secretsOf(long epochSecret) {
+    return new SplittableRandom(epochSecret).longs(SECRETS).toArray();
   }
 
   /** Offers every record to the distinct counts that have no filter. */
-  void begin(RecordBatch next, int from, int to) {
+  void begin(RecordBatch next, int from, int to, Selection into) {
     batch = next;
+    selection = into;
+    program = into.criteria.program;
+    secrets = into.criteria.secrets;
+    slots = program.shapes.words;
     Arrays.fill(tops, from, to, 0);
     int[][] shapes = program.shapes.slots;
     if (shapes.length == 0) {
@@ -89,20 +65,20 @@ final class PairPicker {
       v6 += Header.family(batch.header[row]);
     }
     for (int shape = 0; shape < shapes.length; shape++) {
-      int first = shapes[shape][0];
-      hashAllAsV4(STRIDE * first, from, to);
-      for (int i = 0; i < v6; i++) {
-        shapeHashes[v6Items[i]] = hashOfV6(STRIDE * first, v6Items[i]);
-      }
-      int count = listBelow(plannedCut(first), shape, from, to);
+      int at = STRIDE * shapes[shape][0];
+      hashAllAsV4(at, from, to);
+      rehashV6(at, v6);
+      int count = listBelow(slots[at + CUT], shape, from, to);
       for (int slot : shapes[shape]) {
         count = narrow(slot, count);
       }
     }
   }
 
-  private long plannedCut(int slot) {
-    return program.pairs[slot].cut(program.pairs[slot].level());
+  private void rehashV6(int at, int count) {
+    for (int i = 0; i < count; i++) {
+      shapeHashes[v6Items[i]] = hashOfV6(at, v6Items[i]);
+    }
   }
 
   private void hashAllAsV4(int at, int from, int to) {
@@ -144,25 +120,26 @@ final class PairPicker {
 
   /** Picks from the listed rows, and keeps those that a slot further down could want. */
   private int narrow(int slot, int count) {
-    long cut = plannedCut(slot);
-    int start = roomFor(count);
+    long cut = slots[STRIDE * slot + CUT];
+    selection.makeRoomForPairs(count);
+    int start = selection.pairCount;
     int left = 0;
     for (int i = 0; i < count; i++) {
       int row = v4Items[i];
       long hash = shapeHashes[row];
-      picked[start + left] = slot << 8 | row;
-      hashes[start + left] = hash;
+      selection.pairs[start + left] = slot << 8 | row;
+      selection.hashes[start + left] = hash;
       v4Items[left] = row;
       left += below(hash, cut);
     }
-    pickedCount = start + left;
+    selection.pairCount = start + left;
     return left;
   }
 
   /** Offers records to the distinct counts of their classes. */
   void offer(int[] hits, int count) {
     if (candidateCount + count >= candidates.length) {
-      walkCandidates();
+      finish();
     }
     int[] starts = program.pairLists.starts();
     PairShapes shapes = program.shapes;
@@ -175,7 +152,8 @@ final class PairPicker {
     candidateCount = end;
   }
 
-  private void walkCandidates() {
+  /** Walks the candidates' lists, all in step. */
+  void finish() {
     int[] entries = program.pairLists.entries();
     while (candidateCount > 0) {
       int left = 0;
@@ -200,31 +178,33 @@ final class PairPicker {
   }
 
   private void hashV4(int count) {
-    int end = roomFor(count);
+    selection.makeRoomForPairs(count);
+    int end = selection.pairCount;
     for (int i = 0; i < count; i++) {
       int item = v4Items[i];
       int row = item & 0xff;
       int at = STRIDE * (item >>> 8);
       long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & slots[at + V4];
       long hash = hash(batch.header[row] & slots[at + HEADER], term(addresses, 1));
-      picked[end] = item;
-      hashes[end] = hash;
+      selection.pairs[end] = item;
+      selection.hashes[end] = hash;
       end += below(hash, slots[at + CUT]);
     }
-    pickedCount = end;
+    selection.pairCount = end;
   }
 
   private void hashV6(int count) {
-    int end = roomFor(count);
+    selection.makeRoomForPairs(count);
+    int end = selection.pairCount;
     for (int i = 0; i < count; i++) {
       int item = v6Items[i];
       int at = STRIDE * (item >>> 8);
       long hash = hashOfV6(at, item & 0xff);
-      picked[end] = item;
-      hashes[end] = hash;
+      selection.pairs[end] = item;
+      selection.hashes[end] = hash;
       end += below(hash, slots[at + CUT]);
     }
-    pickedCount = end;
+    selection.pairCount = end;
   }
 
   /** A pair without addresses hashes as it does in an IPv4 record, as these are then all 0. */
@@ -247,29 +227,5 @@ final class PairPicker {
 
   private long term(long word, int place) {
     return Hashing.term(word, secrets[2 * place], secrets[2 * place + 1]);
-  }
-
-  private int roomFor(int count) {
-    if (pickedCount + count >= picked.length) {
-      drain();
-    }
-    return pickedCount;
-  }
-
-  /** Ends the batch. */
-  void finish() {
-    walkCandidates();
-    drain();
-  }
-
-  private void drain() {
-    for (int i = 0; i < pickedCount; i++) {
-      int slot = picked[i] >>> 8;
-      // The sink may have lowered the cut since this pair was picked.
-      if (hashes[i] >>> 2 < slots[STRIDE * slot + CUT]) {
-        sink.picked(slot, hashes[i], batch, picked[i] & 0xff);
-      }
-    }
-    pickedCount = 0;
   }
 }

@@ -30,8 +30,6 @@ final class PairSampler implements PairPacker.Slots {
 
   private static final double LEAST_PART = 0.1;
 
-  final PairPicker picker = new PairPicker(this::sampled);
-
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
   private final Probation probation = new Probation();
@@ -106,7 +104,7 @@ final class PairSampler implements PairPacker.Slots {
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  void open(Program next, int[] previousSlot, long epochSecret, int[] handicaps, int sumsNeed) {
+  void open(Program next, int[] previousSlot, int[] handicaps, int sumsNeed) {
     short[] nextLevels = new short[next.pairs.length];
     for (int slot = 0; slot < nextLevels.length; slot++) {
       int before = previousSlot[slot];
@@ -117,15 +115,10 @@ final class PairSampler implements PairPacker.Slots {
     slots = next.pairs;
     levels = nextLevels;
     startLevels = levels.clone();
-    picker.open(next, epochSecret);
 
     demand = new float[slots.length];
     throttle.open(slots.length, next.sums.length);
 
-    for (int slot = 0; slot < slots.length; slot++) {
-
-      setLevel(slot, levels[slot]);
-    }
     slotSalt = random.nextLong();
     salt = random.nextLong();
     reported = new int[slots.length];
@@ -138,8 +131,17 @@ final class PairSampler implements PairPacker.Slots {
       pack();
     }
     levels[slot] = (short) level;
+  }
 
-    picker.setLevel(slot, level);
+  /** Takes the pairs that were picked by the plan's cuts, and are below the present ones too. */
+  void take(RecordBatch batch, Selection selection) {
+    for (int i = 0; i < selection.pairCount; i++) {
+      int slot = selection.pairs[i] >>> 8;
+      long hash = selection.hashes[i];
+      if (!isCoarsened(slot) || hash >>> 2 < slots[slot].cut(levels[slot])) {
+        sampled(slot, hash, batch, selection.pairs[i] & 0xff);
+      }
+    }
   }
 
   private void sampled(int slot, long hash, RecordBatch batch, int row) {

@@ -115,6 +115,11 @@ final class Sieve {
     atRandom[slot] = rounding;
   }
 
+  /** Until it is deepened again. Each sweep that rounds at random has to be paid for. */
+  void roundUpwards() {
+    Arrays.fill(atRandom, false);
+  }
+
   /** Takes the whole count, if the key's cells have room for it. */
   boolean pour(int slot, long keyHash, long count) {
     int shift = shifts[slot];

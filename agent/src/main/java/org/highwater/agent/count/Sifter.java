@@ -68,6 +68,19 @@ final class Sifter {
     clearOut(held);
   }
 
+  /**
+   * Pours new entries into the sieve as it is, which takes no credit. Most light keys are new, so
+   * this frees nearly as much as a whole sift, from a fraction of the table.
+   */
+  void pourYoung(int[] held) {
+    if (sieve.counters() > 0) {
+      sieve.roundUpwards();
+      Arrays.setAll(lightUpTo, slot -> credit.floor(slot) == 0 ? sieve.depth(slot) : 0);
+      v4.keepYoung(entry -> stays(v4, entry), held);
+      v6.keepYoung(entry -> stays(v6, entry), held);
+    }
+  }
+
   /** Before the close, where slots that sample are better served by one coarse rounding. */
   void pourOnly(int[] held) {
     Arrays.setAll(lightUpTo, slot -> sieve.counters(slot) > 0 ? depthAllowed(slot) : 0);

@@ -29,10 +29,13 @@ final class SumCounter {
   /** Entries leave one counter in so many free, for the sieve to grow into. */
   private static final int KEPT_FREE = 64;
 
+  /**
+   * Pouring new entries will do while it leaves one in so many of the counters that a sweep left.
+   */
+  private static final int YOUNG_ROOM = 3;
+
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int SPILL_PRIOR = 200;
-
-  final Gate gate;
 
   private final CounterBudget budget;
   private final Outlook outlook;
@@ -48,10 +51,11 @@ final class SumCounter {
   private SumSlot[] slots = {};
   private long[] keyMasks;
   private int limit;
+  private int lent;
+  private int roomAfterSweep;
   private int needed;
   private int sweeps;
 
-  private RecordBatch batch;
   private int[] held;
 
   /** How many of its entries sweeps have removed in this epoch. */
@@ -66,12 +70,11 @@ final class SumCounter {
     this.budget = budget;
     this.outlook = outlook;
     this.reporter = reporter;
-    gate = new Gate(random, this::count);
     v4 = new SumTable(1, random);
     v6 = new SumTable(4, random);
     credit = new SumCredit(totals, outlook);
     sifter = new Sifter(v4, v6, credit, budget, random);
-    reports = new SumReports(v4, v6, credit, gate, totals, reporter, random);
+    reports = new SumReports(v4, v6, credit, totals, reporter, random);
   }
 
   void open(Program next, int[] previousSlot) {
@@ -79,7 +82,6 @@ final class SumCounter {
 
     slots = next.sums;
     keyMasks = next.sumKeyMasks;
-    gate.open(next);
     credit.open(slots);
     reports.open(slots);
     held = new int[slots.length];
@@ -89,55 +91,55 @@ final class SumCounter {
     v4.clear();
     v6.clear();
     limit = budget.entryLimit();
+    lent = 0;
+    roomAfterSweep = 0;
     needed = 0;
     sweeps = 0;
   }
 
-  /** Raises the gates as far as what is known of this epoch allows. */
-  void raiseGates() {
-    gate.raise(credit::gate);
+  /** The gates, as high as what is known of this epoch allows. */
+  Gates raise(Gates gates) {
+    return gates.raised(credit::gate);
   }
 
-  void begin(RecordBatch next, int from, int to) {
-    batch = next;
-    gate.begin(next, from, to);
-    gate.offerAll(from, to);
-  }
-
-  private void count(int[] items, int count) {
-    for (int from = 0; from < count; ) {
+  void count(RecordBatch batch, Selection selection) {
+    for (int from = 0; from < selection.sumCount; ) {
       if (room() <= 0) {
-        sweep();
+        makeRoom();
       }
-      int to = Math.min(count, from + Math.min(SumTable.STAGED, room()));
-      int v6Updates = stageV4(items, from, to);
-      v4.apply(to - from - v6Updates, held);
-      countV6(v6Updates);
+      int to = Math.min(selection.sumCount, from + Math.min(SumTable.STAGED, room()));
+      int v6Updates = stageV4(batch, selection, from, to);
+      v4.apply(to - from - v6Updates, held, credit.floors());
+      stageV6(batch, selection.criteria.gates, v6Updates);
+      v6.apply(v6Updates, held, credit.floors());
       from = to;
     }
   }
 
   /** Lists the IPv6 items instead, and returns how many they are. */
-  private int stageV4(int[] items, int from, int to) {
+  private int stageV4(RecordBatch batch, Selection selection, int from, int to) {
     long[] masks = keyMasks;
+    Gates gates = selection.criteria.gates;
+    int[] items = selection.sums;
     int v6Updates = 0;
     for (int i = from; i < to; i++) {
       int item = items[i];
-      int slot = item >>> Gate.SLOT_SHIFT;
-      int row = Gate.rowOf(item);
+      int slot = item >>> Selection.SLOT_SHIFT;
+      int row = item >>> 1 & 0xff;
       long header = batch.header[row] & masks[2 * slot];
       long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
-      v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, gate.weightOf(item));
+      long weight = gates.lift(slot, weightOf(batch, item));
+      v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, weight);
       v6Items[v6Updates] = item;
       v6Updates += Header.family(header);
     }
     return v6Updates;
   }
 
-  private void countV6(int count) {
+  private void stageV6(RecordBatch batch, Gates gates, int count) {
     for (int i = 0; i < count; i++) {
-      int slot = v6Items[i] >>> Gate.SLOT_SHIFT;
-      int row = Gate.rowOf(v6Items[i]);
+      int slot = v6Items[i] >>> Selection.SLOT_SHIFT;
+      int row = v6Items[i] >>> 1 & 0xff;
       KeyLayout key = slots[slot].key();
       v6.stageV6(
           i,
@@ -146,22 +148,45 @@ final class SumCounter {
           batch.srcLow[row] & key.srcLowMask,
           batch.dstHigh[row] & key.dstHighMask,
           batch.dstLow[row] & key.dstLowMask,
-          gate.weightOf(v6Items[i]));
+          gates.lift(slot, weightOf(batch, v6Items[i])));
     }
-    v6.apply(count, held);
+  }
+
+  private static long weightOf(RecordBatch batch, int item) {
+    long bytes = batch.bytes[item >>> 1 & 0xff];
+    return bytes ^ (bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L);
+  }
+
+  /** Leaves so many counters to the {@link FlowTally}, which has seen that there is room. */
+  void lend(int counters) {
+    limit += lent - counters;
+    lent = counters;
+    budget.holdEntries(sifter.counters());
+    budget.holdFlows(lent);
   }
 
   /** Gives counters back, for the duplicate filters. */
   void shrinkTo(int newLimit) {
-    limit = newLimit;
+    limit = newLimit - lent;
     if (room() < 0) {
       sweep();
     }
     budget.holdEntries(sifter.counters());
   }
 
-  private int room() {
+  /** Counters that entries may still take. */
+  int room() {
     return limit - limit / KEPT_FREE - sifter.counters();
+  }
+
+  private void makeRoom() {
+    budget.holdEntries(sifter.counters());
+    Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
+    sifter.pourYoung(held);
+    Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
+    if (room() <= roomAfterSweep / YOUNG_ROOM) {
+      sweep();
+    }
   }
 
   private void sweep() {
@@ -191,6 +216,7 @@ final class SumCounter {
     for (int slot = 0; slot < slots.length; slot++) {
       counters.raiseTo(slot, kept[slot]);
     }
+    roomAfterSweep = room();
     budget.holdEntries(sifter.counters());
   }
 
@@ -243,12 +269,12 @@ final class SumCounter {
   }
 
   /** Reports everything that is left, with each measurement's summary. */
-  void close() {
+  void close(Gates gates) {
     budget.holdEntries(sifter.counters());
     if (sweeps > 0) {
       sifter.pourOnly(held);
     }
-    reports.close(held);
+    reports.close(held, gates);
     budget.holdEntries(0);
   }
 

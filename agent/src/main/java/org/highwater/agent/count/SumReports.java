@@ -19,7 +19,6 @@ final class SumReports {
   private final SumTable v4;
   private final SumTable v6;
   private final SumCredit credit;
-  private final Gate gate;
   private final Totals totals;
   private final Reporter reporter;
   private final SplittableRandom random;
@@ -31,14 +30,12 @@ final class SumReports {
       SumTable v4,
       SumTable v6,
       SumCredit credit,
-      Gate gate,
       Totals totals,
       Reporter reporter,
       SplittableRandom random) {
     this.v4 = v4;
     this.v6 = v6;
     this.credit = credit;
-    this.gate = gate;
     this.totals = totals;
     this.reporter = reporter;
     this.random = random;
@@ -52,15 +49,15 @@ final class SumReports {
   void reportEarly(BitSet early, double part) {
     long[] quanta = new long[slots.length];
     early.stream().forEach(slot -> quanta[slot] = credit.quantum(slot, part));
-    roundAndReport(quanta, false);
+    roundAndReport(quanta, null);
   }
 
   /** Reports everything that is held, coarsely enough to leave in time, with the summaries. */
-  void close(int[] held) {
+  void close(int[] held, Gates gates) {
     long[] quanta = new long[slots.length];
     Arrays.setAll(quanta, slot -> held[slot] > 0 ? credit.quantum(slot, 1) : 0);
     fit(quanta, Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
-    roundAndReport(quanta, true);
+    roundAndReport(quanta, gates);
   }
 
   private void fit(long[] quanta, long allowedBytes) {
@@ -100,8 +97,12 @@ final class SumReports {
     return sum;
   }
 
-  /** Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards. */
-  private void roundAndReport(long[] quanta, boolean closing) {
+  /**
+   * Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards.
+   *
+   * @param closing the last gates, for the summaries; null before the close
+   */
+  private void roundAndReport(long[] quanta, Gates closing) {
     long[] lost = new long[slots.length];
     char[] firstV4 = round(v4, quanta, lost);
     char[] firstV6 = round(v6, quanta, lost);
@@ -111,8 +112,8 @@ final class SumReports {
       report(v4, firstV4[slot] - 1, slot, quantum);
       report(v6, firstV6[slot] - 1, slot, quantum);
       long mass = totals.matched(slots[slot]);
-      if (closing && mass > 0) {
-        int gateCode = gate.of(slot) > 1 ? LogScale.floor(gate.of(slot)) : 0;
+      if (closing != null && mass > 0) {
+        int gateCode = closing.of(slot) > 1 ? LogScale.floor(closing.of(slot)) : 0;
         Summary summary = credit.summary(slot, mass, gateCode);
         reporter.report(slot, slots[slot].id(), block, quantum, summary);
       } else if (block.size() > 0) {

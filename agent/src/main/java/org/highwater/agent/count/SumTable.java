@@ -33,6 +33,7 @@ final class SumTable {
   private static final long NO_TAG = -1;
 
   private final int stride;
+  private final SplittableRandom random;
   private final long seedA;
   private final long seedB;
   private long[] entries;
@@ -41,6 +42,9 @@ final class SumTable {
   private char[] index;
 
   private int size;
+
+  /** How many entries have been through a sweep. They come first. */
+  private int old;
 
   /** Staged updates, laid out as entries. */
   private final long[] staged;
@@ -59,6 +63,7 @@ final class SumTable {
    */
   SumTable(int addressWords, SplittableRandom random) {
     stride = addressWords + 2;
+    this.random = random;
     seedA = random.nextLong();
     seedB = random.nextLong();
     entries = new long[FIRST_CAPACITY * stride];
@@ -90,8 +95,10 @@ final class SumTable {
 
   /**
    * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
+   *
+   * @param floors by slot. A new key that is lighter is sampled at once, as a sweep would later
    */
-  void apply(int count, int[] held) {
+  void apply(int count, int[] held, long[] floors) {
     makeRoom(size + count + 1);
     for (int update = 0; update < count; update++) {
       homes[update] = home(staged, update * stride);
@@ -99,7 +106,7 @@ final class SumTable {
     fetch(count);
     int missed = stride == 3 ? addV4(count) : addV6(count);
     for (int i = 0; i < missed; i++) {
-      insert(found[i], held);
+      insert(found[i], held, floors);
     }
   }
 
@@ -109,7 +116,7 @@ final class SumTable {
     }
     if (needed * SPARSENESS > index.length && index.length < MOST_CELLS) {
       index = new char[2 * index.length];
-      reindex();
+      reindex(0);
     }
   }
 
@@ -182,7 +189,7 @@ final class SumTable {
   }
 
   /** Most often the home cell is empty. */
-  private void insert(int update, int[] held) {
+  private void insert(int update, int[] held, long[] floors) {
     long[] all = entries;
     char[] cells = index;
     int from = update * stride;
@@ -194,6 +201,14 @@ final class SumTable {
         return;
       }
     }
+    int slot = (int) (staged[from] >>> SLOT_SHIFT);
+    if (staged[from + stride - 1] < floors[slot]) {
+      if (Math.multiplyHigh(random.nextLong() >>> 1, 2 * floors[slot])
+          >= staged[from + stride - 1]) {
+        return;
+      }
+      staged[from + stride - 1] = floors[slot];
+    }
     int at = size * stride;
     all[at] = staged[from];
     all[at + 1] = staged[from + 1];
@@ -204,7 +219,7 @@ final class SumTable {
       all[at + 5] = staged[from + 5];
     }
     cells[cell] = (char) ++size;
-    held[(int) (staged[from] >>> SLOT_SHIFT)]++;
+    held[slot]++;
   }
 
   int size() {
@@ -213,6 +228,11 @@ final class SumTable {
 
   int slot(int entry) {
     return (int) (entries[entry * stride] >>> SLOT_SHIFT);
+  }
+
+  /** Of its key: the tag, and then the addresses. */
+  long word(int entry, int word) {
+    return entries[entry * stride + word];
   }
 
   long count(int entry) {
@@ -267,8 +287,28 @@ final class SumTable {
 
   /** Forgets the other entries, and takes them off {@code held}. */
   void keep(IntPredicate wanted, int[] held) {
-    int kept = 0;
-    for (int entry = 0; entry < size; entry++) {
+    Arrays.fill(index, (char) 0);
+    keepFrom(0, wanted, held);
+  }
+
+  /**
+   * The same among the entries made since the last call of either. No older key's probes lead past
+   * their cells, so the rest of the index stays as it is.
+   */
+  void keepYoung(IntPredicate wanted, int[] held) {
+    for (int entry = old; entry < size; entry++) {
+      int cell = home(entries, entry * stride);
+      while (index[cell] != entry + 1) {
+        cell = cell + 1 & index.length - 1;
+      }
+      index[cell] = 0;
+    }
+    keepFrom(old, wanted, held);
+  }
+
+  private void keepFrom(int first, IntPredicate wanted, int[] held) {
+    int kept = first;
+    for (int entry = first; entry < size; entry++) {
       if (wanted.test(entry)) {
         for (int word = 0; word < stride; word++) {
           entries[kept * stride + word] = entries[entry * stride + word];
@@ -280,18 +320,19 @@ final class SumTable {
     }
     size = kept;
     entries[kept * stride] = NO_TAG;
-    Arrays.fill(index, (char) 0);
-    reindex();
+    old = kept;
+    reindex(first);
   }
 
   void clear() {
     size = 0;
+    old = 0;
     entries[0] = NO_TAG;
     Arrays.fill(index, (char) 0);
   }
 
-  private void reindex() {
-    for (int entry = 0; entry < size; entry++) {
+  private void reindex(int first) {
+    for (int entry = first; entry < size; entry++) {
       int cell = home(entries, entry * stride);
       while (index[cell] != 0) {
         cell = cell + 1 & index.length - 1;

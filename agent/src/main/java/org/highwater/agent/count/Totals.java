@@ -38,7 +38,9 @@ final class Totals {
     ofClass[ofClass.length - STRIDE + RECORDS] = records;
   }
 
-  void add(RecordBatch batch, int[] hits, int count) {
+  void add(RecordBatch batch, Selection selection) {
+    int[] hits = selection.hits;
+    int count = selection.hitCount;
     long[] all = ofClass;
     for (int i = 0; i < count; i++) {
       int at = STRIDE * (hits[i] >>> 8);

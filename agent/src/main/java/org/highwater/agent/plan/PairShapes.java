@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.highwater.wire.frame.KeyLayout;
 
 /**
@@ -12,8 +13,19 @@ import org.highwater.wire.frame.KeyLayout;
  * those hashes, a byte for each shape, then rule out most filtered counts in one subtraction.
  */
 public final class PairShapes {
+  /** Places among a slot's {@link #words}. There are four masks for IPv6. */
+  public static final int HEADER = 0;
+
+  public static final int CUT = 1;
+  public static final int V4 = 2;
+  public static final int V6 = 3;
+  public static final int STRIDE = 7;
+
   private static final int TOP_BITS = 7;
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+  /** For each slot: its pair's masks, and its planned cut on 62 bits of the hash. */
+  public final long[] words;
 
   /** The unfiltered slots of each shape, from the highest planned cut down. */
   public final int[][] slots;
@@ -22,6 +34,7 @@ public final class PairShapes {
   private final long[] limits;
 
   PairShapes(PairSlot[] pairs, int[] unfiltered, int[][] pairsOfClass) {
+    words = Arrays.stream(pairs).flatMapToLong(PairShapes::wordsOf).toArray();
     List<int[]> shapes = new ArrayList<>();
     int[] shapeOf = new int[pairs.length];
     Arrays.fill(shapeOf, Integer.MAX_VALUE);
@@ -43,6 +56,18 @@ public final class PairShapes {
     }
     slots = shapes.toArray(int[][]::new);
     limits = Arrays.stream(pairsOfClass).mapToLong(own -> limit(pairs, own, shapeOf)).toArray();
+  }
+
+  private static LongStream wordsOf(PairSlot slot) {
+    KeyLayout pair = slot.pair();
+    return LongStream.of(
+        pair.headerMask,
+        slot.cut(slot.level()),
+        pair.v4Mask,
+        pair.srcHighMask,
+        pair.srcLowMask,
+        pair.dstHighMask,
+        pair.dstLowMask);
   }
 
   private static boolean sameBits(KeyLayout a, KeyLayout b) {
