@@ -93,12 +93,13 @@ final class PairFilters {
 
   /** Gives a crowded filter all that it can have, from counters that the sums were lent. */
   void grow(SumCounter sums, IntConsumer shrinkSumsTo) {
-    grow(compact, sums, limit - exact.counters());
+    grow(compact, sums, shrinkSumsTo, limit - exact.counters());
     // The exact one leaves the other room to grow.
-    grow(exact, sums, compact.counters() > 0 ? limit / 2 - compact.counters() : limit);
+    grow(
+        exact, sums, shrinkSumsTo, compact.counters() > 0 ? limit / 2 - compact.counters() : limit);
   }
 
-  private void grow(PairFilter filter, SumCounter sums, int most) {
+  private void grow(PairFilter filter, SumCounter sums, IntConsumer shrinkSumsTo, int most) {
     if (!filter.isCrowded()) {
       return;
     }
