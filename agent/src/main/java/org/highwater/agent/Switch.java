@@ -119,7 +119,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (tuning != null && tuning.getEpoch() <= epoch) {
       meter.tune(tuning);
       if (tuning.getEpoch() == epoch) {
-        backlog.hearNetwork(tuning.getBytesAtLeast(), tuning.getElapsedMs());
+        // The others are not held up with this switch, so their bytes go by the clock.
+        long sinceStartMs = Math.min(Epochs.LENGTH_MS, now - Epochs.startMs(epoch));
+        backlog.hearNetwork(tuning.getBytesAtLeast(), (int) sinceStartMs);
       }
       tuning = null;
     }

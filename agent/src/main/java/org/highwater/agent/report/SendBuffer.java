@@ -35,9 +35,6 @@ final class SendBuffer {
     private long quietSinceMs = Long.MAX_VALUE;
     private boolean sealed;
 
-    /** Some were acknowledged by a home that then failed, perhaps with both mergers of a shard. */
-    private boolean orphaned;
-
     Held(long epoch) {
       this.epoch = epoch;
     }
@@ -112,7 +109,6 @@ final class SendBuffer {
       held.acknowledged = distrustAcknowledgements ? 0 : held.acknowledged;
       events.count("frames_resent", held.sent - held.acknowledged);
       held.sent = held.acknowledged;
-      held.orphaned = held.acknowledged > 0;
     }
   }
 
@@ -132,9 +128,9 @@ final class SendBuffer {
         all.remove();
       } else if (!held.sealed || !held.isAcknowledged() || (news.getLacking() & bit) == 0) {
         held.quietSinceMs = nowMs;
-      } else if ((held.orphaned || (!behind && nowMs - held.quietSinceMs > REPEAT_AFTER_MS))
+      } else if (!behind
+          && nowMs - held.quietSinceMs > REPEAT_AFTER_MS
           && held.repeats++ < MAX_REPEATS) {
-        held.orphaned = false;
         held.quietSinceMs = nowMs;
         events.count("frames_resent", held.frames.size());
         held.sent = 0;

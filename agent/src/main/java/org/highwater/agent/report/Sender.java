@@ -17,6 +17,9 @@ final class Sender {
   /** A backlog rests this long before a close, or it would leave the pacer nothing for it. */
   private static final int SAVE_FOR_CLOSE_MS = 1_100;
 
+  /** It rests on after the close until the seal is made, but no longer than this. */
+  private static final int WAIT_FOR_SEAL_MS = 700;
+
   private record InFlight(SendBuffer.Held held, int index, long number, long sentMs) {}
 
   private final Clock clock;
@@ -28,6 +31,7 @@ final class Sender {
   private int waitingBytes;
 
   private long lateCredit;
+  private long sealedEpoch;
 
   Sender(Clock clock, Pacer pacer, Events events) {
     this.clock = clock;
@@ -37,6 +41,7 @@ final class Sender {
 
   void enqueue(long epoch, byte[] frame, boolean sealed) {
     buffer.add(epoch, frame, sealed);
+    sealedEpoch = sealed ? epoch : sealedEpoch;
   }
 
   long timelyBytes() {
@@ -78,7 +83,7 @@ final class Sender {
       waitingBytes = 0;
     }
     long firstTimely = firstTimelyEpoch();
-    boolean nearClose = Epochs.at(clock.unixMs() + SAVE_FOR_CLOSE_MS) > Epochs.at(clock.unixMs());
+    boolean nearClose = isNearClose(clock.unixMs());
     for (SendBuffer.Held held;
         (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
       byte[] frame = held.frames.get(held.sent);
@@ -92,6 +97,12 @@ final class Sender {
       inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
     }
     return false;
+  }
+
+  /** A switch that is epochs behind has no close to save for. */
+  private boolean isNearClose(long unixMs) {
+    long dueMs = Epochs.closeMs(sealedEpoch + 1);
+    return unixMs >= dueMs - SAVE_FOR_CLOSE_MS && unixMs < dueMs + WAIT_FOR_SEAL_MS;
   }
 
   /** The caller has had the pacer's leave. */

@@ -65,7 +65,7 @@ public final class Settlement {
   }
 
   /** An outage's epochs stay open for as long as their reports keep coming. */
-  void noteArrival(long epoch, long currentEpoch) {
+  public void noteArrival(long epoch, long currentEpoch) {
     if (currentEpoch <= outageRevisableUntil && epoch < currentEpoch - REVISABLE_EPOCHS) {
       outageRevisableUntil = Math.max(outageRevisableUntil, currentEpoch + OUTAGE_EPOCHS);
     }

@@ -33,6 +33,16 @@ class SettlementTest implements AnswerLog {
   }
 
   @Test
+  void andLongerWhileTheirReportsKeepComing() {
+    windowStart(113, 100);
+    windowStart(120, 120);
+    settlement.noteArrival(101, 120);
+
+    assertThat(windowStart(124, 124)).isEqualTo(100);
+    assertThat(windowStart(125, 125)).isEqualTo(117);
+  }
+
+  @Test
   void afterALongOutageSwitchesStillHearOfTheNewestEpochs() {
     assertThat(windowStart(500, 100)).isEqualTo(100);
     assertThat(windowStart(501, 501)).isBetween(501L - Long.SIZE, 470L);

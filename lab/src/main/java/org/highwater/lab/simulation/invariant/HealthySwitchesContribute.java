@@ -7,7 +7,7 @@ import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 
-/** With no failure or a single one, revision 0 has every switch that the failure did not hit. */
+/** With no failure, a single one, or two of five, revision 0 has every switch that was not hit. */
 final class HealthySwitchesContribute implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
@@ -16,7 +16,7 @@ final class HealthySwitchesContribute implements Invariant {
           run.faults.during(Epochs.startMs(owed.epoch()), owed.closeMs() + Epochs.DEADLINE_MS);
       if (owed.revisions().isEmpty()
           || faults.size() > 1
-          || !faults.stream().allMatch(fault -> fault.kind().isSingle())) {
+          || !faults.stream().allMatch(fault -> isTolerated(run, fault))) {
         continue;
       }
       DeviceSet contributors = owed.revisions().get(0).answer().contributors();
@@ -28,5 +28,9 @@ final class HealthySwitchesContribute implements Invariant {
         }
       }
     }
+  }
+
+  private static boolean isTolerated(Evidence run, Fault fault) {
+    return fault.kind().isSingle() || fault.failures() <= run.cluster.coordinators.size() / 2;
   }
 }

@@ -1,0 +1,88 @@
+package org.highwater.agent.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
+import org.junit.jupiter.api.Test;
+
+class SenderTest implements Clock, Connection {
+  private static final int FRAME_BYTES = 10_000;
+
+  private final Events events = new Events();
+  private final Sender sender = new Sender(this, new Pacer(), events);
+  private final Route home = new Route("home");
+  private final List<Byte> sentEpochs = new ArrayList<>();
+  private long nowMs;
+
+  SenderTest() {
+    home.connection = this;
+  }
+
+  @Test
+  void aBacklogDoesNotTakeTheUplinkBetweenTheCloseAndTheSeal() {
+    enqueue(9, 100);
+    nowMs = Epochs.closeMs(10) + 20;
+    sender.hear(home, Downstream.newBuilder().setLateCredit(1_000_000).build(), nowMs);
+    sender.sendTo(home, nowMs);
+    enqueue(10, 15);
+    sender.sendTo(home, nowMs);
+
+    assertThat(sentEpochs.subList(0, 15)).containsOnly((byte) 10);
+    assertThat(sentEpochs).contains((byte) 9);
+  }
+
+  @Test
+  void creditThatCannotBeUsedYetIsKeptAndNotAskedForAgain() {
+    enqueue(9, 10);
+    nowMs = Epochs.closeMs(10) - 500;
+    for (int grant = 0; grant < 3; grant++) {
+      sender.hear(home, Downstream.newBuilder().setLateCredit(FRAME_BYTES).build(), nowMs);
+    }
+
+    assertThat(sender.uncreditedBytes()).isEqualTo(7 * FRAME_BYTES);
+  }
+
+  @Test
+  void aFullBufferDropsWhatCoordinatorsHoldBeforeWhatTheyLack() {
+    enqueue(8, 190);
+    nowMs = Epochs.closeMs(10);
+    enqueue(10, 20);
+    sender.sendTo(home, nowMs);
+    sender.hear(home, Downstream.newBuilder().setAcknowledged(20).build(), nowMs);
+    enqueue(11, 20);
+
+    assertThat(sender.lateBytes()).isEqualTo(190 * FRAME_BYTES);
+    assertThat(events.snapshot()).isEmpty();
+  }
+
+  private void enqueue(int epoch, int frames) {
+    for (int frame = 1; frame <= frames; frame++) {
+      byte[] bytes = new byte[FRAME_BYTES];
+      bytes[0] = (byte) epoch;
+      sender.enqueue(epoch, bytes, frame == frames);
+    }
+  }
+
+  @Override
+  public long unixMs() {
+    return nowMs;
+  }
+
+  @Override
+  public long monotonicMs() {
+    return nowMs;
+  }
+
+  @Override
+  public void send(byte[] message) {
+    sentEpochs.add(message[0]);
+  }
+
+  @Override
+  public void close() {}
+}
