@@ -8,12 +8,16 @@ final class Route {
   /** A home speaks four times a second, and a standby once. */
   private static final int HOME_SILENCE_MS = 800;
 
+  /** A new home answers at once. If it does not, it has probably failed with the old one. */
+  private static final int WELCOME_MS = 500;
+
   private static final int STANDBY_SILENCE_MS = 2_500;
 
   /** Past this, a new connection will heal sooner than TCP's backed-off retries. */
   private static final int GIVE_UP_MS = 5_000;
 
   private static final int FIRST_WORD_MS = 35_000;
+  private static final int SHUN_MS = 2_000;
 
   final String address;
   Connection connection;
@@ -21,13 +25,17 @@ final class Route {
   boolean heard;
   boolean serving;
   boolean strained;
+
+  /** It has been made the home, and has not spoken since. */
+  private boolean unconfirmed;
+
   long dialedMs;
   long heardMs;
   long servingSinceMs;
   long statusSentMs;
   long neededMs;
   long retryAtMs = Long.MIN_VALUE;
-  long shunnedUntilMs = Long.MIN_VALUE;
+  private long shunnedUntilMs = Long.MIN_VALUE;
   int failures;
 
   /** Frames on this connection. */
@@ -38,10 +46,11 @@ final class Route {
   }
 
   boolean isUsable(boolean asHome, long nowMs) {
+    int homeSilenceMs = unconfirmed ? WELCOME_MS : HOME_SILENCE_MS;
     return heard
         && serving
         && nowMs >= shunnedUntilMs
-        && nowMs - heardMs < (asHome ? HOME_SILENCE_MS : STANDBY_SILENCE_MS);
+        && nowMs - heardMs < (asHome ? homeSilenceMs : STANDBY_SILENCE_MS);
   }
 
   /**
@@ -52,10 +61,31 @@ final class Route {
     return standby.strained ? !isUsable(false, nowMs) : unacknowledged || !isUsable(true, nowMs);
   }
 
+  void becomeHome(long nowMs) {
+    heardMs = nowMs;
+    unconfirmed = true;
+  }
+
+  /** Frames for a home that turns out to be dead would use up the pacer's second. */
+  boolean takesFrames() {
+    return serving && !unconfirmed;
+  }
+
+  /** Bytes that are stuck in a silent home's socket must not leave later, on top of the resends. */
+  void abandon(boolean framesInFlight, long nowMs) {
+    if (framesInFlight && !isUsable(true, nowMs)) {
+      hangUp();
+      // Or the next dial would pass for a standby, and no other would be sought.
+      failures++;
+    }
+    shunnedUntilMs = nowMs + SHUN_MS;
+  }
+
   void hear(Downstream news, long nowMs) {
     servingSinceMs = serving ? servingSinceMs : nowMs;
     serving = news.getServing();
     strained = news.getStrained();
+    unconfirmed = false;
     heard = true;
     heardMs = nowMs;
     failures = 0;

@@ -20,7 +20,6 @@ public final class Uplink implements Connection.Listener {
   private static final int HOME_STATUS_MS = 400;
   private static final int STANDBY_STATUS_MS = 1_500;
   private static final int ACKNOWLEDGE_WITHIN_MS = 1_300;
-  private static final int SHUN_MS = 2_000;
 
   /** A preferred coordinator must have served this long before the switch moves back to it. */
   private static final int RETURN_AFTER_MS = 6_000;
@@ -143,12 +142,7 @@ public final class Uplink implements Connection.Listener {
     } else if (best != null && judged && home.shouldYieldTo(best, unacknowledged, now)) {
       events.count("failovers");
       calmAtMs = Math.max(calmAtMs, now) + UNREST_MS;
-      boolean blocked = sender.hasInFlight() && !home.isUsable(true, now);
-      home.shunnedUntilMs = now + SHUN_MS;
-      if (blocked) {
-        // Bytes stuck in its socket must not leave later, on top of the resends.
-        home.hangUp();
-      }
+      home.abandon(sender.hasInFlight(), now);
       moveTo(best, now);
     } else if (best != null
         && routes.prefers(best, home)
@@ -174,7 +168,7 @@ public final class Uplink implements Connection.Listener {
     home = route;
     sender.rewind(false);
     if (route != null) {
-      route.heardMs = now;
+      route.becomeHome(now);
       sendStatus(route, now);
     }
     if (former != null && former.open) {
@@ -233,7 +227,7 @@ public final class Uplink implements Connection.Listener {
   }
 
   private boolean sendFrames(long now) {
-    return home != null && home.serving && sender.sendTo(home, now);
+    return home != null && home.takesFrames() && sender.sendTo(home, now);
   }
 
   @Override
