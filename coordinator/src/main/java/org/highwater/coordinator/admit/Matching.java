@@ -10,6 +10,12 @@ import org.highwater.core.query.Measure;
 
 /** The surveyed traffic as one measurement would see it. Arrays are indexed as the survey's. */
 final class Matching {
+  /**
+   * A pair can have many flows, but a filter can pick those that have one. Dividing by no more than
+   * this keeps the envelope above the traffic even then, at the default headroom.
+   */
+  private static final double MOST_FLOWS_A_PAIR = 2;
+
   final Survey survey;
 
   /** Whether any sampled row passes the filter. */
@@ -37,6 +43,9 @@ final class Matching {
   final Diversity keys;
   final double keyBytes;
 
+/** For a distinct count, the keys among all flows of the busiest switch; otherwise null. */
+final Diversity localKeys;
+
   /** What a switch's keys cannot outnumber: its address pairs or its flows. */
   private final double[] distinctAt;
 
@@ -56,14 +65,14 @@ final class Matching {
     keyBytes = key.bytes(v6Share);
     distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
     if (distinct) {
-      whole = null;
+      whole = null; localKeys = new Diversity(sample, sample.rowsOf(survey.mostFlowsAt), key, v6Share);
       KeyShape pair =
           new KeyShape(
               Stream.concat(measurement.key().stream(), measurement.measure().items().stream())
                   .toList());
-      mass = pairs(survey, pair, new Diversity(sample, rows, pair, v6Share));
+      mass = pairs(pair, measurement.filter(), new Diversity(sample, rows, pair, v6Share));
     } else {
-      boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+      localKeys = null; boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       whole = inBytes ? survey.bytes : survey.packets;
       mass = unfiltered ? whole : volumes(survey, rows, inBytes);
     }
@@ -100,13 +109,17 @@ final class Matching {
     return total > 0 ? Math.min(envelope.total() / total, envelope.busiestSwitch() / busiest) : 1;
   }
 
-  private double[] pairs(Survey survey, KeyShape pair, Diversity diversity) {
+  private double[] pairs(KeyShape pair, Filter filter, Diversity diversity) {
     boolean addressesOnly = pair.isAddressesOnly();
-    double[] pairs = new double[draws.length];
+    // A pair's flows differ in ports and in flags, which are taken to count alike.
+double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
+ double[] pairs = new double[draws.length];
     for (int at = 0; at < pairs.length; at++) {
       double most = addressesOnly ? survey.addressPairs[at] : survey.flows[at];
       double estimate = diversity.keysIn(draws[at]) * survey.pairCorrection[at];
-      pairs[at] = Math.min(most, Math.min(draws[at], estimate));
+      double flowsAPair = survey.flows[at] / Math.max(1, survey.addressPairs[at]);
+ double repeats = Math.pow(Math.max(1, Math.min(MOST_FLOWS_A_PAIR, flowsAPair)), alike);
+ pairs[at] = Math.min(most, Math.min(draws[at] / repeats, estimate));
     }
     return pairs;
   }

@@ -22,7 +22,7 @@ final class PairCost {
   static void add(
       Load load, PairSampling sampling, double probability, Matching matching, double growth) {
     // A key is written once a pack, whichever measurements have it.
-    double keysAPair = matching.keys.keysIn(PairPacker.CAPACITY) / PairPacker.CAPACITY;
+    double keysAPair = matching.localKeys.keysIn(PairPacker.CAPACITY) / PairPacker.CAPACITY;
     double keyBits = Math.max(LEAST_KEY_BITS, Byte.SIZE * matching.keyBytes - SORTED_BITS);
     double bits = sampling.mantissaBits() + BITS_BESIDE_MANTISSA + keysAPair * keyBits;
     for (int at : load.costed) {

@@ -51,6 +51,12 @@ final class Sample {
     allRows = IntStream.range(0, rows).toArray();
   }
 
+  /** The rows of one switch; none if its place is negative. */
+  int[] rowsOf(int at) {
+    int first = Arrays.stream(rowsAt, 0, Math.max(0, at)).sum();
+    return IntStream.range(first, at < 0 ? 0 : first + rowsAt[at]).toArray();
+  }
+
   /** The rows that pass the filter, in order. The caller must not change them. */
   int[] select(Filter filter) {
     int[] rows = byAddresses(filter);

@@ -51,7 +51,10 @@ final class Survey {
   /** Every place, in order. */
   final int[] places;
 
-  final Sample recordSample;
+  /** The place of the switch with the most flows; -1 if the network is idle. */
+final int mostFlowsAt;
+
+final Sample recordSample;
   final Sample flowSample;
 
   /**
@@ -98,8 +101,8 @@ final class Survey {
     allPackets = Arrays.stream(packets).sum();
     allBytes = Arrays.stream(bytes).sum();
     places = IntStream.range(0, size).toArray();
-    epoch =
-        bySwitch.stream()
+    mostFlowsAt = IntStream.range(0, size).boxed().max(Comparator.comparingDouble(at -> flows[at])).orElse(-1);
+ epoch = bySwitch.stream()
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
             .max()
             .orElse(-1);
