@@ -43,8 +43,8 @@ final class Matching {
   final Diversity keys;
   final double keyBytes;
 
-/** For a distinct count, the keys among all flows of the busiest switch; otherwise null. */
-final Diversity localKeys;
+  /** For a distinct count, the keys among all flows of the busiest switch; otherwise null. */
+  final Diversity localKeys;
 
   /** What a switch's keys cannot outnumber: its address pairs or its flows. */
   private final double[] distinctAt;
@@ -65,14 +65,16 @@ final Diversity localKeys;
     keyBytes = key.bytes(v6Share);
     distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
     if (distinct) {
-      whole = null; localKeys = new Diversity(sample, sample.rowsOf(survey.mostFlowsAt), key, v6Share);
+      whole = null;
+      localKeys = new Diversity(sample, sample.rowsOf(survey.mostFlowsAt), key, v6Share);
       KeyShape pair =
           new KeyShape(
               Stream.concat(measurement.key().stream(), measurement.measure().items().stream())
                   .toList());
       mass = pairs(pair, measurement.filter(), new Diversity(sample, rows, pair, v6Share));
     } else {
-      localKeys = null; boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+      localKeys = null;
+      boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       whole = inBytes ? survey.bytes : survey.packets;
       mass = unfiltered ? whole : volumes(survey, rows, inBytes);
     }
@@ -112,14 +114,14 @@ final Diversity localKeys;
   private double[] pairs(KeyShape pair, Filter filter, Diversity diversity) {
     boolean addressesOnly = pair.isAddressesOnly();
     // A pair's flows differ in ports and in flags, which are taken to count alike.
-double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
- double[] pairs = new double[draws.length];
+    double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
+    double[] pairs = new double[draws.length];
     for (int at = 0; at < pairs.length; at++) {
       double most = addressesOnly ? survey.addressPairs[at] : survey.flows[at];
       double estimate = diversity.keysIn(draws[at]) * survey.pairCorrection[at];
       double flowsAPair = survey.flows[at] / Math.max(1, survey.addressPairs[at]);
- double repeats = Math.pow(Math.max(1, Math.min(MOST_FLOWS_A_PAIR, flowsAPair)), alike);
- pairs[at] = Math.min(most, Math.min(draws[at] / repeats, estimate));
+      double repeats = Math.pow(Math.max(1, Math.min(MOST_FLOWS_A_PAIR, flowsAPair)), alike);
+      pairs[at] = Math.min(most, Math.min(draws[at] / repeats, estimate));
     }
     return pairs;
   }

@@ -52,9 +52,9 @@ final class Survey {
   final int[] places;
 
   /** The place of the switch with the most flows; -1 if the network is idle. */
-final int mostFlowsAt;
+  final int mostFlowsAt;
 
-final Sample recordSample;
+  final Sample recordSample;
   final Sample flowSample;
 
   /**
@@ -101,8 +101,13 @@ final Sample recordSample;
     allPackets = Arrays.stream(packets).sum();
     allBytes = Arrays.stream(bytes).sum();
     places = IntStream.range(0, size).toArray();
-    mostFlowsAt = IntStream.range(0, size).boxed().max(Comparator.comparingDouble(at -> flows[at])).orElse(-1);
- epoch = bySwitch.stream()
+    mostFlowsAt =
+        IntStream.range(0, size)
+            .boxed()
+            .max(Comparator.comparingDouble(at -> flows[at]))
+            .orElse(-1);
+    epoch =
+        bySwitch.stream()
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
             .max()
             .orElse(-1);
