@@ -25,6 +25,9 @@ public final class DistinctBound implements Bound {
   /** The chance that one pair is lost to another with the same 64-bit hash. */
   private static final double CLASH = 0x1p-61;
 
+  /** About epsilon squared, times the sampled pairs of a key at the threshold. Only for speed. */
+  private static final double TYPICAL_EXPONENT = 50;
+
   private record Bracket(double fails, double passes) {}
 
   private final PairSampling sampling;
@@ -70,17 +73,20 @@ public final class DistinctBound implements Bound {
    * (report every pair) if none does.
    */
   public static int levelFor(Query query, PairSampling sampling, double pairs) {
-    int good = 0;
-    int bad = PairSampling.MAX_LEVEL + 1;
-    while (bad - good > 1) {
-      int level = (good + bad) / 2;
-      if (epsilonAt(query, sampling, level, pairs) <= query.epsilon()) {
-        good = level;
-      } else {
-        bad = level;
-      }
-    }
-    return good;
+    // Epsilon goes with the root of the probability, which gives the slope and a first guess.
+    double slope = Math.log(2) / 2 / PairSampling.LEVELS_PER_HALVING;
+    double atLevelZero = Math.sqrt(TYPICAL_EXPONENT / query.threshold().value());
+    long tooCoarse =
+        Crossing.of(
+            level -> {
+              double epsilon = epsilonAt(query, sampling, (int) level, pairs);
+              return Math.log(epsilon / query.epsilon()) - (epsilon <= query.epsilon() ? 1e-9 : 0);
+            },
+            0,
+            PairSampling.MAX_LEVEL + 1,
+            (long) (Math.log(query.epsilon() / atLevelZero) / slope),
+            slope);
+    return (int) tooCoarse - 1;
   }
 
   /** The epsilon that an answer would achieve, predicted before any data. */

@@ -18,22 +18,20 @@ public record Listing(long cutoff, double epsilon) {
   /** More than the relative error that doubles add to a bound. */
   public static final double ROUNDING = 1e-12;
 
+  private static final long HIGHEST_CUTOFF = 1L << 61;
+
   /** The cutoff that centres the zone of doubt on the threshold. */
   public static Listing best(Bound bound, double threshold) {
-    long high = 1;
-    while (high < 1L << 61 && !reaches(bound, high, threshold)) {
-      high *= 2;
-    }
-    long low = high / 2;
-    while (high - low > 1) {
-      long middle = (low + high) >>> 1;
-      if (reaches(bound, middle, threshold)) {
-        high = middle;
-      } else {
-        low = middle;
-      }
-    }
-    return at(bound, threshold, high);
+    long most = (long) Math.max(1, Math.min(HIGHEST_CUTOFF, threshold));
+    long guess = Crossing.of(seen -> bound.estimate(seen) - threshold, 0, most, 1, 1);
+    long cutoff =
+        Crossing.of(
+            seen -> bound.lower(seen) + bound.upper(seen) - 2 * threshold,
+            0,
+            HIGHEST_CUTOFF,
+            guess,
+            2 * threshold / guess);
+    return at(bound, threshold, cutoff);
   }
 
   public static Listing at(Bound bound, double threshold, long cutoff) {
@@ -43,9 +41,5 @@ public record Listing(long cutoff, double epsilon) {
     }
     // Keeps rounding, here and in the reader's own (1 ± epsilon) T, on the safe side.
     return new Listing(cutoff, Math.max(0, doubt) / threshold * (1 + 1e-9) + ROUNDING);
-  }
-
-  private static boolean reaches(Bound bound, long observed, double threshold) {
-    return bound.lower(observed) + bound.upper(observed) >= 2 * threshold;
   }
 }
