@@ -5,7 +5,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 ## Measuring
 
 - [Error as a budget that switches earn](error-as-a-budget.md)
-- [Five bytes a pair](pair-encoding.md)
+- [What a sampled pair costs](pair-encoding.md)
 - [How much of the standard mix fits, and whether admission knows](capacity.md)
 - [Does adapting pay?](policies.md)
 - [The packet path](packet-path.md)

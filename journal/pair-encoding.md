@@ -1,6 +1,6 @@
-# Five bytes a pair
+# What a sampled pair costs
 
-## The problem
+## The first problem
 
 "Over 2,000 destinations" at epsilon 0.25 reports a third of all pairs. The first encoding was the key and a
 four-byte coupon: 8 bytes for IPv4 and 20 for IPv6, nearly 10 on average. Admission refused the query on
@@ -34,3 +34,56 @@ whole mix is 940 to 1,040 kB. So the mix fits a busy switch, but with no headroo
 We expected thinning a switch's heaviest sources to be the next halving. Counting the generated traffic first showed
 that it would save 1 to 3%: a busy switch has 60,000 to 70,000 sources, and hardly any reaches enough destinations
 *there*. It was not built.
+
+## The second problem: twice the traffic
+
+Admission reserves twice the traffic. At that, the mix's 80 distinct counts sampled 365,000 pairs an epoch at the
+busiest switch of `wide,seed=1`: about 2.3 MB and 61,000 counters of duplicate filter. All figures below are for that
+switch at twice its load, one run each, counted and not timed.
+
+| step | pairs sampled | bits a pair | pairs a counter |
+| --- | --- | --- | --- |
+| before | 365,000 | about 50 | 6 |
+| a tighter bound: the union over the pairs there are, not 2³¹ records; a binomial's real tail, not Chernoff's | 246,000 | | |
+| one sorted pack for all measurements, bit by bit, with Huffman codes; the home coordinator unpacks it | | 40.4 | |
+| floating-point coupons of about 16 bits, with a bound that counts collisions | 247,000 | 35.2 | |
+| Bloom blocks of 512 bits, not 64 | | | 7.2 |
+| **now** | **247,000** | **35.2** (1.08 MB) | **7.2** (34,000 counters) |
+
+So the cost has halved, and it still does not fit: the sums need their part too. I had estimated 31 bits for the pack
+before coupons were shortened. Counting its parts showed why not: 17.5 bits of coupon, 7.2 for the IPv6 keys of one flow
+in seven, 7.1 for the other keys, 5.1 to name the measurement. Each doubling of the pack saves only 1.5 bits.
+
+Short coupons looked worthless at first. With the old bound, each bit saved was paid back in a higher probability, since it
+took collisions as absent on one side and at their worst on the other. De-Poissonising the usual way lost a factor
+√(2πn), a fifth of the exponent. What worked was to notice that the pairs which are *not* sampled smooth the total, and
+give that factor back ([accuracy](../docs/accuracy.md)). The probability for "over 2,000 destinations" stayed at 0.279.
+
+The first version of the bound on the number of pairs went wrong when a hostile switch declared 2⁶³ reports: a chance
+passed 1, and an honest key was hidden. `ExtremeFiguresTest` caught it before it was merged.
+
+### The duplicate filter
+
+Reports sent, as a multiple of the different pairs, for a filter that is too small:
+
+| counters | Bloom, 64-bit blocks | 7 fingerprints of 9 bits, least recently used | the same, one entry for measurements that share a pair |
+| --- | --- | --- | --- |
+| 16,000 | 1.55 | 1.37 | 1.31 |
+| 24,000 | 1.28 | 1.18 | 1.14 |
+| 32,000 | 1.10 | 1.08 | 1.07 |
+| 40,000 | 1.00 | 1.04 | 1.04 |
+| `dense` at 1.25 times, 24,000 | 1.17 | 1.79 | 1.81 |
+
+Fingerprints fail more gently, but they forget before they are full, and on a full link each forgotten pair comes back 60
+times. Larger Bloom blocks gain about as much and lose nothing there. Sharing entries would save 14% of the filter, and
+was left out for what it would cost each record.
+
+### Only reasoned about
+
+| idea | why not |
+| --- | --- |
+| drop each key's first pair against a declared slack | halves the bytes on `wide`, but a switch must then never forget a key: about 57,000 counters. On `kestrel` too many switches are busy |
+| send a position in a shared bitmap, and the key only now and then | about 26 bits, but a merger would probe thousands of cells for each of 100,000 candidates |
+| fingerprints for IPv6 keys | they need about 60 bits, and naming the keys takes back the rest |
+| a union over the keys that are really near the threshold | 6% fewer pairs, and `ok` would then depend on more than the envelope states |
+| thin keys that the network already knows to be large | 4% of the bytes: their pairs are the cheap ones |

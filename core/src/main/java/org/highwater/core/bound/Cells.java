@@ -26,13 +26,11 @@ final class Cells {
   private final double octaveCells;
   private final int octaves;
   private final double mass;
-  private final double sound;
 
   /**
    * @param kept the chance that an item is not held back
-   * @param sound the chance that a filled cell is counted
    */
-  Cells(PairSampling sampling, int level, double kept, double sound) {
+  Cells(PairSampling sampling, int level, double kept) {
     long last = sampling.cut(level) - 1;
     int exponent = sampling.exponent(last);
     octaveCells = Math.scalb(1.0, sampling.mantissaBits());
@@ -40,7 +38,6 @@ final class Cells {
     topWidth = kept * sampling.widestCell(level);
     octaves = exponent + 1;
     mass = kept * sampling.probability(level);
-    this.sound = sound;
   }
 
   /** The lowest octave reaches down to 0. */
@@ -116,7 +113,7 @@ final class Cells {
     double rest = mass;
     double width = topWidth;
     for (int octave = 0; octave < octaves && items * width >= SPARSE; octave++, width /= 2) {
-      double chance = -Math.expm1(-items * width) * sound;
+      double chance = -Math.expm1(-items * width);
       double tilted = chance * Math.exp(tilt) / (1 + chance * gain);
       logMoment += cellsIn(octave) * Math.log1p(chance * gain);
       variance += cellsIn(octave) * tilted * (1 - tilted);
@@ -124,7 +121,7 @@ final class Cells {
     }
     // A sparse cell's chance lies between its load, and that less half its square.
     double load = Math.min(SPARSE, items * width);
-    double most = items * Math.max(0, rest) * sound;
+    double most = items * Math.max(0, rest);
     double least = most * (1 - load / 2);
     logMoment += gain * (side > 0 ? most : least);
     variance += least * Math.exp(tilt) * (1 - load) / Math.pow(1 + load * Math.exp(tilt), 2);

@@ -58,8 +58,8 @@ public final class DistinctBound implements Bound {
     double passing = probability * (1 - sampling.falseSuppression() - MOST_PAIRS * CLASH);
     pairs = Math.min(MOST_PAIRS, mean / passing);
     clash = pairs * CLASH;
-    most = new Cells(sampling, level, 1, 1);
-    least = new Cells(sampling, level, 1 - sampling.falseSuppression() - clash, 1 - clash);
+    most = new Cells(sampling, level, 1);
+    least = new Cells(sampling, level, 1 - sampling.falseSuppression() - clash);
     logUnion = Math.log(2 * pairs / (1 - PAIRS_PART)) - logDelta;
   }
 
