@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.agent.plan.PlanCompiler;
@@ -28,7 +29,6 @@ import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
-import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
@@ -50,11 +50,11 @@ public class MergeBenchmark {
   private static final long EPOCH = 360_000_000;
   private static final int EPOCHS = 2;
 
-  private record Sent(int device, byte[] message) {}
-
-  /** Whether a merge starts from what the epoch before taught, as all but a stand-in's do. */
-  @Param({"true", "false"})
-  public boolean hinted;
+  /**
+   * @param packed as the switch sends it
+   * @param blocks as its home passes it on
+   */
+  private record Sent(int device, byte[] packed, byte[] blocks) {}
 
   private final List<List<Sent>> sent = new ArrayList<>();
   private final Map<Integer, ShardMerge.Hints> hints = new HashMap<>();
@@ -99,31 +99,45 @@ public class MergeBenchmark {
                 new Rehearsal(
                         plan,
                         program,
-                        (of, frame, last) -> frames.add(new Sent(id, frame)),
+                        (of, frame, last) -> frames.add(new Sent(id, frame, Frame.unpacked(frame))),
                         workload.nominalRecords() / workload.records(id, epoch))
                     .run(workload.source(id, epoch, epoch), epoch));
     return frames;
   }
 
+  /** What a merger does in a healthy epoch. */
   @Benchmark
-  public void epoch(Work work, Blackhole answers) {
+  public void merge(Work work, Blackhole answers) {
+    epoch(Sent::blocks, work, answers);
+  }
+
+  /** What a stand-in does, which knows nothing of the epoch before. */
+  @Benchmark
+  public void mergeWithoutHints(Work work, Blackhole answers) {
+    hints.clear();
+    epoch(Sent::blocks, work, answers);
+  }
+
+  /** With the homes' work too. */
+  @Benchmark
+  public void unpackAndMerge(Work work, Blackhole answers) {
+    epoch(Sent::packed, work, answers);
+  }
+
+  private void epoch(Function<Sent, byte[]> message, Work work, Blackhole answers) {
     turn = (turn + 1) % EPOCHS;
     EpochReports held = new EpochReports();
     for (Sent each : sent.get(turn)) {
-      held.add(Frame.fromSwitch(each.message(), each.device(), 1), true);
+      held.add(Frame.fromSwitch(message.apply(each), each.device(), 1), true);
     }
     Answers maker = new Answers(EPOCH + turn, catalog, () -> 0);
     shards.forEach(
         (shard, queries) -> {
           Map<Long, Measurement> measurements = new HashMap<>();
           queries.forEach(each -> measurements.put(each.measurement().id(), each.measurement()));
-          ShardMerge.Hints known = hinted ? hints.get(shard) : null;
-          ShardMerge merge =
-              new ShardMerge(
-                  shard,
-                  measurements,
-                  known == null ? new ShardMerge.Hints(random.nextLong()) : known,
-                  1);
+          ShardMerge.Hints known =
+              hints.getOrDefault(shard, new ShardMerge.Hints(random.nextLong()));
+          ShardMerge merge = new ShardMerge(shard, measurements, known, 1);
           answers.consume(
               maker.make(
                   queries.stream().map(each -> new Answers.Wanted(each, 0, null)).toList(),
