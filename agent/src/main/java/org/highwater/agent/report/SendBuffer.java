@@ -11,7 +11,7 @@ import org.highwater.wire.message.Downstream;
 
 /**
  * A switch's frames, kept until an answer that contains them is committed. Measuring never reads
- * it. When it is full the oldest epoch that coordinators hold goes, or else the oldest of all.
+ * it. When it is full, acknowledged frames go first, and then the oldest epoch.
  */
 final class SendBuffer {
   /** Leaves room for the frame and the blocks that are still being built. */
@@ -30,6 +30,10 @@ final class SendBuffer {
     final List<byte[]> frames = new ArrayList<>();
     int sent;
     int acknowledged;
+
+    /** So many of the first were let go for lack of room. They had been acknowledged. */
+    private int discarded;
+
     private int bytes;
     private int repeats;
     private long quietSinceMs = Long.MAX_VALUE;
@@ -55,7 +59,9 @@ final class SendBuffer {
 
   void add(long epoch, byte[] frame, boolean sealed) {
     while (bytes + frame.length > CAPACITY || epochs.size() > MAX_EPOCHS) {
-      dropOne();
+      if (epochs.size() > MAX_EPOCHS || !discardAcknowledgedFrame()) {
+        dropOldest();
+      }
     }
     if (epoch != droppedEpoch) {
       Held held = epochs.computeIfAbsent(epoch, Held::new);
@@ -66,13 +72,20 @@ final class SendBuffer {
     }
   }
 
-  private void dropOne() {
-    Held victim =
-        epochs.values().stream()
-            .filter(held -> held.sealed && held.isAcknowledged())
-            .findFirst()
-            .orElse(epochs.firstEntry().getValue());
-    epochs.remove(victim.epoch);
+  private boolean discardAcknowledgedFrame() {
+    for (Held held : epochs.values()) {
+      if (held.discarded < Math.min(held.acknowledged, held.sent)) {
+        int freed = held.frames.set(held.discarded++, null).length;
+        held.bytes -= freed;
+        bytes -= freed;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void dropOldest() {
+    Held victim = epochs.pollFirstEntry().getValue();
     bytes -= victim.bytes;
     droppedEpoch = victim.epoch;
     events.count("epochs_dropped_from_send_buffer", victim.isAcknowledged() ? 0 : 1);
@@ -106,7 +119,7 @@ final class SendBuffer {
   /** After a change of coordinator: what was not acknowledged must be sent again. */
   void rewind(boolean distrustAcknowledgements) {
     for (Held held : epochs.values()) {
-      held.acknowledged = distrustAcknowledgements ? 0 : held.acknowledged;
+      held.acknowledged = distrustAcknowledgements ? held.discarded : held.acknowledged;
       events.count("frames_resent", held.sent - held.acknowledged);
       held.sent = held.acknowledged;
     }
@@ -132,9 +145,9 @@ final class SendBuffer {
           && nowMs - held.quietSinceMs > REPEAT_AFTER_MS
           && held.repeats++ < MAX_REPEATS) {
         held.quietSinceMs = nowMs;
-        events.count("frames_resent", held.frames.size());
-        held.sent = 0;
-        held.acknowledged = 0;
+        events.count("frames_resent", held.frames.size() - held.discarded);
+        held.sent = held.discarded;
+        held.acknowledged = held.discarded;
       }
     }
   }

@@ -49,14 +49,14 @@ class SenderTest implements Clock, Connection {
 
   @Test
   void aFullBufferDropsWhatCoordinatorsHoldBeforeWhatTheyLack() {
-    enqueue(8, 190);
-    nowMs = Epochs.closeMs(10);
-    enqueue(10, 20);
+    nowMs = Epochs.closeMs(8);
+    enqueue(8, 100);
     sender.sendTo(home, nowMs);
     sender.hear(home, Downstream.newBuilder().setAcknowledged(20).build(), nowMs);
-    enqueue(11, 20);
+    enqueue(9, 135);
+    sender.rewind(true);
 
-    assertThat(sender.lateBytes()).isEqualTo(190 * FRAME_BYTES);
+    assertThat(sender.timelyBytes()).isEqualTo(220 * FRAME_BYTES);
     assertThat(events.snapshot()).isEmpty();
   }
 
