@@ -19,6 +19,7 @@ final class CensusTaker {
   private final SplittableRandom random;
   private final long startedMs;
   private final int delayMs;
+  private int helpers;
   private int countersPeak;
   private Census.Builder dueCensus;
   private Census.Builder dueForecast;
@@ -34,6 +35,10 @@ final class CensusTaker {
     this.random = random;
     this.startedMs = startedMs;
     this.delayMs = delayMs;
+  }
+
+  void tellHelpers(int count) {
+    helpers = count;
   }
 
   boolean hasSealedAny() {
@@ -87,6 +92,6 @@ final class CensusTaker {
   }
 
   private boolean offer(Census.Builder census) {
-    return uplink.offer(Upstream.newBuilder().setCensus(census).build());
+    return uplink.offer(Upstream.newBuilder().setCensus(census.setHelpers(helpers)).build());
   }
 }

@@ -1,8 +1,8 @@
 package org.highwater.agent;
 
 import org.highwater.agent.count.Glance;
+import org.highwater.agent.count.Selection;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.RecordSource;
 
 /** A switch's place in its source: hands out records in time order, and never beyond a limit. */
 final class Feed {
@@ -14,25 +14,33 @@ final class Feed {
     void take(RecordBatch batch, int from, int to);
   }
 
-  private final RecordSource source;
+  private final Lookahead source;
   private final Sink timely;
   private final Sink stale;
-  private final RecordBatch batch = new RecordBatch();
+  private Lookahead.Slot slot;
+  private RecordBatch batch;
   private int row;
   private long readUntilMs;
 
   /**
    * @param stale takes the records from before the epoch that is being read
    */
-  Feed(RecordSource source, Sink timely, Sink stale) {
+  Feed(Lookahead source, Sink timely, Sink stale) {
     this.source = source;
     this.timely = timely;
     this.stale = stale;
+    slot = source.first();
+    batch = slot.batch;
   }
 
   /** Every record stamped before this has been handed out. */
   long readUntilMs() {
     return readUntilMs;
+  }
+
+  /** What a helper selected from the batch in hand, if anything. */
+  Selection selection() {
+    return slot.selection;
   }
 
   void startAt(long unixMs) {
@@ -53,7 +61,8 @@ final class Feed {
   boolean read(long startMs, long limitMs, long nowMs) {
     for (int budget = RECORDS_PER_READ; budget > 0; ) {
       if (row == batch.size) {
-        source.read(batch);
+        slot = source.next();
+        batch = slot.batch;
         row = 0;
         if (batch.size == 0) {
           advanceTo(Math.min(limitMs, source.completeUntilMs(nowMs)));

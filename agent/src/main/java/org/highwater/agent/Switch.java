@@ -40,6 +40,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** The meter hears of the backlog this often, by the records' time. */
   private static final int OBSERVE_MS = 25;
 
+  /** Below this rate one core is enough for any plan that is admitted, and helpers cost memory. */
+  private static final int HELPED_RECORDS_A_MS = 600;
+
   private static final int WAIT_FOR_PLAN_MS = 1_500;
   private static final int BUSY_RECORDS = 40_000;
 
@@ -50,7 +53,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     long peakBytesPerSecond();
   }
 
-  private final RecordSource source;
+  private final Lookahead source;
+  private final SplittableRandom random;
   private final Clock clock;
   private final PlanCompiler compiler;
   private final SocketMeter sockets;
@@ -68,6 +72,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private Plan plan = Plan.NONE;
   private Tuning tuning;
+  private int helpers;
   private long epoch;
   private boolean open;
   private long observedMs;
@@ -86,7 +91,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       PlanCompiler compiler,
       Clock clock,
       SplittableRandom random) {
-    this.source = source;
+    this.source = new Lookahead(source);
+    this.random = random;
     this.clock = clock;
     this.compiler = compiler;
     this.sockets = sockets;
@@ -96,9 +102,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter = new Meter(this::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
     census = new CensusTaker(source, uplink, random.split(), startedMs, 700 + 3 * jitterMs);
-    feed = new Feed(source, this::measure, this::drop);
+    feed = new Feed(this.source, this::measure, this::drop);
     skipTo(Epochs.at(startedMs) + 1);
     source.skipTo(startedMs);
+  }
+
+  /** Lets it start so many more threads, should its traffic call for them. Before any poll. */
+  public void allowHelpers(int count) {
+    helpers = count;
+    census.tellHelpers(count);
   }
 
   /** Does what is due, and returns the milliseconds until it should be called again. */
@@ -140,7 +152,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void measure(RecordBatch batch, int from, int to) {
     census.sawRecord(batch.timeMs[from]);
-    meter.measure(batch, from, to);
+    meter.measure(batch, from, to, feed.selection());
     if (feed.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();
     }
@@ -158,6 +170,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void observe() {
     observedMs = feed.readUntilMs();
+    if (helpers > 0
+        && !source.isHelped()
+        && meter.records() > HELPED_RECORDS_A_MS * (elapsedMs() + 50L)) {
+      source.startHelpers(helpers, meter::criteria, random.split());
+    }
     meter.observe(
         elapsedMs(),
         backlog.bytes(
@@ -195,7 +212,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter.open(epoch, plan, compiler.compile(plan, epoch));
     backlog.open(plan);
     open = true;
-    timetable.open();
+    timetable.open(recordsLastEpoch);
     return true;
   }
 

@@ -31,6 +31,8 @@ public final class SwitchHost implements AutoCloseable {
   /** Thousands of handshakes at once would only make each other time out. */
   private static final int START_GAP_MS = 8;
 
+  private static final int HELPERS = 2;
+
   private final EventLoopGroup threads;
   private final Clock clock;
   private final PlanCompiler compiler = new PlanCompiler();
@@ -60,6 +62,10 @@ public final class SwitchHost implements AutoCloseable {
     for (int i = 0; i < switches.size(); i++) {
       EventLoop thread = host.threads.next();
       Switch node = host.create(switches.get(i), contexts.get(i), thread, secrets.nextLong());
+      // Packed switches have one another to keep the cores busy.
+      if (switches.size() == 1 && Runtime.getRuntime().availableProcessors() > HELPERS) {
+        node.allowHelpers(HELPERS);
+      }
       host.schedule(node, switches.get(i).id(), thread, (long) START_GAP_MS * (i / threads));
     }
     return host;

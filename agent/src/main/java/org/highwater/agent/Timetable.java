@@ -4,12 +4,23 @@ package org.highwater.agent;
 final class Timetable {
   private static final int[] PROGRESS_MS = {600, 2_500, 4_300};
   private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
+
+  /**
+   * Gates rise with what has been told, and stale ones cost a very busy switch most of its core.
+   */
+  private static final int[] HEAVY_PROGRESS_MS = {
+    50, 150, 300, 450, 700, 1_000, 1_400, 2_000, 2_700, 3_500, 4_300
+  };
+
+  private static final int HEAVY_RECORDS = 600_000;
   private static final int[] FLUSH_MS = {2_300, 4_600};
 
+  private int[] whenBusy = BUSY_PROGRESS_MS;
   private int progressSent;
   private int flushed;
 
-  void open() {
+  void open(long recordsLastEpoch) {
+    whenBusy = recordsLastEpoch >= HEAVY_RECORDS ? HEAVY_PROGRESS_MS : BUSY_PROGRESS_MS;
     progressSent = 0;
     flushed = 0;
   }
@@ -17,7 +28,7 @@ final class Timetable {
   /** True once for each time that has passed, or for several that passed together. */
   boolean isProgressDue(boolean busy, int elapsedMs) {
     int before = progressSent;
-    progressSent = Math.max(before, countDue(busy ? BUSY_PROGRESS_MS : PROGRESS_MS, elapsedMs));
+    progressSent = Math.max(before, countDue(busy ? whenBusy : PROGRESS_MS, elapsedMs));
     return progressSent > before;
   }
 

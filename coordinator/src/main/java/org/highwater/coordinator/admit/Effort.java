@@ -6,17 +6,30 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 
 /**
- * What a query takes of each switch's core. A switch that runs out falls behind and drops out of
- * every answer, so this only has to catch links that are near that. The costs are rough ones, from
- * the packet path's benchmark on a recent server core, in nanoseconds.
+ * What a query takes of each switch's own thread. A switch that runs out falls behind and drops out
+ * of every answer, so this only has to catch links that are near that. The costs are rough ones,
+ * from the packet path's benchmark on a recent server core, in nanoseconds.
+ *
+ * <p>Work is <em>selecting</em>, which a switch's two helpers do if it has them, or
+ * <em>counting</em>, which is always its own.
  */
 final class Effort {
+  /** Selecting: reading a record, and looking up all of its fields. */
   private static final double READ_RECORD = 50;
-  private static final double TRY_FILTER = 0.5;
-  private static final double OFFER_RECORD = 4;
-  private static final double UPDATE_TABLE = 45;
-  private static final double LOOK_UP_PAIR = 12;
-  private static final double REPORT_PAIR = 100;
+
+  private static final double TRY_FILTER = 0.08;
+  private static final double OFFER_RECORD = 2;
+  private static final double HASH_PAIR = 3;
+
+  /** Counting: a record's totals and samples. */
+  private static final double TAKE_RECORD = 18;
+
+  private static final double UPDATE_TABLE = 55;
+  private static final double LOOK_UP_PAIR = 25;
+  private static final double REPORT_PAIR = 150;
+
+  /** The room that two helpers have after reading is about twice what counting has. */
+  private static final double HELPED_SELECTING = 0.6;
 
   /** Gates are open for this part of an epoch, and then follow the traffic so far. */
   private static final double UNGATED_PART = 0.06;
@@ -27,7 +40,12 @@ final class Effort {
 
   /** In microseconds an epoch, with no query at all. */
   static double ofReading(Survey survey, int at) {
-    return READ_RECORD * measuredRecords(survey, at) / 1e3;
+    double each = TAKE_RECORD + (isHelped(survey, at) ? 0 : READ_RECORD);
+    return each * measuredRecords(survey, at) / 1e3;
+  }
+
+  private static boolean isHelped(Survey survey, int at) {
+    return survey.newest[at] != null && survey.newest[at].helpers() > 0;
   }
 
   /** A load that is only expected has no records to time. */
@@ -49,13 +67,32 @@ final class Effort {
       double population = distinct ? survey.flows[at] : survey.records[at];
       double records = all * Math.min(1, matching.draws[at] / Math.max(1, population));
       double mass = Math.min(matching.mass[at], distinct ? records : Double.MAX_VALUE);
+      double selecting = filtering * all + (distinct ? HASH_PAIR : OFFER_RECORD) * records;
       double counting =
           distinct
               ? probability * (LOOK_UP_PAIR * records + REPORT_PAIR * mass)
-              : UPDATE_TABLE
-                  * Math.min(records, UNGATED_PART * records + TIMES_FINAL_GATE * mass / gate);
-      load.processorMicros[at] = (filtering * all + OFFER_RECORD * records + counting) / 1e3;
+              : UPDATE_TABLE * updates(records, mass / gate, matching.mass[at] / matching.total);
+      double nanos =
+          isHelped(survey, at)
+              ? Math.max(counting, HELPED_SELECTING * selecting)
+              : counting + selecting;
+      load.processorMicros[at] = nanos / 1e3;
     }
+  }
+
+  /**
+   * Until it hears of the network, a switch raises its gates by its own traffic.
+   *
+   * @param passing the records that the final gate would pass
+   * @param ownPart of the network's matching traffic
+   */
+  private static double updates(double records, double passing, double ownPart) {
+    double early = UNGATED_PART * records;
+    double open = ownPart > 0 ? passing / ownPart : early;
+    if (open > 0 && open < early) {
+      early = open * (1 + Math.log(early / open));
+    }
+    return Math.min(records, early + TIMES_FINAL_GATE * passing);
   }
 
   private static double finalGate(Query query, Envelope envelope, Matching matching) {

@@ -83,6 +83,7 @@ final class Network {
         0,
         0,
         samplingRate,
+        0,
         false);
   }
 

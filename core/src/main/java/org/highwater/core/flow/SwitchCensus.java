@@ -16,6 +16,7 @@ import java.util.List;
  * @param sampledPairs pairs reported for distinct counts
  * @param throttled how many measurements were coarsened to keep a budget
  * @param samplingRate 1 if the switch sees every packet; n if its input is a 1 in n sample
+ * @param helpers how many threads it may start beside its own
  * @param forecast whether it is scaled up from part of the epoch, and says nothing of budgets
  */
 public record SwitchCensus(
@@ -35,6 +36,7 @@ public record SwitchCensus(
     int sampledPairs,
     int throttled,
     int samplingRate,
+    int helpers,
     boolean forecast) {
   private static final int FRESH_EPOCHS = 4;
 

@@ -6,7 +6,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import org.highwater.agent.count.Criteria;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.Selection;
+import org.highwater.agent.count.Selector;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.plan.Program;
 import org.highwater.coordinator.catalog.Catalog;
@@ -65,6 +68,7 @@ final class Pipeline {
       meters.add(new Meter(twice, random.split(), false));
       meters.get(id).open(EPOCH, plan, program);
     }
+    Selector helper = new Selector(new SplittableRandom(~seed));
     Tuner tuner = new Tuner();
     tuner.tuning(Epochs.startMs(EPOCH));
     for (int step = 1; step <= STEPS; step++) {
@@ -74,7 +78,8 @@ final class Pipeline {
         meters.get(id).observe(elapsedMs, 0);
         measure(
             meters.get(id),
-            rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS));
+            rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS),
+            id % 2 == 1 ? helper : null);
         Optional.ofNullable(meters.get(id).progress(elapsedMs - 300)).ifPresent(tuner::hearSwitch);
       }
       Tuning tuning = tuner.tuning(Epochs.startMs(EPOCH) + elapsedMs);
@@ -100,24 +105,29 @@ final class Pipeline {
     return new Plan(1, 1, 0, secret, switches, planned);
   }
 
-  private static void measure(Meter meter, List<Row> rows) {
+  /** Every other switch selects ahead as its helpers would, by criteria that are a step old. */
+  private static void measure(Meter meter, List<Row> rows, Selector helper) {
+    Criteria old = meter.criteria();
+    Selection ahead = new Selection();
     RecordBatch batch = new RecordBatch();
-    for (Row row : rows) {
-      batch.add(
-          0,
-          row.srcHigh(),
-          row.srcLow(),
-          row.dstHigh(),
-          row.dstLow(),
-          row.header(),
-          row.packets(),
-          row.bytes());
-      if (batch.isFull()) {
-        meter.measure(batch, 0, batch.size);
-        batch.size = 0;
+    for (int from = 0; from < rows.size(); from += RecordBatch.CAPACITY) {
+      batch.size = 0;
+      for (Row row : rows.subList(from, Math.min(rows.size(), from + RecordBatch.CAPACITY))) {
+        batch.add(
+            0,
+            row.srcHigh(),
+            row.srcLow(),
+            row.dstHigh(),
+            row.dstLow(),
+            row.header(),
+            row.packets(),
+            row.bytes());
       }
+      if (helper != null) {
+        helper.select(batch, 0, batch.size, old, ahead);
+      }
+      meter.measure(batch, 0, batch.size, ahead);
     }
-    meter.measure(batch, 0, batch.size);
   }
 
   private static List<Answer> answers(Plan plan, EpochReports held, SplittableRandom random) {

@@ -59,6 +59,7 @@ public final class CensusCodec {
         census.getSampledPairs(),
         census.getThrottled(),
         census.getSamplingRate(),
+        census.getHelpers(),
         census.getForecast());
   }
 
