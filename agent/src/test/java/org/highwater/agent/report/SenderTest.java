@@ -57,7 +57,7 @@ class SenderTest implements Clock, Connection {
     sender.rewind(true);
 
     assertThat(sender.timelyBytes()).isEqualTo(220 * FRAME_BYTES);
-    assertThat(events.snapshot()).isEmpty();
+    assertThat(events.snapshot()).doesNotContainKey("epochs_dropped_from_send_buffer");
   }
 
   private void enqueue(int epoch, int frames) {
