@@ -31,6 +31,9 @@ public final class Admission implements AutoCloseable {
   /** Traffic that has changed by this part is not left waiting for the epoch's study. */
   private static final double NOTABLE_CHANGE = 0.2;
 
+  /** Such extra studies take at most a quarter of a core, however the traffic swings. */
+  private static final int REST_TIMES_WORK = 3;
+
   private final Assessor assessor;
   private final Fleet fleet;
   private final Supplier<Catalog> catalog;
@@ -45,6 +48,7 @@ public final class Admission implements AutoCloseable {
   private final Coverage coverage = new Coverage();
   private long studiedRound = -1;
   private double studiedWeight;
+  private long restedMs = Long.MIN_VALUE;
 
   /** Monotonic. Guarded by this. */
   private long trustedUntilMs = Long.MIN_VALUE;
@@ -114,11 +118,14 @@ public final class Admission implements AutoCloseable {
   private void studyIfDue(List<SwitchCensus> censuses) {
     long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
     double weight = weight(censuses);
-    if (round != studiedRound
-        || Math.abs(weight - studiedWeight) > NOTABLE_CHANGE * Math.min(weight, studiedWeight)) {
+    long startMs = nowMs();
+    boolean changed =
+        Math.abs(weight - studiedWeight) > NOTABLE_CHANGE * Math.min(weight, studiedWeight);
+    if (round != studiedRound || (changed && startMs >= restedMs)) {
       studiedRound = round;
       studiedWeight = weight;
       assessor.study(censuses, catalog.get());
+      restedMs = nowMs() + REST_TIMES_WORK * (nowMs() - startMs);
     }
   }
 

@@ -28,8 +28,7 @@ final class Diversity {
     int draws = Math.min(rows.length, MOST_DRAWS);
     long[] drawn = new long[draws];
     Arrays.setAll(
-        drawn,
-        i -> shape.fingerprint(sample.records[rows[(int) ((long) i * rows.length / draws)]]));
+        drawn, i -> shape.fingerprint(sample, rows[(int) ((long) i * rows.length / draws)]));
     int[] keysSeen = keysByTimesSeen(drawn);
     int octave = 0;
     for (; 1L << octave < draws; octave++) {

@@ -3,7 +3,6 @@ package org.highwater.coordinator.admit;
 import java.util.List;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
-import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.query.KeyPart;
 import org.highwater.wire.frame.KeyLayout;
 
@@ -18,15 +17,17 @@ final class KeyShape {
   }
 
   /** Equal for records with the same key, and otherwise all but never. */
-  long fingerprint(SampledRecord record) {
-    long hash = record.header() & layout.headerMask;
-    if (!Header.isV6(record.header())) {
-      return absorb(hash, (record.srcLow() << 32 | record.dstLow()) & layout.v4Mask);
+  long fingerprint(Sample sample, int row) {
+    long hash = sample.header[row] & layout.headerMask;
+    long srcLow = sample.low(row, Sample.SOURCE);
+    long dstLow = sample.low(row, Sample.DESTINATION);
+    if (!Header.isV6(sample.header[row])) {
+      return absorb(hash, (srcLow << 32 | dstLow) & layout.v4Mask);
     }
-    hash = absorb(hash, record.srcHigh() & layout.srcHighMask);
-    hash = absorb(hash, record.srcLow() & layout.srcLowMask);
-    hash = absorb(hash, record.dstHigh() & layout.dstHighMask);
-    return absorb(hash, record.dstLow() & layout.dstLowMask);
+    hash = absorb(hash, sample.high(row, Sample.SOURCE) & layout.srcHighMask);
+    hash = absorb(hash, srcLow & layout.srcLowMask);
+    hash = absorb(hash, sample.high(row, Sample.DESTINATION) & layout.dstHighMask);
+    return absorb(hash, dstLow & layout.dstLowMask);
   }
 
   private static long absorb(long hash, long word) {

@@ -12,7 +12,12 @@ import org.highwater.core.query.Range;
 
 /** Sampled records of all switches, in columns that a filter can run over in microseconds. */
 final class Sample {
-  final SampledRecord[] records;
+  static final int SOURCE = 0;
+  static final int DESTINATION = 2;
+
+  private static final int ADDRESS_WORDS = 4;
+
+  final int size;
 
   /** Each row's switch, as an index into the survey. */
   final int[] switchOf;
@@ -24,6 +29,9 @@ final class Sample {
   final double[] packets;
   final double[] bytes;
 
+  /** A row's words lie together, since a key is read whole. */
+  private final long[] addresses;
+
   private final AddressIndex sources;
   private final AddressIndex destinations;
   private final int[] allRows;
@@ -31,7 +39,8 @@ final class Sample {
   Sample(List<List<SampledRecord>> bySwitch) {
     rowsAt = bySwitch.stream().mapToInt(List::size).toArray();
     int rows = Arrays.stream(rowsAt).sum();
-    records = new SampledRecord[rows];
+    size = rows;
+    addresses = new long[ADDRESS_WORDS * rows];
     switchOf = new int[rows];
     header = new long[rows];
     packets = new double[rows];
@@ -39,15 +48,18 @@ final class Sample {
     int row = 0;
     for (int at = 0; at < rowsAt.length; at++) {
       for (SampledRecord record : bySwitch.get(at)) {
-        records[row] = record;
+        addresses[ADDRESS_WORDS * row] = record.srcHigh();
+        addresses[ADDRESS_WORDS * row + 1] = record.srcLow();
+        addresses[ADDRESS_WORDS * row + 2] = record.dstHigh();
+        addresses[ADDRESS_WORDS * row + 3] = record.dstLow();
         switchOf[row] = at;
         packets[row] = (double) record.packets();
         bytes[row] = (double) record.bytes();
         header[row++] = record.header();
       }
     }
-    sources = new AddressIndex(records, SampledRecord::srcHigh, SampledRecord::srcLow);
-    destinations = new AddressIndex(records, SampledRecord::dstHigh, SampledRecord::dstLow);
+    sources = new AddressIndex(this, SOURCE);
+    destinations = new AddressIndex(this, DESTINATION);
     allRows = IntStream.range(0, rows).toArray();
   }
 
@@ -55,6 +67,15 @@ final class Sample {
   int[] rowsOf(int at) {
     int first = Arrays.stream(rowsAt, 0, Math.max(0, at)).sum();
     return IntStream.range(first, at < 0 ? 0 : first + rowsAt[at]).toArray();
+  }
+
+  /** The upper half of a row's {@link #SOURCE} or {@link #DESTINATION}. */
+  long high(int row, int address) {
+    return addresses[ADDRESS_WORDS * row + address];
+  }
+
+  long low(int row, int address) {
+    return addresses[ADDRESS_WORDS * row + address + 1];
   }
 
   /** The rows that pass the filter, in order. The caller must not change them. */

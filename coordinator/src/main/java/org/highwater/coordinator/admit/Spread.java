@@ -25,7 +25,7 @@ final class Spread {
     for (int row : rows) {
       hits[sample.switchOf[row]]++;
     }
-    int size = sample.records.length;
+    int size = sample.size;
     double rate = size == 0 ? UNSAMPLED_RATE : Math.min(1, (rows.length + UNSEEN_HITS) / size);
     double pull = pull(hits, sample.rowsAt, rate);
     double[] matched = new double[population.length];
