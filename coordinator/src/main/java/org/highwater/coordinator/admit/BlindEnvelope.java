@@ -1,7 +1,5 @@
 package org.highwater.coordinator.admit;
 
-import org.highwater.core.bound.DistinctBound;
-import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumAllowance;
 import org.highwater.core.plan.Envelope;
@@ -32,7 +30,7 @@ final class BlindEnvelope {
 
   private BlindEnvelope() {}
 
-  static Envelope of(Query query, Limits limits, int standing, int enrolled) {
+  static Envelope of(Query query, CostModel model, Limits limits, int standing, int enrolled) {
     double part = K / ((standing + K) * (standing + K + 1));
     int switches = Math.max(1, enrolled);
     double reportBytes = new KeyShape(query.key()).bytes(1) + VALUE_BYTES;
@@ -41,7 +39,7 @@ final class BlindEnvelope {
     entries = Math.max(1, Math.min(entries, part * limits.of(Budget.MERGE) / switches));
     if (query.measure().isDistinct()) {
       PairSampling sampling = PairSampling.neededBy(query);
-      int level = DistinctBound.levelFor(query, sampling, PairLevels.AMPLE_PAIRS);
+      int level = model.ampleLevel(query);
       return everywhere(entries / sampling.probability(level), switches);
     }
     double smallest = query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;

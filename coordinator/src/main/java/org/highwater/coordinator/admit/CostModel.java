@@ -83,6 +83,11 @@ final class CostModel {
     return load;
   }
 
+  /** The level of a distinct count that is good for any traffic; 0 if there may be none. */
+  int ampleLevel(Query query) {
+    return levels.ample(query, new Envelope(0, 0));
+  }
+
   static int planEntries(Filter filter) {
     return 1
         + filter.srcIp().size()

@@ -79,7 +79,7 @@ final class Fit {
     if (matching.seen) {
       envelope = surveyed;
     } else {
-      Envelope blind = BlindEnvelope.of(query, limits, standing.queries(), enrolled);
+      Envelope blind = BlindEnvelope.of(query, model, limits, standing.queries(), enrolled);
       envelope = blind.busiestSwitch() > surveyed.busiestSwitch() ? blind : surveyed;
     }
     double growth = Math.max(survey.growth, matching.growthWithin(envelope));
@@ -239,7 +239,7 @@ final class Fit {
               .formatted(sampled.device(), sampled.samplingRate());
       return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
     }
-    if (query.measure().isDistinct() && !standing.survey.isIdle()) {
+    if (query.measure().isDistinct() && !standing.survey.isIdle() && model.ampleLevel(query) == 0) {
       double records = Math.max(0x1p31, envelope.total());
       double best = DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, records);
       if (best > query.epsilon()) {
