@@ -43,6 +43,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** Below this rate one core is enough for any plan that is admitted, and helpers cost memory. */
   private static final int HELPED_RECORDS_A_MS = 600;
 
+  /** A switch that opens an epoch this late will read much of it before any tuning comes. */
+  private static final int BEHIND_MS = 1_000;
+
   private static final int WAIT_FOR_PLAN_MS = 1_500;
   private static final int BUSY_RECORDS = 40_000;
 
@@ -137,15 +140,17 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       }
       tuning = null;
     }
-    if (!feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now)) {
+    boolean caughtUp = feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
+    observe();
+    // Also while behind: if the whole fleet is, nobody else can raise the gates.
+    reportProgress();
+    if (!caughtUp) {
       return 0;
     }
-    observe();
     if (feed.readUntilMs() >= closeMs && now >= closeMs) {
       seal();
       return Math.max(0, opensAtMs() - now);
     }
-    reportProgress();
     census.measuredUntil(feed.readUntilMs(), meter::census);
     return pauseUntilNextRead(closeMs - now);
   }
@@ -210,6 +215,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     census.open(epoch);
     meter.open(epoch, plan, compiler.compile(plan, epoch));
+    if (now - Epochs.startMs(epoch) > BEHIND_MS) {
+      meter.hurry();
+    }
     backlog.open(plan);
     open = true;
     timetable.open(recordsLastEpoch);

@@ -209,6 +209,11 @@ public final class Meter {
     }
   }
 
+  /** Just after opening an epoch late: saves work by taking the traffic not to have collapsed. */
+  public void hurry() {
+    outlook.presumeLastEpoch();
+  }
+
   /** What to tell coordinators of the traffic since the last call; null if there was none. */
   public Progress progress(int elapsedMs) {
     return outlook.tell(elapsedMs);

@@ -20,6 +20,9 @@ final class Outlook {
   /** Progress has gone round the coordinators and come back within this. */
   private static final int ROUND_TRIP_MS = 250;
 
+  /** The part of the last epoch's traffic that a switch in a hurry counts on. */
+  private static final int PRESUMED_ONE_IN = 5;
+
   final Loan loan;
 
   private final Totals own;
@@ -30,6 +33,16 @@ final class Outlook {
   private long bytesAtLeast;
   private long packetsAtLeast;
   private byte[] atLeastCodes = {};
+
+  /**
+   * What it knew at the end of the last epoch. While it stays in a hurry, the most that it knew.
+   */
+  private long bytesBefore;
+
+  private long packetsBefore;
+  private byte[] codesBefore = {};
+  private boolean presuming;
+
   private byte[] guessCodes = {};
   private byte[] lastEpochCodes = {};
 
@@ -49,13 +62,20 @@ final class Outlook {
     int slots = next.sums.length;
     byte[] guesses = new byte[slots];
     lastEpochCodes = new byte[slots];
+    byte[] known = new byte[slots];
     for (int slot = 0; slot < slots; slot++) {
       int before = previousSlot[slot];
       if (before >= 0) {
         guesses[slot] = guessCodes[before];
+        int earlier = presuming ? codesBefore[before] & 0xff : 0;
+        known[slot] = (byte) Math.max(earlier, atLeastCodes[before] & 0xff);
         lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(program.sums[before]));
       }
     }
+    codesBefore = known;
+    bytesBefore = Math.max(presuming ? bytesBefore : 0, bytesAtLeast);
+    packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
+    presuming = false;
     loan.open();
     guessCodes = guesses;
     atLeastCodes = new byte[slots];
@@ -69,6 +89,19 @@ final class Outlook {
     toldPackets = 0;
     firstToldMs = Epochs.LENGTH_MS;
     heardBack = false;
+  }
+
+  /**
+   * Left with open gates, a switch that is behind does several times the work, and falls further
+   * behind. If the traffic has fallen to less than is presumed, answers are degraded, and say so.
+   */
+  void presumeLastEpoch() {
+    presuming = true;
+    bytesAtLeast = bytesBefore / PRESUMED_ONE_IN;
+    packetsAtLeast = packetsBefore / PRESUMED_ONE_IN;
+    for (int slot = 0; slot < atLeastCodes.length; slot++) {
+      atLeastCodes[slot] = (byte) LogScale.floor(value(codesBefore[slot]) / PRESUMED_ONE_IN);
+    }
   }
 
   void hear(Tuning tuning) {

@@ -53,6 +53,8 @@ final class JvmCommands {
     if (switches >= MANY_SWITCHES) {
       // Pages first touched inside a collection made its pauses ten times as long.
       command.add("-XX:+AlwaysPreTouch");
+      // So growing takes seconds. Let it grow for want of room, not because the cores are busy.
+      command.add("-XX:GCTimeRatio=2");
     }
     command.add("-Xmx" + mostMb + "m");
     command.addAll(extraOptions);
@@ -74,7 +76,12 @@ final class JvmCommands {
       List<String> extraOptions)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    int threads = Math.min(ids.size(), Math.max(3, (cores + neighbours - 1) / neighbours));
+    int threads = Math.max(3, (cores + neighbours - 1) / neighbours);
+    // Generated traffic has a busy switch at every hundredth id, and they are dealt in turn.
+    while (threads % 2 == 0 || threads % 5 == 0) {
+      threads++;
+    }
+    threads = Math.min(ids.size(), threads);
     List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
     if (ids.size() > 1) {
       command.add("-Xmx" + (128 + HEAP_PER_PACKED_SWITCH_MB * ids.size()) + "m");

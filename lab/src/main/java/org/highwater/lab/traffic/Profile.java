@@ -5,7 +5,7 @@ import java.util.Locale;
 /** The networks that the lab can imitate. See docs/reference/workloads.md. */
 public enum Profile {
   DEMO(16, 2_000, 0, 5, 1),
-  WIDE(4_000, 2_000, 200_000, 5, 250),
+  WIDE(4_000, 2_000, 200_000, 5, 1_000),
   DENSE(8, 12_000_000, 0, 60, 1),
   KESTREL(4_000, 50_000, 0, 5, 1),
   GROWTH(20_000, 2_000, 0, 5, 500);
