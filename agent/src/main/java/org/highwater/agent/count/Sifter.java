@@ -16,8 +16,11 @@ final class Sifter {
   /** Credit is not wasted on a measurement that holds this few counters. */
   private static final int FEW_ENTRIES = 8;
 
-  /** The sieve holds about as many counters as sampling does with a floor of twice its depth. */
-  private static final int SAMPLE_AT_DEPTHS = 2;
+  /** The sieve holds about as many counters as sampling does with a floor of so many depths. */
+  private static final double BREAK_EVEN_DEPTHS = 2;
+
+  /** Every run of sampling is paid for, so one begins only where it is clearly better. */
+  private static final double SAMPLE_FROM_DEPTHS = 3;
 
   /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
   private static final int ENOUGH_DEPTHS = 5;
@@ -89,7 +92,7 @@ final class Sifter {
 
   private long choose(int slot, boolean hard) {
     double depth = credit.wholeDepth(slot);
-    double worth = credit.floor(slot) > 0 ? depth : SAMPLE_AT_DEPTHS * depth;
+    double worth = depth * (credit.floor(slot) > 0 ? BREAK_EVEN_DEPTHS : SAMPLE_FROM_DEPTHS);
     if (credit.wholeFloor(slot) <= Math.max(2, worth)) {
       credit.endSampling(slot);
       return depthAllowed(slot);
