@@ -40,7 +40,10 @@ final class Loan {
     settledBytes = 0;
   }
 
-  void noteSweep() {
+  /** A switch that was light until now may not be able to wait until it next tells. */
+  void noteSweep(int elapsedMs) {
+    settle();
+    light &= own.records * scaleAt(elapsedMs) < Lending.LIGHT_RECORDS;
     swept = true;
   }
 
@@ -57,7 +60,7 @@ final class Loan {
   /** Adds how its forecast for the epoch has changed since it last told. */
   void tell(int elapsedMs, Progress.Builder progress) {
     settle();
-    double scale = (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
+    double scale = scaleAt(elapsedMs);
     light = own.records * scale < Lending.LIGHT_RECORDS;
     long forecast = (long) (own.bytes * scale);
     long asLight = light ? forecast : 0;
@@ -79,7 +82,11 @@ final class Loan {
     return own.bytes > 0 ? weightedBytes / own.bytes : 1;
   }
 
-  private boolean borrows() {
+  private static double scaleAt(int elapsedMs) {
+    return (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
+  }
+
+  boolean borrows() {
     return !light && (isShort || wasShort);
   }
 

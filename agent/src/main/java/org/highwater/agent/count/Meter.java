@@ -198,6 +198,7 @@ public final class Meter {
   public void observe(int elapsedMs, long backlogBytes) {
     this.elapsedMs = elapsedMs;
     reporter.observe(elapsedMs, backlogBytes);
+    outlook.observe(elapsedMs);
     pairs.observe(elapsedMs);
   }
 

@@ -15,7 +15,16 @@ import org.highwater.wire.message.Tuning;
  */
 final class Outlook {
   /** Headroom on the coordinators' guess at a whole epoch's matching traffic. */
-  private static final double GUESS_HEADROOM = 1.2;
+  private static final double GUESS_HEADROOM = 1.3;
+
+  /** The guess is rounded up, and may be this much too high. */
+  private static final double GUESS_ERROR = 1.2;
+
+  /**
+   * Until then the envelope will do for traffic that nobody has reckoned with: even a tenfold surge
+   * spends no more than the whole epoch's credit.
+   */
+  private static final int UNHEARD_MS = 500;
 
   /** Progress has gone round the coordinators and come back within this. */
   private static final int ROUND_TRIP_MS = 250;
@@ -49,6 +58,7 @@ final class Outlook {
   private long toldBytes;
   private long toldPackets;
   private long[] told = {};
+  private int elapsedMs;
   private int firstToldMs;
   private boolean heardBack;
 
@@ -87,6 +97,7 @@ final class Outlook {
     packetsAtLeast = 0;
     toldBytes = 0;
     toldPackets = 0;
+    elapsedMs = 0;
     firstToldMs = Epochs.LENGTH_MS;
     heardBack = false;
   }
@@ -102,6 +113,10 @@ final class Outlook {
     for (int slot = 0; slot < atLeastCodes.length; slot++) {
       atLeastCodes[slot] = (byte) LogScale.floor(value(codesBefore[slot]) / PRESUMED_ONE_IN);
     }
+  }
+
+  void observe(int nowElapsedMs) {
+    elapsedMs = nowElapsedMs;
   }
 
   void hear(Tuning tuning) {
@@ -158,10 +173,13 @@ final class Outlook {
     double matched = own.matched(sum);
     // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
     double reckoned = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
-    double expected =
-        Math.max(GUESS_HEADROOM * value(guessCodes[slot]), (matched - reckoned) * switches);
+    double unreckoned = elapsedMs < UNHEARD_MS ? 0 : (matched - reckoned) * switches;
+    double guess = value(guessCodes[slot]);
     double least = Double.POSITIVE_INFINITY;
     for (SumAllowance allowance : sum.allowances()) {
+      // Caution about traffic beyond the envelope is a luxury for a switch that is short.
+      boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope();
+      double expected = Math.max(inside ? 0 : GUESS_HEADROOM * guess, unreckoned);
       double earned = allowance.credit(matched, own.whole(sum), expected, switches);
       least = Math.min(least, allowance.takesLoans() ? earned * loan.factor() : earned);
     }

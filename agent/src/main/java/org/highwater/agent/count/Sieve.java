@@ -1,118 +1,113 @@
 package org.highwater.agent.count;
 
-import java.util.Arrays;
-import java.util.SplittableRandom;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import org.highwater.core.flow.Hashing;
 
 /**
- * Where sweeps pour light keys' counts: for each sum measurement, one-byte cells with no keys, and
- * so eight to a counter. It is Estan and Varghese's multistage filter with conservative update, but
- * behind the table instead of before it, so that a record never touches it.
+ * Where sweeps pour one measurement's light keys: cells of a few bits with no keys, about eight to a
+ * counter. It is Estan and Varghese's multistage filter with conservative update, but behind the
+ * table instead of before it, so that a record never touches it.
  *
- * <p>Each key has two cells, and all that it has lost is at most the lower of them. Nothing is
- * poured that would lift that above the measurement's <em>depth</em>, which is thus its slack.
- * Misra and Gries need a counter for each depth's worth of light traffic; this needs about a
- * quarter of one.
+ * <p>Each key has two cells, and all that it has lost is at most the lower of them. Nothing is poured
+ * that would lift that above the <em>depth</em>, which is thus the slack. Misra and Gries need a
+ * counter for each depth's worth of light traffic; this needs about a third of one.
  */
 final class Sieve {
-  private static final int CELL_VALUES = 256;
-
   /** Cells for each depth's worth of light traffic. With fewer, light keys find theirs full. */
-  private static final double SPARSENESS = 1.9;
+  private static final double SPARSENESS = Double.parseDouble(System.getProperty("sp", "1.7"));
 
   /** A change of size blurs neighbouring cells, so it should be rare. */
-  private static final double GROWTH = 1.3;
+  private static final double GROWTH = Double.parseDouble(System.getProperty("gr", "1.3"));
+  private static final double UN = Double.parseDouble(System.getProperty("un", "0.5"));
 
-  private static final byte[] NONE = {};
+  private static final int MOST_BITS = 16;
+  private static final int MOST_CELLS = 1 << 19;
 
-  private final SplittableRandom random;
-  private byte[][] cells = {};
+  /** Its fields. */
+  private static final int OWN_COUNTERS = 2;
+
+  private static final VarHandle INTS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Ends with enough padding for any cell to be read as an int. */
+  private byte[] packed = {};
+
+  private int cells;
+  private byte bits;
 
   /** Cells count in units of 2 to the power of this. */
-  private byte[] shifts;
+  private byte shift;
 
-  /** The depth in those units. */
-  private byte[] brims;
+  private long depth;
 
-  private boolean[] atRandom;
-  private float[] poured;
-  private int counters;
-
-  Sieve(SplittableRandom random) {
-    this.random = random;
-  }
-
-  void open(int slots) {
-    cells = new byte[slots][];
-    Arrays.fill(cells, NONE);
-    shifts = new byte[slots];
-    brims = new byte[slots];
-    atRandom = new boolean[slots];
-    poured = new float[slots];
-    counters = 0;
-  }
+  private float poured;
 
   int counters() {
-    return counters;
-  }
-
-  int counters(int slot) {
-    return cells[slot].length / Long.BYTES;
+    return cells == 0 ? 0 : OWN_COUNTERS + packed.length / Long.BYTES;
   }
 
   /** The most that any key has lost here. */
-  long depth(int slot) {
-    return (brims[slot] & 0xffL) << shifts[slot];
-  }
-
-  /** What cells count in at this depth. */
-  static long unitAt(long depth) {
-    return Math.max(1, 2 * Long.highestOneBit(depth / CELL_VALUES));
-  }
-
-  /** How many counters the slot should have, to take this much more at this depth. */
-  int countersFor(int slot, long light, long depth) {
-    double wanted = SPARSENESS * ((double) poured[slot] + light) / depth / Long.BYTES;
-    int held = counters(slot);
-    boolean fits = wanted <= held && held - 1 <= wanted * GROWTH * GROWTH;
-    return fits ? held : (int) Math.ceil(Math.min(1 << 16, GROWTH * wanted));
-  }
-
-  /** Each new cell takes the highest of the old ones whose keys it may get. */
-  void resize(int slot, int newCounters) {
-    byte[] old = cells[slot];
-    byte[] next = new byte[newCounters * Long.BYTES];
-    for (int cell = 0; cell < next.length && old.length > 0; cell++) {
-      int last = (int) (((cell + 1L) * old.length - 1) / next.length);
-      for (int from = (int) ((long) cell * old.length / next.length); from <= last; from++) {
-        next[cell] = (byte) Math.max(next[cell] & 0xff, old[from] & 0xff);
-      }
-    }
-    counters += newCounters - counters(slot);
-    cells[slot] = next;
-    if (newCounters == 0) {
-      // What keys have lost is forgotten, so any further depth is paid for anew.
-      shifts[slot] = 0;
-      brims[slot] = 0;
-      poured[slot] = 0;
-    }
+  long depth() {
+    return depth;
   }
 
   /**
-   * Lets a slot that has cells be poured into up to about this depth, which is no less than before.
+   * Gets ready to take some light entries, up to about this depth.
    *
-   * @param rounding whether counts are rounded to units at random, or else upwards
+   * @param allowed no less than the depth so far
+   * @param light the entries' counts together
+   * @return false if those counters are too few, and nothing may be poured
    */
-  void deepen(int slot, long depth, boolean rounding) {
-    int shift = Long.numberOfTrailingZeros(unitAt(depth));
-    int more = Math.min(Byte.SIZE, shift - shifts[slot]);
-    byte[] own = cells[slot];
-    for (int cell = 0; more > 0 && cell < own.length; cell++) {
-      own[cell] = (byte) ((own[cell] & 0xff) + (1 << more) - 1 >> more);
+  boolean deepen(long allowed, long light, int entries, int mostCounters) {
+    long mean = Math.max(1, light / entries);
+    double wanted = SPARSENESS * ((double) poured + light) / allowed;
+    boolean sized = wanted <= cells && cells - Long.SIZE <= wanted * GROWTH * GROWTH;
+    boolean fine = mean*2*UN >= 1L << shift || bits >= MOST_BITS;
+    boolean overflows = allowed >> shift >= 1L << bits;
+    if (!sized || !fine || overflows) {
+      // Counts are rounded up to units, so a finer unit saves cells and a coarser one bits.
+      int newShift = Math.max(lengthOf((long)(mean *UN/ 2)), lengthOf(allowed) - MOST_BITS);
+      int newBits = lengthOf(unitsIn(allowed, newShift));
+      long room = ((long) (mostCounters - OWN_COUNTERS) * Long.SIZE - Integer.SIZE) / newBits;
+      long newCells = Math.min(room, sized ? cells : (long) Math.min(MOST_CELLS, GROWTH * wanted + 1));
+      if (newCells <= 0) {
+        return false;
+      }
+      repack((int) newCells, newBits, newShift);
     }
-    shifts[slot] = (byte) shift;
-    brims[slot] = (byte) (depth >> shift);
-    atRandom[slot] = rounding;
+    depth = Math.max(depth, allowed >> shift << shift);
+    return true;
+  }
+
+  /** Rounded up. */
+  private static long unitsIn(long amount, int shift) {
+    return (amount - 1 >> shift) + 1;
+  }
+
+  private static int lengthOf(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+
+  /** Each new cell takes the highest of the old ones whose keys it may get, rounded up. */
+  private void repack(int newCells, int newBits, int newShift) {
+    int words = (newCells * newBits + Integer.SIZE - 1) / Long.SIZE + 1;
+    byte[] next = new byte[words * Long.BYTES];
+    for (int cell = 0; cell < newCells && cells > 0; cell++) {
+      long lost = 0;
+      int last = (int) (((cell + 1L) * cells - 1) / newCells);
+      for (int from = (int) ((long) cell * cells / newCells); from <= last; from++) {
+        lost = Math.max(lost, (long) read(from) << shift);
+      }
+      int at = cell * newBits;
+      int units = (int) unitsIn(Math.min(depth, lost), newShift);
+      INTS.set(next, at >>> 3, (int) INTS.get(next, at >>> 3) | units << (at & 7));
+    }
+    packed = next;
+    cells = newCells;
+    bits = (byte) newBits;
+    shift = (byte) newShift;
   }
 
   /** Until it is deepened again. Each sweep that rounds at random has to be paid for. */
@@ -121,24 +116,29 @@ final class Sieve {
   }
 
   /** Takes the whole count, if the key's cells have room for it. */
-  boolean pour(int slot, long keyHash, long count) {
-    int shift = shifts[slot];
-    long units = (count - 1 >> shift) + 1;
-    byte[] own = cells[slot];
-    int first = Hashing.index(keyHash, own.length);
-    int second = Hashing.index(keyHash << 32, own.length);
-    int inFirst = own[first] & 0xff;
-    int inSecond = own[second] & 0xff;
-    int lost = Math.min(inFirst, inSecond);
-    if (lost + units > (brims[slot] & 0xff)) {
+  boolean pour(long keyHash, long count) {
+    long units = unitsIn(count, shift);
+    int first = Hashing.index(keyHash, cells);
+    int second = Hashing.index(keyHash << 32, cells);
+    long lost = Math.min(read(first), read(second)) + units;
+    if (lost > depth >> shift) {
       return false;
     }
-    if (atRandom[slot]) {
-      units = count + (random.nextLong() & (1L << shift) - 1) >> shift;
-    }
-    own[first] = (byte) Math.max(inFirst, lost + units);
-    own[second] = (byte) Math.max(inSecond, lost + units);
-    poured[slot] += (float) (units << shift);
+    raise(first, (int) lost);
+    raise(second, (int) lost);
+    poured += (float) (units << shift);
     return true;
+  }
+
+  private int read(int cell) {
+    int at = cell * bits;
+    return (int) INTS.get(packed, at >>> 3) >>> (at & 7) & (1 << bits) - 1;
+  }
+
+  private void raise(int cell, int units) {
+    int at = cell * bits;
+    int word = (int) INTS.get(packed, at >>> 3);
+    int more = Math.max(0, units - (word >>> (at & 7) & (1 << bits) - 1));
+    INTS.set(packed, at >>> 3, word + (more << (at & 7)));
   }
 }

@@ -30,7 +30,11 @@ final class Sifter {
   private final SumCredit credit;
   private final CounterBudget budget;
   private final SplittableRandom random;
-  private final Sieve sieve;
+
+  /** Null for a slot that has none. */
+  private Sieve[] sieves;
+
+  private int sieveCounters;
 
   /** By slot, during a sift: the largest count that may go. */
   private long[] lightUpTo;
@@ -42,21 +46,21 @@ final class Sifter {
     this.credit = credit;
     this.budget = budget;
     this.random = random;
-    sieve = new Sieve(random);
   }
 
   void open(int slots) {
-    sieve.open(slots);
+    sieves = new Sieve[slots];
+    sieveCounters = 0;
     lightUpTo = new long[slots];
   }
 
   /** Of the tables and the sieve. */
   int counters() {
-    return v4.size() + v6.size() + sieve.counters();
+    return v4.size() + v6.size() + sieveCounters;
   }
 
   int sieveCounters(int slot) {
-    return sieve.counters(slot);
+    return sieves[slot] == null ? 0 : sieves[slot].counters();
   }
 
   /**
@@ -86,7 +90,7 @@ final class Sifter {
 
   /** Before the close, where slots that sample are better served by one coarse rounding. */
   void pourOnly(int[] held) {
-    Arrays.setAll(lightUpTo, slot -> sieve.counters(slot) > 0 ? depthAllowed(slot) : 0);
+    Arrays.setAll(lightUpTo, slot -> sieves[slot] != null ? depthAllowed(slot) : 0);
     clearOut(held);
   }
 
@@ -97,53 +101,54 @@ final class Sifter {
       credit.endSampling(slot);
       return depthAllowed(slot);
     }
-    sieve.resize(slot, 0);
+    // What keys have lost there is forgotten, so a later sieve pays for its depth in full.
+    sieveCounters -= sieveCounters(slot);
+    sieves[slot] = null;
     credit.raiseFloor(slot, CREDIT_PART, hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
     return Math.max(0, credit.floor(slot) - 1);
   }
 
   private long depthAllowed(int slot) {
-    return sieve.depth(slot) + credit.threshold(slot, CREDIT_PART);
+    return (sieves[slot] == null ? 0 : sieves[slot].depth()) + credit.threshold(slot, CREDIT_PART);
   }
 
   private void clearOut(int[] held) {
     long[] light = new long[held.length];
-    v4.addLight(lightUpTo, light);
-    v6.addLight(lightUpTo, light);
+    int[] entries = new int[held.length];
+    v4.addLight(lightUpTo, light, entries);
+    v6.addLight(lightUpTo, light, entries);
     for (int slot = 0; slot < held.length; slot++) {
-      if (lightUpTo[slot] > 0 && credit.floor(slot) == 0) {
-        prepareSieve(slot, light[slot], lightUpTo[slot]);
+      if (credit.floor(slot) == 0 && (light[slot] == 0 || !deepen(slot, light[slot], entries[slot]))) {
+        lightUpTo[slot] = 0;
       }
     }
     v4.keep(entry -> stays(v4, entry), held);
     v6.keep(entry -> stays(v6, entry), held);
   }
 
-  private void prepareSieve(int slot, long light, long depth) {
-    int most = sieve.counters(slot) + budget.entryLimit() - counters();
-    int size = Math.min(sieve.countersFor(slot, light, depth), most);
-    if (size != sieve.counters(slot)) {
-      sieve.resize(slot, size);
-      budget.holdEntries(counters());
+  private boolean deepen(int slot, long light, int entries) {
+    Sieve sieve = sieves[slot] == null ? new Sieve() : sieves[slot];
+    long depth = sieve.depth();
+    int own = sieve.counters();
+    if (!sieve.deepen(lightUpTo[slot], light, entries, own + budget.entryLimit() - counters())) {
+      return false;
     }
-    if (light == 0 || size == 0) {
-      lightUpTo[slot] = 0;
-      return;
-    }
-    long before = sieve.depth(slot);
-    sieve.deepen(slot, depth, credit.buyRounding(slot, Sieve.unitAt(depth)));
-    credit.spendOnSweep(slot, sieve.depth(slot) - before);
+    sieves[slot] = sieve;
+    sieveCounters += sieve.counters() - own;
+    budget.holdEntries(counters());
+    credit.spendOnSweep(slot, sieve.depth() - depth);
+    return true;
   }
 
   private boolean stays(SumTable table, int entry) {
     int slot = table.slot(entry);
     long count = table.count(entry);
-    if (count > lightUpTo[slot]) {
-      return true;
+    if (count == 0 || count > lightUpTo[slot]) {
+      return count > 0;
     }
     long floor = credit.floor(slot);
     if (floor == 0) {
-      return count > 0 && !sieve.pour(slot, table.keyHash(entry), count);
+      return !sieves[slot].pour(table.keyHash(entry), count);
     }
     table.setCount(entry, floor);
     return random.nextLong(floor) < count;

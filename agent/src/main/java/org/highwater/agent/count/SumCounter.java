@@ -7,6 +7,7 @@ import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.KeyLayout;
 
 /**
@@ -192,7 +193,7 @@ final class SumCounter {
   private void sweep() {
     budget.holdEntries(sifter.counters());
     sweeps++;
-    outlook.loan.noteSweep();
+    outlook.loan.noteSweep(Epochs.LENGTH_MS - reporter.remainingMs());
     int target = (int) (FULL_AFTER_SWEEP * limit);
     Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
     sifter.sift(held, needed > target / 2);
@@ -239,7 +240,12 @@ final class SumCounter {
 
   /** Frees this many counters, or as many as the uplink has room for. */
   private void reportEarly(int wanted) {
-    long room = Math.min(reporter.unclaimed(), reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
+    // What sums claim beyond their closing reports, they earned by reporting early before.
+    long ours = reporter.unclaimed() - SumReports.LEAST_CLOSING_BYTES;
+    for (int slot = 0; slot < slots.length; slot++) {
+      ours += Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
+    }
+    long room = Math.min(Math.max(ours, reporter.unclaimed()), reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
     BitSet early = new BitSet();
     for (int slot; wanted > 0 && room > 0 && (slot = slowestToRefill(early)) >= 0; ) {
       early.set(slot);

@@ -19,9 +19,6 @@ final class SumCredit {
   /** Enough to make any credit the largest there is. */
   private static final int MOST_DOUBLINGS = 100;
 
-  /** The sieve's roundings may take this much of the credit. */
-  private static final double SIEVE_ROUNDING_PART = 0.03;
-
   private final Totals totals;
   private final Outlook outlook;
 
@@ -106,15 +103,6 @@ final class SumCredit {
   /** Due before anything else lowers its counts. Any later floor is paid for in full. */
   void endSampling(int slot) {
     floors[slot] = 0;
-  }
-
-  /** Pays for one random rounding to the sieve's unit, if that is cheap enough. */
-  boolean buyRounding(int slot, long unit) {
-    double after = variance[slot] + Block.roundedOnce(unit);
-    boolean cheap =
-        unit > 1 && after * outlook.variancePrice(slot) < SIEVE_ROUNDING_PART * earned(slot);
-    variance[slot] = cheap ? after : variance[slot];
-    return cheap;
   }
 
   private double earned(int slot) {

@@ -243,11 +243,13 @@ final class SumTable {
     entries[entry * stride + stride - 1] = count;
   }
 
-  /** Adds to each slot's figure its counts that are not above its limit. */
-  void addLight(long[] limits, long[] light) {
+  /** Adds up, by slot, the counts that are not above its limit, and how many they are. */
+  void addLight(long[] limits, long[] light, int[] lightEntries) {
     for (int entry = 0; entry < size; entry++) {
       int slot = slot(entry);
-      light[slot] += count(entry) & ~(limits[slot] - count(entry) >> 63);
+      long isLight = ~(limits[slot] - count(entry) >> 63);
+      light[slot] += count(entry) & isLight;
+      lightEntries[slot] -= (int) isLight;
     }
   }
 

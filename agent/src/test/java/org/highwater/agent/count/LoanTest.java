@@ -12,7 +12,7 @@ class LoanTest {
     Loan loan = new Loan(totals);
     loan.open();
     totals.bytes = 1_000;
-    loan.noteSweep();
+    loan.noteSweep(2_500);
     loan.hear(Tuning.newBuilder().setLightBytes(1_000).setShortBytes(1_000_000).build());
     assertThat(loan.factor()).isEqualTo(1);
     totals.bytes = 2_000;

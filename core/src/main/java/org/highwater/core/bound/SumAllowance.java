@@ -85,6 +85,11 @@ public class SumAllowance {
     return creditPart * epsilon * ownPart;
   }
 
+  /** The matching traffic that admission assumed. */
+  public double envelope() {
+    return envelope;
+  }
+
   /** Whether {@link Lending} applies to its credit. */
   public boolean takesLoans() {
     return threshold.basis() != Threshold.Basis.MATCHED;

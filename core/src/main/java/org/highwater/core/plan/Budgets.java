@@ -8,7 +8,7 @@ public final class Budgets {
   public static final int COUNTERS_PER_FILTER = 5;
 
   /** A measurement's thresholds, error so far, and use of both budgets. */
-  public static final int COUNTERS_PER_MEASUREMENT = 12;
+  public static final int COUNTERS_PER_MEASUREMENT = 11;
 
   /** In any sliding second, over all sockets, with framing, TLS and resends. */
   public static final int UPLINK_BYTES_PER_SECOND = 250_000;
