@@ -179,7 +179,7 @@ final class Outlook {
     for (SumAllowance allowance : sum.allowances()) {
       // Caution about traffic beyond the envelope is a luxury for a switch that is short.
       boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope();
-      double expected = Math.max(inside ? 0 : GUESS_HEADROOM * guess, unreckoned);
+      double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, unreckoned);
       double earned = allowance.credit(matched, own.whole(sum), expected, switches);
       least = Math.min(least, allowance.takesLoans() ? earned * loan.factor() : earned);
     }

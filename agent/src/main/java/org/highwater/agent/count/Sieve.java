@@ -16,17 +16,20 @@ import org.highwater.core.flow.Hashing;
  */
 final class Sieve {
   /** Cells for each depth's worth of light traffic. With fewer, light keys find theirs full. */
-  private static final double SPARSENESS = Double.parseDouble(System.getProperty("sp", "1.7"));
+  private static final double SPARSENESS = 1.9;
 
   /** A change of size blurs neighbouring cells, so it should be rare. */
-  private static final double GROWTH = Double.parseDouble(System.getProperty("gr", "1.3"));
-  private static final double UN = Double.parseDouble(System.getProperty("un", "0.5"));
+  private static final double GROWTH = 1.3;
 
+  /** The unit is fine enough for a cell to take so many counts, however large they usually are. */
+  private static final int LEAST_COUNTS = 16;
+
+  private static final int MEAN_OVER = 128;
   private static final int MOST_BITS = 16;
   private static final int MOST_CELLS = 1 << 19;
 
   /** Its fields. */
-  private static final int OWN_COUNTERS = 2;
+  private static final int OWN_COUNTERS = 3;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -42,7 +45,11 @@ final class Sieve {
 
   private long depth;
 
+  /** All that has been poured, as rounded up. */
   private float poured;
+
+  /** A moving mean of the counts poured. */
+  private float usualCount;
 
   int counters() {
     return cells == 0 ? 0 : OWN_COUNTERS + packed.length / Long.BYTES;
@@ -61,14 +68,15 @@ final class Sieve {
    * @return false if those counters are too few, and nothing may be poured
    */
   boolean deepen(long allowed, long light, int entries, int mostCounters) {
-    long mean = Math.max(1, light / entries);
+    long mean = (long) Math.min(allowed / LEAST_COUNTS, cells == 0 ? light / entries : usualCount);
+    usualCount = mean;
     double wanted = SPARSENESS * ((double) poured + light) / allowed;
     boolean sized = wanted <= cells && cells - Long.SIZE <= wanted * GROWTH * GROWTH;
-    boolean fine = mean*2*UN >= 1L << shift || bits >= MOST_BITS;
+    boolean fine = shift == 0 || mean >= 1L << shift || bits >= MOST_BITS;
     boolean overflows = allowed >> shift >= 1L << bits;
     if (!sized || !fine || overflows) {
       // Counts are rounded up to units, so a finer unit saves cells and a coarser one bits.
-      int newShift = Math.max(lengthOf((long)(mean *UN/ 2)), lengthOf(allowed) - MOST_BITS);
+      int newShift = Math.max(lengthOf(mean / 4), lengthOf(allowed) - MOST_BITS);
       int newBits = lengthOf(unitsIn(allowed, newShift));
       long room = ((long) (mostCounters - OWN_COUNTERS) * Long.SIZE - Integer.SIZE) / newBits;
       long newCells = Math.min(room, sized ? cells : (long) Math.min(MOST_CELLS, GROWTH * wanted + 1));
@@ -110,11 +118,6 @@ final class Sieve {
     shift = (byte) newShift;
   }
 
-  /** Until it is deepened again. Each sweep that rounds at random has to be paid for. */
-  void roundUpwards() {
-    Arrays.fill(atRandom, false);
-  }
-
   /** Takes the whole count, if the key's cells have room for it. */
   boolean pour(long keyHash, long count) {
     long units = unitsIn(count, shift);
@@ -127,6 +130,7 @@ final class Sieve {
     raise(first, (int) lost);
     raise(second, (int) lost);
     poured += (float) (units << shift);
+    usualCount += (count - usualCount) / MEAN_OVER;
     return true;
   }
 

@@ -2,6 +2,8 @@ package org.highwater.agent.count;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
 
 /**
  * Clears the sum tables of light keys, as far as each measurement's credit allows, in whichever of
@@ -25,11 +27,18 @@ final class Sifter {
   /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
   private static final int ENOUGH_DEPTHS = 5;
 
+  /** The depth is at most one part in so many of the matching traffic. */
+  private static final int LEAST_DEPTHS = 24;
+
   private final SumTable v4;
   private final SumTable v6;
   private final SumCredit credit;
   private final CounterBudget budget;
   private final SplittableRandom random;
+
+  private SumSlot[] slots;
+  private int unfiltered;
+  private double releasedPart;
 
   /** Null for a slot that has none. */
   private Sieve[] sieves;
@@ -48,10 +57,18 @@ final class Sifter {
     this.random = random;
   }
 
-  void open(int slots) {
-    sieves = new Sieve[slots];
+  void open(Program program) {
+    slots = program.sums;
+    unfiltered = program.unfiltered;
+    releasedPart = 1;
+    sieves = new Sieve[slots.length];
     sieveCounters = 0;
-    lightUpTo = new long[slots];
+    lightUpTo = new long[slots.length];
+  }
+
+  /** Tells how much of the {@link FlowTally} the sums without a filter have been given. */
+  void noteReleased(double part) {
+    releasedPart = part;
   }
 
   /** Of the tables and the sieve. */
@@ -69,7 +86,7 @@ final class Sifter {
    */
   void sift(int[] held, boolean hard) {
     for (int slot = 0; slot < held.length; slot++) {
-      boolean worthIt = held[slot] > FEW_ENTRIES || credit.isCoarsened(slot);
+      boolean worthIt = held[slot] > FEW_ENTRIES || sieves[slot] != null || credit.isCoarsened(slot);
       lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
     }
     clearOut(held);
@@ -80,9 +97,8 @@ final class Sifter {
    * this frees nearly as much as a whole sift, from a fraction of the table.
    */
   void pourYoung(int[] held) {
-    if (sieve.counters() > 0) {
-      sieve.roundUpwards();
-      Arrays.setAll(lightUpTo, slot -> credit.floor(slot) == 0 ? sieve.depth(slot) : 0);
+    if (sieveCounters > 0) {
+      Arrays.setAll(lightUpTo, slot -> sieves[slot] == null ? 0 : sieves[slot].depth());
       v4.keepYoung(entry -> stays(v4, entry), held);
       v6.keepYoung(entry -> stays(v6, entry), held);
     }
@@ -101,15 +117,26 @@ final class Sifter {
       credit.endSampling(slot);
       return depthAllowed(slot);
     }
-    // What keys have lost there is forgotten, so a later sieve pays for its depth in full.
-    sieveCounters -= sieveCounters(slot);
-    sieves[slot] = null;
+    giveUpSieve(slot);
     credit.raiseFloor(slot, CREDIT_PART, hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
     return Math.max(0, credit.floor(slot) - 1);
   }
 
+  /** What keys have lost there is forgotten, so a later sieve pays for its depth in full. */
+  private void giveUpSieve(int slot) {
+    sieveCounters -= sieveCounters(slot);
+    sieves[slot] = null;
+  }
+
   private long depthAllowed(int slot) {
-    return (sieves[slot] == null ? 0 : sieves[slot].depth()) + credit.threshold(slot, CREDIT_PART);
+    long depth = sieves[slot] == null ? 0 : sieves[slot].depth();
+    long allowed = depth + credit.threshold(slot, CREDIT_PART);
+    if (credit.isCoarsened(slot)) {
+      return allowed;
+    }
+    // Cells that fill while the sieve is small stay full when it grows, so depth waits for traffic.
+    double counted = slots[slot].filter() == unfiltered ? releasedPart : 1;
+    return Math.max(depth, (long) (counted * Math.min(allowed, credit.matched(slot) / LEAST_DEPTHS)));
   }
 
   private void clearOut(int[] held) {
@@ -118,7 +145,14 @@ final class Sifter {
     v4.addLight(lightUpTo, light, entries);
     v6.addLight(lightUpTo, light, entries);
     for (int slot = 0; slot < held.length; slot++) {
-      if (credit.floor(slot) == 0 && (light[slot] == 0 || !deepen(slot, light[slot], entries[slot]))) {
+      if (credit.floor(slot) > 0) {
+        continue;
+      }
+      if (credit.isCoarsened(slot) && entries[slot] == held[slot] && light[slot] < credit.threshold(slot, CREDIT_PART)/ 4) {
+        // Dropping them all needs no cells, so that coarsening can always get down to nothing.
+        giveUpSieve(slot);
+        credit.spendOnSweep(slot, light[slot]);
+      } else if (lightUpTo[slot] == 0 || !deepen(slot, light[slot], entries[slot])) {
         lightUpTo[slot] = 0;
       }
     }
@@ -127,6 +161,9 @@ final class Sifter {
   }
 
   private boolean deepen(int slot, long light, int entries) {
+    if (light == 0 && sieves[slot] == null) {
+      return false;
+    }
     Sieve sieve = sieves[slot] == null ? new Sieve() : sieves[slot];
     long depth = sieve.depth();
     int own = sieve.counters();
@@ -148,7 +185,7 @@ final class Sifter {
     }
     long floor = credit.floor(slot);
     if (floor == 0) {
-      return !sieves[slot].pour(table.keyHash(entry), count);
+      return sieves[slot] != null && !sieves[slot].pour(table.keyHash(entry), count);
     }
     table.setCount(entry, floor);
     return random.nextLong(floor) < count;

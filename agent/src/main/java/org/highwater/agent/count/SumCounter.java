@@ -53,6 +53,7 @@ final class SumCounter {
   private long[] keyMasks;
   private int limit;
   private int lent;
+  private int mostLent;
   private int roomAfterSweep;
   private int needed;
   private int sweeps;
@@ -87,12 +88,13 @@ final class SumCounter {
     reports.open(slots);
     held = new int[slots.length];
     removed = new int[slots.length];
-    sifter.open(slots.length);
+    sifter.open(next);
 
     v4.clear();
     v6.clear();
     limit = budget.entryLimit();
     lent = 0;
+    mostLent = 0;
     roomAfterSweep = 0;
     needed = 0;
     sweeps = 0;
@@ -162,6 +164,8 @@ final class SumCounter {
   void lend(int counters) {
     limit += lent - counters;
     lent = counters;
+    mostLent = Math.max(mostLent, lent);
+    sifter.noteReleased(1 - lent / (mostLent + 1.0));
     budget.holdEntries(sifter.counters());
     budget.holdFlows(lent);
   }

@@ -77,6 +77,10 @@ final class SumCredit {
     return SumAllowance.floorFor(earned(slot), outlook.variancePrice(slot));
   }
 
+  long matched(int slot) {
+    return totals.matched(slots[slot]);
+  }
+
   long floor(int slot) {
     return floors[slot];
   }
