@@ -6,13 +6,13 @@ import java.nio.ByteOrder;
 import org.highwater.core.flow.Hashing;
 
 /**
- * Where sweeps pour one measurement's light keys: cells of a few bits with no keys, about eight to a
- * counter. It is Estan and Varghese's multistage filter with conservative update, but behind the
+ * Where sweeps pour one measurement's light keys: cells of a few bits with no keys, about eight to
+ * a counter. It is Estan and Varghese's multistage filter with conservative update, but behind the
  * table instead of before it, so that a record never touches it.
  *
- * <p>Each key has two cells, and all that it has lost is at most the lower of them. Nothing is poured
- * that would lift that above the <em>depth</em>, which is thus the slack. Misra and Gries need a
- * counter for each depth's worth of light traffic; this needs about a third of one.
+ * <p>Each key has two cells, and all that it has lost is at most the lower of them. Nothing is
+ * poured that would lift that above the <em>depth</em>, which is thus the slack. Misra and Gries
+ * need a counter for each depth's worth of light traffic; this needs about a third of one.
  */
 final class Sieve {
   /** Cells for each depth's worth of light traffic. With fewer, light keys find theirs full. */
@@ -79,7 +79,8 @@ final class Sieve {
       int newShift = Math.max(lengthOf(mean / 4), lengthOf(allowed) - MOST_BITS);
       int newBits = lengthOf(unitsIn(allowed, newShift));
       long room = ((long) (mostCounters - OWN_COUNTERS) * Long.SIZE - Integer.SIZE) / newBits;
-      long newCells = Math.min(room, sized ? cells : (long) Math.min(MOST_CELLS, GROWTH * wanted + 1));
+      long newCells =
+          Math.min(room, sized ? cells : (long) Math.min(MOST_CELLS, GROWTH * wanted + 1));
       if (newCells <= 0) {
         return false;
       }

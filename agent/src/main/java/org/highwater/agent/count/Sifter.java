@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.bound.SumAllowance;
 
 /**
  * Clears the sum tables of light keys, as far as each measurement's credit allows, in whichever of
@@ -12,17 +13,14 @@ import org.highwater.agent.plan.SumSlot;
  * is lifted to it or dropped, at random and without bias, and is then held like any other.
  */
 final class Sifter {
-  /** The rest of the credit is left for rounding the reports. */
-  private static final double CREDIT_PART = 0.95;
-
   /** Credit is not wasted on a measurement that holds this few counters. */
   private static final int FEW_ENTRIES = 8;
 
-  /** The sieve holds about as many counters as sampling does with a floor of so many depths. */
+  /**
+   * The sieve holds about as many counters as sampling does with a floor of so many depths. Every
+   * run of sampling is paid for, so one begins only at a higher floor.
+   */
   private static final double BREAK_EVEN_DEPTHS = 2;
-
-  /** Every run of sampling is paid for, so one begins only where it is clearly better. */
-  private static final double SAMPLE_FROM_DEPTHS = 3;
 
   /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
   private static final int ENOUGH_DEPTHS = 5;
@@ -86,7 +84,8 @@ final class Sifter {
    */
   void sift(int[] held, boolean hard) {
     for (int slot = 0; slot < held.length; slot++) {
-      boolean worthIt = held[slot] > FEW_ENTRIES || sieves[slot] != null || credit.isCoarsened(slot);
+      boolean worthIt =
+          held[slot] > FEW_ENTRIES || sieves[slot] != null || credit.isCoarsened(slot);
       lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
     }
     clearOut(held);
@@ -112,13 +111,15 @@ final class Sifter {
 
   private long choose(int slot, boolean hard) {
     double depth = credit.wholeDepth(slot);
-    double worth = depth * (credit.floor(slot) > 0 ? BREAK_EVEN_DEPTHS : SAMPLE_FROM_DEPTHS);
+    double worth =
+        depth * (credit.floor(slot) > 0 ? BREAK_EVEN_DEPTHS : SumAllowance.SAMPLE_FROM_DEPTHS);
     if (credit.wholeFloor(slot) <= Math.max(2, worth)) {
       credit.endSampling(slot);
       return depthAllowed(slot);
     }
     giveUpSieve(slot);
-    credit.raiseFloor(slot, CREDIT_PART, hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
+    credit.raiseFloor(
+        slot, SumAllowance.SWEEP_PART, hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
     return Math.max(0, credit.floor(slot) - 1);
   }
 
@@ -130,13 +131,14 @@ final class Sifter {
 
   private long depthAllowed(int slot) {
     long depth = sieves[slot] == null ? 0 : sieves[slot].depth();
-    long allowed = depth + credit.threshold(slot, CREDIT_PART);
+    long allowed = depth + credit.threshold(slot, SumAllowance.SWEEP_PART);
     if (credit.isCoarsened(slot)) {
       return allowed;
     }
     // Cells that fill while the sieve is small stay full when it grows, so depth waits for traffic.
     double counted = slots[slot].filter() == unfiltered ? releasedPart : 1;
-    return Math.max(depth, (long) (counted * Math.min(allowed, credit.matched(slot) / LEAST_DEPTHS)));
+    return Math.max(
+        depth, (long) (counted * Math.min(allowed, credit.matched(slot) / LEAST_DEPTHS)));
   }
 
   private void clearOut(int[] held) {
@@ -148,7 +150,9 @@ final class Sifter {
       if (credit.floor(slot) > 0) {
         continue;
       }
-      if (credit.isCoarsened(slot) && entries[slot] == held[slot] && light[slot] < credit.threshold(slot, CREDIT_PART)/ 4) {
+      if (credit.isCoarsened(slot)
+          && entries[slot] == held[slot]
+          && light[slot] < credit.threshold(slot, SumAllowance.SWEEP_PART) / 4) {
         // Dropping them all needs no cells, so that coarsening can always get down to nothing.
         giveUpSieve(slot);
         credit.spendOnSweep(slot, light[slot]);

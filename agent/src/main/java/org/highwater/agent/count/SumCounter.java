@@ -249,7 +249,10 @@ final class SumCounter {
     for (int slot = 0; slot < slots.length; slot++) {
       ours += Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
     }
-    long room = Math.min(Math.max(ours, reporter.unclaimed()), reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
+    long room =
+        Math.min(
+            Math.max(ours, reporter.unclaimed()),
+            reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
     BitSet early = new BitSet();
     for (int slot; wanted > 0 && room > 0 && (slot = slowestToRefill(early)) >= 0; ) {
       early.set(slot);

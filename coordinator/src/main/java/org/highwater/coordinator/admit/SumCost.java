@@ -5,44 +5,121 @@ import org.highwater.core.bound.SumAllowance;
 
 /**
  * What a query on bytes or packets would take on each switch. {@link SumAllowance} says what depth,
- * floor and quantum its credit buys there, and the survey how many keys those leave.
+ * floor and quantum its credit buys there, and the survey how many keys those leave. The parts
+ * below are fitted to the lab's traffic.
  */
 final class SumCost {
-  static double[] dbg = new double[8]; static int dbgAt=-1;
-  /** The summary that closes a measurement's reports. */
-  static final int SUMMARY_BYTES = 10;
+  /** The survey mixes all switches' keys, and so has more in so many draws than one switch has. */
+  private static final double LOCAL_PART = 0.67;
+
+  /** A few rows seldom repeat a key, and so pass for flatter traffic than they were drawn from. */
+  private static final double DOUBT_PART = 0.2;
+
+  private static final int ENOUGH_ROWS = 20_000;
+
+  /** Beside a sieve, the table holds this part of the keys that the survey puts above the depth. */
+  private static final double HEAVY_PART = 0.7;
+
+  /**
+   * And this part of the others that a table alone would hold: those that found their cells full.
+   */
+  private static final double STUCK_PART = 0.27;
+
+  /** Cells for each of those others. */
+  private static final double CELLS_EACH = 1.7;
+
+  /** A cell has so many bits more than it takes to count usual records up to the depth. */
+  private static final int FINE_BITS = 3;
+
+  /** The rest of the table is room to go on after a sweep. */
+  private static final double FULL_AFTER_SWEEP = 0.9;
+
+  /**
+   * A table that overflows is reported early. With fewer records an epoch than this that takes
+   * little of the uplink, so such a switch is charged counters in proportion.
+   */
+  private static final double SPILL_FREELY_RECORDS = 200_000;
 
   private static final double COUNT_BYTES = 1.3;
 
-  private SumCost() {}
+  private final SumAllowance allowance;
+  private final Matching matching;
+  private final double growth;
+  private final double wholeGrowth;
+  private final double total;
+  private final double price;
+  private final double gate;
+  private final double localPart;
+  private final Lending lending;
 
-  static void add(
-      Load load,
-      SumAllowance allowance,
-      Matching matching,
-      double growth,
-      double wholeGrowth,
-      int enrolled) {
-    double total = matching.total * growth;
+  /**
+   * @param growth how many times the surveyed matching traffic to assume
+   * @param wholeGrowth the same for all other traffic
+   */
+  SumCost(SumAllowance allowance, Matching matching, double growth, double wholeGrowth) {
+    this.allowance = allowance;
+    this.matching = matching;
+    this.growth = growth;
+    this.wholeGrowth = wholeGrowth;
+    total = matching.total * growth;
     // A larger share of the total is cheaper, so the rest of the traffic is not taken to follow.
     double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
-    double price = allowance.variancePrice(allowance.thresholdAtLeast(total, wholeTotal));
-    Survey survey = matching.survey;
-    Lending lending = allowance.takesLoans() ? survey.lending(wholeGrowth) : Lending.NONE;
+    double threshold = allowance.thresholdAtLeast(total, wholeTotal);
+    price = allowance.variancePrice(threshold);
+    gate = allowance.gate(threshold);
+    double doubt = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
+    localPart = LOCAL_PART * (1 - DOUBT_PART * doubt);
+    lending = allowance.takesLoans() ? matching.survey.lending(wholeGrowth) : Lending.NONE;
+  }
+
+  void addTo(Load load, int enrolled) {
     for (int at : load.costed) {
-      double mass = matching.mass[at] * growth;
-      if (mass <= 0) {
-        continue;
+      if (matching.mass[at] > 0) {
+        addAt(at, load, enrolled);
       }
-      double records = matching.draws[at] * growth;
-      double whole = Math.max(mass, matching.whole[at] * wholeGrowth);
-      boolean lends = survey.records[at] * wholeGrowth < Lending.LIGHT_RECORDS;
-      double credit = allowance.credit(mass, whole, total, enrolled) * (lends ? lending.lenderKeeps() : lending.borrowerGets());
-      double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
-      double depth = SumAllowance.slackFor(.95 * credit);
-      double floor = SumAllowance.floorFor(.95 * credit, price);
-      double quantum = SumAllowance.randomQuantum(credit, price);
-      if (at == dbgAt) { dbg = new double[] {present, Math.min(present, matching.keys.keysIn(mass / depth)), Math.min(present, matching.keys.keysAbove(depth/mass)), Math.min(present, matching.keys.keysIn(mass / floor)), Math.min(present, matching.keys.keysIn(mass / quantum)), matching.rows, records, mass/depth, floor/depth, matching.keyBytes, mass}; }
     }
+  }
+
+  private void addAt(int at, Load load, int enrolled) {
+    double mass = matching.mass[at] * growth;
+    double records = matching.draws[at] * growth;
+    double switchRecords = matching.survey.records[at] * wholeGrowth;
+    boolean light = switchRecords < Lending.LIGHT_RECORDS;
+    double whole = Math.max(mass, matching.whole[at] * wholeGrowth);
+    double credit = allowance.credit(mass, whole, total, enrolled);
+    credit *= light ? lending.lenderKeeps() : lending.borrowerGets();
+    double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
+    double depth = SumAllowance.slackFor(SumAllowance.SWEEP_PART * credit);
+    double floor = SumAllowance.floorFor(SumAllowance.SWEEP_PART * credit, price);
+
+    double entries;
+    double cells = 0;
+    if (floor > SumAllowance.SAMPLE_FROM_DEPTHS * depth) {
+      entries = Math.min(present, keysAt(mass, floor));
+    } else {
+      double heavy = Math.min(present, matching.keys.keysAbove(depth / mass));
+      double others = Math.min(present, keysAt(mass, depth));
+      entries = Math.min(present, HEAVY_PART * heavy + STUCK_PART * others);
+      double usual = Math.max(gate, mass / records);
+      int bits = Math.min(16, Math.max(4, Math.getExponent(depth / usual)) + FINE_BITS);
+      cells = CELLS_EACH * others * bits / Long.SIZE;
+    }
+    double spilling = Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
+    load.counters[at] = Math.min(present, (entries + cells) / FULL_AFTER_SWEEP) * spilling;
+
+    // A light switch has most of its credit left for one coarse rounding at the close.
+    double quantum = SumAllowance.randomQuantum(credit, price);
+    double rounded = Math.min(present, keysAt(mass, quantum));
+    double reports = quantum > 1.5 * depth ? rounded + spilling * (entries - rounded) : entries;
+    double summaries = Math.min(1, records);
+    load.closingBytes[at] =
+        reports * (matching.keyBytes + COUNT_BYTES) + CostModel.SUMMARY_BYTES * summaries;
+    load.uplinkBytes[at] = load.closingBytes[at];
+    load.mergeReports += reports + summaries;
+  }
+
+  /** The keys that are left by sampling the mass with this step. */
+  private double keysAt(double mass, double step) {
+    return localPart * matching.keys.keysIn(mass / step);
   }
 }
