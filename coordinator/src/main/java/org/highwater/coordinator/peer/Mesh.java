@@ -28,6 +28,9 @@ public final class Mesh implements Connection.Listener {
   /** Longer gaps between ticks mean that this node stood still. */
   private static final int STALL_MS = 400;
 
+  /** How long frames for a peer wait for company. */
+  private static final int GATHER_MS = 8;
+
   private static final int CONGESTION_LASTS_MS = 3_000;
   private static final int LONG_STALL_MS = 1_200;
 
@@ -56,6 +59,7 @@ public final class Mesh implements Connection.Listener {
   private Member self;
   private boolean placementStale;
   private long tickedMs;
+  private long flushedMs;
   private long congestedMs = Long.MIN_VALUE / 2;
 
   /**
@@ -85,6 +89,7 @@ public final class Mesh implements Connection.Listener {
             .description("Times that this process was held up, as by a pause or a busy machine")
             .register(metrics);
     tickedMs = clock.monotonicMs();
+    flushedMs = tickedMs;
     majority = new Majority(clock);
   }
 
@@ -140,6 +145,10 @@ public final class Mesh implements Connection.Listener {
       forwarder.place(catalog.members(), firstOpenEpoch, Epochs.at(clusterTimeMs()));
     }
     forwarder.sendRepeats();
+    if (now - flushedMs >= GATHER_MS) {
+      flushedMs = now;
+      peers.values().forEach(Peer::flush);
+    }
     majority.count(self, peers.values(), now);
   }
 

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.peer;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.highwater.coordinator.catalog.Member;
@@ -50,6 +51,7 @@ final class Peer implements Connection.Listener {
   Connection inbound;
 
   private final Deque<Repeat> repeats = new ArrayDeque<>();
+  private final List<byte[]> gathered = new ArrayList<>();
   private final Clock clock;
   private Connection outbound;
   private boolean open;
@@ -81,6 +83,7 @@ final class Peer implements Connection.Listener {
     }
     outbound = null;
     open = false;
+    gathered.clear();
     sentBytes = 0;
     acknowledgedBytes = 0;
     heardUsMs = Long.MIN_VALUE / 2;
@@ -142,6 +145,7 @@ final class Peer implements Connection.Listener {
 
   void sendControl(byte[] message) {
     if (open) {
+      flush();
       outbound.send(message);
     }
   }
@@ -153,8 +157,14 @@ final class Peer implements Connection.Listener {
     }
     byte[] message = frame.forward(forShards, number, scratch);
     sentBytes += message.length;
-    outbound.send(message);
+    gathered.add(message);
     return message.length;
+  }
+
+  /** Frames leave together, as a packet for each would cost more than its bytes do. */
+  void flush() {
+    gathered.forEach(message -> outbound.send(message));
+    gathered.clear();
   }
 
   void repeatLater(Frame frame, long forShards) {
