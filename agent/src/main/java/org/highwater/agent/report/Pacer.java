@@ -29,6 +29,8 @@ public final class Pacer {
   private long slice = Long.MIN_VALUE / 2;
   private int inWindow;
   private int lastTaken;
+  private int withheld;
+  private long withheldUntilMs;
 
   /** What a message costs with its length, TLS, TCP and IP. */
   static int wireBytes(int messageBytes) {
@@ -41,7 +43,17 @@ public final class Pacer {
   }
 
   boolean takeForReports(int wireBytes, long nowMs) {
-    return take(wireBytes, LIMIT - CONTROL_RESERVE, nowMs);
+    return take(wireBytes, LIMIT - CONTROL_RESERVE - withheld(nowMs), nowMs);
+  }
+
+  /** Keeps room for bytes that are stuck in a socket, and may leave at any time until then. */
+  void withhold(int wireBytes, long nowMs, long untilMs) {
+    withheld = withheld(nowMs) + wireBytes;
+    withheldUntilMs = untilMs + SLICES * SLICE_MS;
+  }
+
+  private int withheld(long nowMs) {
+    return nowMs < withheldUntilMs ? withheld : 0;
   }
 
   /** Dates the bytes last taken by when they were written, as the thread may have been held up. */

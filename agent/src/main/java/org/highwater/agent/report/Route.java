@@ -18,6 +18,7 @@ final class Route {
 
   private static final int FIRST_WORD_MS = 35_000;
   private static final int SHUN_MS = 2_000;
+  private static final int FEW_BYTES = 30_000;
 
   final String address;
   Connection connection;
@@ -71,12 +72,18 @@ final class Route {
     return serving && !unconfirmed;
   }
 
-  /** Bytes that are stuck in a silent home's socket must not leave later, on top of the resends. */
-  void abandon(boolean framesInFlight, long nowMs) {
-    if (framesInFlight && !isUsable(true, nowMs)) {
+  /**
+   * Bytes that are stuck in a silent home's socket must not leave later, on top of the resends. A
+   * few are made room for, which saves the fleet a handshake each whenever a coordinator stumbles.
+   */
+  void abandon(int bytesInFlight, Pacer pacer, long nowMs) {
+    int stuckBytes = isUsable(true, nowMs) ? 0 : bytesInFlight;
+    if (stuckBytes > FEW_BYTES) {
       hangUp();
       // Or the next dial would pass for a standby, and no other would be sought.
       failures++;
+    } else if (stuckBytes > 0) {
+      pacer.withhold(stuckBytes, nowMs, nowMs + GIVE_UP_MS);
     }
     shunnedUntilMs = nowMs + SHUN_MS;
   }

@@ -20,7 +20,8 @@ final class Sender {
   /** It rests on after the close until the seal is made, but no longer than this. */
   private static final int WAIT_FOR_SEAL_MS = 700;
 
-  private record InFlight(SendBuffer.Held held, int index, long number, long sentMs) {}
+  private record InFlight(
+      SendBuffer.Held held, int index, int wireBytes, long number, long sentMs) {}
 
   private final Clock clock;
   private final Pacer pacer;
@@ -65,6 +66,10 @@ final class Sender {
     return !inFlight.isEmpty();
   }
 
+  int bytesInFlight() {
+    return inFlight.stream().mapToInt(InFlight::wireBytes).sum();
+  }
+
   /** How long the oldest frame in flight has waited; 0 if there is none. */
   long unacknowledgedForMs(long now) {
     return inFlight.isEmpty() ? 0 : now - inFlight.peek().sentMs();
@@ -87,14 +92,15 @@ final class Sender {
     for (SendBuffer.Held held;
         (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
       byte[] frame = held.frames.get(held.sent);
+      int wireBytes = Pacer.wireBytes(frame.length);
       boolean stuck = unacknowledgedForMs(now) > STUCK_MS;
-      if (stuck || waitingBytes > 0 || !pacer.takeForReports(Pacer.wireBytes(frame.length), now)) {
+      if (stuck || waitingBytes > 0 || !pacer.takeForReports(wireBytes, now)) {
         return true;
       }
       write(home, frame);
-      waitingBytes = home.connection.isBackedUp() ? Pacer.wireBytes(frame.length) : 0;
+      waitingBytes = home.connection.isBackedUp() ? wireBytes : 0;
       lateCredit -= held.epoch < firstTimely ? frame.length : 0;
-      inFlight.add(new InFlight(held, held.sent++, ++home.framesSent, now));
+      inFlight.add(new InFlight(held, held.sent++, wireBytes, ++home.framesSent, now));
     }
     return false;
   }

@@ -142,7 +142,7 @@ public final class Uplink implements Connection.Listener {
     } else if (best != null && judged && home.shouldYieldTo(best, unacknowledged, now)) {
       events.count("failovers");
       calmAtMs = Math.max(calmAtMs, now) + UNREST_MS;
-      home.abandon(sender.hasInFlight(), now);
+      home.abandon(sender.bytesInFlight(), pacer, now);
       moveTo(best, now);
     } else if (best != null
         && routes.prefers(best, home)

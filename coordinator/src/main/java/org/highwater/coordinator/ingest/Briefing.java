@@ -88,8 +88,8 @@ final class Briefing {
       settlement.describe(session.device, news);
       long majorityForMs = mesh.majorityForMs();
       news.setMajorityForMs(majorityForMs < LONG_MAJORITY_MS ? 1 + (int) majorityForMs : 0);
-      boolean spare = !mesh.isCongested() && !news.getStrained();
-      news.setLateCredit(spare ? lateCredit.grant(session.lateBytes, now) : 0);
+      news.setLateCredit(
+          mesh.isCongested() ? 0 : lateCredit.grant(session.lateBytes, news.getStrained(), now));
       session.lateBytes -= news.getLateCredit();
       if (session.busy || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS || closeIsNear()) {
         session.tunedMs = now;

@@ -8,6 +8,10 @@ import org.highwater.core.plan.Budgets;
  */
 final class LateCredit {
   private static final int BYTES_PER_MS = 8_000;
+
+  /** Not none, or overdue epochs would be published empty, and then revised over and over. */
+  private static final int STRAINED_BYTES_PER_MS = 1_000;
+
   private static final int MOST_SAVED = 400 * BYTES_PER_MS;
 
   /** What an uplink carries between two heartbeats. */
@@ -21,8 +25,9 @@ final class LateCredit {
   }
 
   /** How many of the bytes that a switch has waiting it may send now. */
-  int grant(long waitingBytes, long nowMs) {
-    saved = Math.min(MOST_SAVED, saved + (nowMs - refilledMs) * BYTES_PER_MS);
+  int grant(long waitingBytes, boolean strained, long nowMs) {
+    int rate = strained ? STRAINED_BYTES_PER_MS : BYTES_PER_MS;
+    saved = Math.min(MOST_SAVED, saved + (nowMs - refilledMs) * rate);
     refilledMs = nowMs;
     int wanted = (int) Math.max(0, Math.min(waitingBytes, MOST_AT_ONCE));
     int granted = wanted <= saved ? wanted : 0;

@@ -35,7 +35,13 @@ final class Cutoffs {
   static final int RECONNECT_MS = 2_000;
 
   /** After an outage, switches get this long to send what they kept for the overdue epochs. */
-  static final int BACKLOG_MS = 5_000;
+  private static final int BACKLOG_MS = 5_000;
+
+  /** And this long while it is still coming in, if the answer would lack many of them. */
+  private static final int LONG_BACKLOG_MS = 10_000;
+
+  private static final double POOR_SHARE = 0.25;
+  private static final int STILL_COMING_MS = 2_000;
 
   /** Late switches tend to come together, and each revision merges the whole shard again. */
   private static final int GATHER_LATE_MS = 1_000;
@@ -64,6 +70,13 @@ final class Cutoffs {
         + (long) INCOMPLETE_PER_RANK_MS * Math.min(rank, 2)
         + (lackingShare > NEGLIGIBLE_SHARE ? RESEND_MS : 0)
         + (long) (INCOMPLETE_MOST_EXTRA_MS * Math.sqrt(lackingShare));
+  }
+
+  /** From regaining a majority. */
+  static long whenBacklogMs(double lackingShare, long sinceArrivalMs) {
+    return lackingShare > POOR_SHARE && sinceArrivalMs < STILL_COMING_MS
+        ? LONG_BACKLOG_MS
+        : BACKLOG_MS;
   }
 
   /** From the cutoff, for an epoch that was already overdue by then. */

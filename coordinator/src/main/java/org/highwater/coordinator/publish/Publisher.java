@@ -53,6 +53,7 @@ public final class Publisher {
   private final Rivals rivals = new Rivals();
   private final NavigableMap<Long, EpochWork> epochs = new TreeMap<>();
   private long slowTickMs;
+  private long lateArrivalMs = Long.MIN_VALUE / 2;
 
   private static final class EpochWork {
     /** Largest first, so that the longest merge starts first. */
@@ -125,6 +126,7 @@ public final class Publisher {
       if (store.of(epoch).bytes() > work.heldBytes) {
         work.heldBytes = store.of(epoch).bytes();
         settlement.noteArrival(epoch, current);
+        lateArrivalMs = epoch < current - 1 ? slowTickMs : lateArrivalMs;
       }
       shards.addAll(work.shards);
     }
@@ -250,7 +252,7 @@ public final class Publisher {
     if (sinceClose < Epochs.DEADLINE_MS) {
       return "cutoff";
     }
-    if (mesh.steadyForMs() < Cutoffs.BACKLOG_MS) {
+    if (mesh.steadyForMs() < Cutoffs.whenBacklogMs(share, now - lateArrivalMs)) {
       return null;
     }
     work.overdueSinceMs = Math.min(work.overdueSinceMs, now);
