@@ -46,6 +46,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** A switch that opens an epoch this late will read much of it before any tuning comes. */
   private static final int BEHIND_MS = 1_000;
 
+  private static final int RECORDS_A_REST = 3_000;
+  private static final int LONGEST_REST_MS = 900;
+
   private static final int WAIT_FOR_PLAN_MS = 1_500;
   private static final int BUSY_RECORDS = 40_000;
 
@@ -79,6 +82,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private long epoch;
   private boolean open;
   private long observedMs;
+  private long restUntilMs;
   private long waitingSinceMs = Long.MAX_VALUE;
   private long recordsLastEpoch;
 
@@ -140,6 +144,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       }
       tuning = null;
     }
+    if (now < restUntilMs && restUntilMs - now <= LONGEST_REST_MS) {
+      return Math.min(SLOWEST_POLL_MS, restUntilMs - now);
+    }
     boolean caughtUp = feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the gates.
@@ -152,6 +159,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return Math.max(0, opensAtMs() - now);
     }
     census.measuredUntil(feed.readUntilMs(), meter::census);
+    restUntilMs = restAfter(now);
     return pauseUntilNextRead(closeMs - now);
   }
 
@@ -220,6 +228,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     backlog.open(plan);
     open = true;
+    restUntilMs = 0;
     timetable.open(recordsLastEpoch);
     return true;
   }
@@ -249,6 +258,22 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (timetable.isFlushDue(elapsed)) {
       meter.flush();
     }
+  }
+
+  /**
+   * Until when a light switch leaves its source alone. A few hundred records do not repay bringing
+   * its tables into the cache, where many switches share a core.
+   */
+  private long restAfter(long now) {
+    long restMs = RECORDS_A_REST * (elapsedMs() + 1L) / Math.max(1, meter.records());
+    if (restMs <= SLOWEST_POLL_MS
+        || isBusy()
+        || recordsLastEpoch == 0
+        || feed.isWaitingForLive(now)) {
+      return 0;
+    }
+    long dueMs = Epochs.startMs(epoch) + timetable.nextDueWhenLightMs() + jitterMs;
+    return Math.min(now + Math.min(restMs, LONGEST_REST_MS), dueMs);
   }
 
   /** Reads in large steps, which is cheaper, but leaves little for after the close. */
@@ -289,7 +314,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         .setPlanVersion(plan.version())
         .setPlanBaseVersion(plan.baseVersion())
         .setUnixMs(now)
-        .setBehindMs(Math.max(0, now - feed.readUntilMs()));
+        .setBehindMs(Math.max(0, now - Math.max(feed.readUntilMs(), restUntilMs)));
   }
 
   @Override

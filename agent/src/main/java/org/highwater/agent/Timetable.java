@@ -38,6 +38,17 @@ final class Timetable {
     return flushed > before;
   }
 
+  /** When a light switch has something to do next; after its last flush, at once. */
+  int nextDueWhenLightMs() {
+    if (flushed == FLUSH_MS.length) {
+      return 0;
+    }
+    int flushMs = FLUSH_MS[flushed];
+    return progressSent < PROGRESS_MS.length
+        ? Math.min(flushMs, PROGRESS_MS[progressSent])
+        : flushMs;
+  }
+
   private static int countDue(int[] times, int elapsedMs) {
     int due = 0;
     while (due < times.length && times[due] <= elapsedMs) {

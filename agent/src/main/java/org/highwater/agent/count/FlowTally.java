@@ -27,8 +27,6 @@ final class FlowTally {
 
   private static final long NO_FLAGS = ~(0xffffL << Header.FLAGS_SHIFT);
 
-  private static final long[] NO_FLOOR = {0};
-
   private final SplittableRandom random;
   private final SumTable v4;
   private final SumTable v6;
@@ -87,7 +85,7 @@ final class FlowTally {
       v6Rows[v6Count] = (byte) row;
       v6Count += Header.family(batch.header[row]);
     }
-    v4.apply(to - from - v6Count, flows, NO_FLOOR);
+    v4.apply(to - from - v6Count, flows, null);
     for (int i = 0; i < v6Count; i++) {
       int row = v6Rows[i] & 0xff;
       v6.stageV6(
@@ -99,7 +97,7 @@ final class FlowTally {
           batch.dstLow[row],
           value(batch, row));
     }
-    v6.apply(v6Count, flows, NO_FLOOR);
+    v6.apply(v6Count, flows, null);
   }
 
   private static long tag(RecordBatch batch, int row) {

@@ -205,7 +205,7 @@ final class Outlook {
   private double thresholdAtLeast(int slot, SumAllowance allowance) {
     SumSlot sum = program.sums[slot];
     return allowance.thresholdAtLeast(
-        Math.max(own.matched(sum), value(atLeastCodes[slot])),
+        allowance.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
         Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
   }
 

@@ -32,7 +32,7 @@ final class PairFilters {
   private static final int COUNTERS_A_SUM = 500;
 
   private final CounterBudget budget;
-  private final PairFilter compact = new BloomPairFilter();
+  private final BloomPairFilter compact = new BloomPairFilter();
   private final PairFilter exact = new ExactPairFilter();
   private long pairsLastEpoch;
   private double part = USUAL_PART;
@@ -44,6 +44,11 @@ final class PairFilters {
 
   PairFilter of(PairSampling sampling) {
     return sampling == PairSampling.COMPACT ? compact : exact;
+  }
+
+  /** Brings what these pairs need into the cache. Exact ones are too few to matter. */
+  void fetch(long[] hashes, int count) {
+    compact.fetch(hashes, count);
   }
 
   /** Takes last epoch's traffic, by which the next epoch's filters are sized. */

@@ -30,6 +30,10 @@ final class PairSampler implements PairPacker.Slots {
 
   private static final double LEAST_PART = 0.1;
 
+  /** So many pairs' cache misses are taken together. */
+  private static final int FETCHED = 64;
+
+  private final long[] salted = new long[FETCHED];
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
   private final Probation probation = new Probation();
@@ -135,20 +139,26 @@ final class PairSampler implements PairPacker.Slots {
 
   /** Takes the pairs that were picked by the plan's cuts, and are below the present ones too. */
   void take(RecordBatch batch, Selection selection) {
-    for (int i = 0; i < selection.pairCount; i++) {
-      int slot = selection.pairs[i] >>> 8;
-      long hash = selection.hashes[i];
-      if (!isCoarsened(slot) || hash >>> 2 < slots[slot].cut(levels[slot])) {
-        sampled(slot, hash, batch, selection.pairs[i] & 0xff);
+    for (int from = 0; from < selection.pairCount; from += FETCHED) {
+      int count = Math.min(FETCHED, selection.pairCount - from);
+      for (int i = 0; i < count; i++) {
+        int slot = selection.pairs[from + i] >>> 8;
+        salted[i] = Hashing.mix(selection.hashes[from + i] ^ salt, slotSalt + slot);
+      }
+      filters.fetch(salted, count);
+      for (int i = 0; i < count; i++) {
+        int slot = selection.pairs[from + i] >>> 8;
+        long hash = selection.hashes[from + i];
+        boolean belowCut = !isCoarsened(slot) || hash >>> 2 < slots[slot].cut(levels[slot]);
+        if (belowCut && filters.of(slots[slot].sampling()).add(salted[i])) {
+          keep(slot, hash, batch, selection.pairs[from + i] & 0xff);
+        }
       }
     }
   }
 
-  private void sampled(int slot, long hash, RecordBatch batch, int row) {
+  private void keep(int slot, long hash, RecordBatch batch, int row) {
     PairSlot pairs = slots[slot];
-    if (!filters.of(pairs.sampling()).add(Hashing.mix(hash ^ salt, slotSalt + slot))) {
-      return;
-    }
     PairSampling sampling = pairs.sampling();
     waiting.add(slot, pairs.key(), batch, row, sampling, sampling.coupon(hash));
     if (waiting.isFull()) {

@@ -8,7 +8,7 @@ import org.highwater.core.flow.Hashing;
 /**
  * Where sweeps pour one measurement's light keys: cells of a few bits with no keys, about eight to
  * a counter. It is Estan and Varghese's multistage filter with conservative update, but behind the
- * table instead of before it, so that a record never touches it.
+ * table instead of before it, so that only a key without an entry touches it.
  *
  * <p>Each key has two cells, and all that it has lost is at most the lower of them. Nothing is
  * poured that would lift that above the <em>depth</em>, which is thus the slack. Misra and Gries

@@ -12,7 +12,7 @@ import org.highwater.core.bound.SumAllowance;
  * Sieve}, for slack. One with little samples them, for variance: a count below the <em>floor</em>
  * is lifted to it or dropped, at random and without bias, and is then held like any other.
  */
-final class Sifter {
+final class Sifter implements SumTable.Door {
   /** Credit is not wasted on a measurement that holds this few counters. */
   private static final int FEW_ENTRIES = 8;
 
@@ -92,15 +92,17 @@ final class Sifter {
   }
 
   /**
-   * Pours new entries into the sieve as it is, which takes no credit. Most light keys are new, so
-   * this frees nearly as much as a whole sift, from a fraction of the table.
+   * Does to a new key at once what a sweep would do to it later, so that light keys never take an
+   * entry. That takes no more credit: the floor and the sieve stay as the last sweep left them.
    */
-  void pourYoung(int[] held) {
-    if (sieveCounters > 0) {
-      Arrays.setAll(lightUpTo, slot -> sieves[slot] == null ? 0 : sieves[slot].depth());
-      v4.keepYoung(entry -> stays(v4, entry), held);
-      v6.keepYoung(entry -> stays(v6, entry), held);
+  @Override
+  public long admit(int slot, long keyHash, long weight) {
+    long floor = credit.floor(slot);
+    if (weight < floor) {
+      return floor & Math.multiplyHigh(random.nextLong() >>> 1, 2 * floor) - weight >> 63;
     }
+    Sieve sieve = sieves[slot];
+    return sieve != null && weight > 0 && sieve.pour(keyHash, weight) ? 0 : weight;
   }
 
   /** Before the close, where slots that sample are better served by one coarse rounding. */

@@ -31,9 +31,10 @@ final class SumCounter {
   private static final int KEPT_FREE = 64;
 
   /**
-   * Pouring new entries will do while it leaves one in so many of the counters that a sweep left.
+   * Between sweeps, entries grow mostly by keys that find their cells full. A sieve that waits for
+   * the whole table to fill that way stays clogged, and takes a tenth more counters.
    */
-  private static final int YOUNG_ROOM = 3;
+  private static final double LEFT_AT_NEXT_SWEEP = 0.4;
 
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int SPILL_PRIOR = 200;
@@ -53,8 +54,8 @@ final class SumCounter {
   private long[] keyMasks;
   private int limit;
   private int lent;
+  private int sweepAtRoom;
   private int mostLent;
-  private int roomAfterSweep;
   private int needed;
   private int sweeps;
 
@@ -94,8 +95,8 @@ final class SumCounter {
     v6.clear();
     limit = budget.entryLimit();
     lent = 0;
+    sweepAtRoom = 0;
     mostLent = 0;
-    roomAfterSweep = 0;
     needed = 0;
     sweeps = 0;
   }
@@ -107,14 +108,14 @@ final class SumCounter {
 
   void count(RecordBatch batch, Selection selection) {
     for (int from = 0; from < selection.sumCount; ) {
-      if (room() <= 0) {
-        makeRoom();
+      if (room() <= sweepAtRoom) {
+        sweep();
       }
       int to = Math.min(selection.sumCount, from + Math.min(SumTable.STAGED, room()));
       int v6Updates = stageV4(batch, selection, from, to);
-      v4.apply(to - from - v6Updates, held, credit.floors());
+      v4.apply(to - from - v6Updates, held, sweeps > 0 ? sifter : null);
       stageV6(batch, selection.criteria.gates, v6Updates);
-      v6.apply(v6Updates, held, credit.floors());
+      v6.apply(v6Updates, held, sweeps > 0 ? sifter : null);
       from = to;
     }
   }
@@ -184,16 +185,6 @@ final class SumCounter {
     return limit - limit / KEPT_FREE - sifter.counters();
   }
 
-  private void makeRoom() {
-    budget.holdEntries(sifter.counters());
-    Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
-    sifter.pourYoung(held);
-    Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
-    if (room() <= roomAfterSweep / YOUNG_ROOM) {
-      sweep();
-    }
-  }
-
   private void sweep() {
     budget.holdEntries(sifter.counters());
     sweeps++;
@@ -221,7 +212,7 @@ final class SumCounter {
     for (int slot = 0; slot < slots.length; slot++) {
       counters.raiseTo(slot, kept[slot]);
     }
-    roomAfterSweep = room();
+    sweepAtRoom = (int) (room() * LEFT_AT_NEXT_SWEEP);
     budget.holdEntries(sifter.counters());
   }
 

@@ -85,11 +85,6 @@ final class SumCredit {
     return floors[slot];
   }
 
-  /** By slot, and not to be changed. */
-  long[] floors() {
-    return floors;
-  }
-
   /** Only the highest floor is paid for, however many sweeps use it and lower ones. */
   void raiseFloor(int slot, double part, double enough) {
     double price = outlook.variancePrice(slot);

@@ -32,8 +32,13 @@ final class SumTable {
   /** The tag of the first entry while there is none. */
   private static final long NO_TAG = -1;
 
+  /** Deals with a key that has no entry. */
+  interface Door {
+    /** What the key's entry starts at, or 0 if it gets none. */
+    long admit(int slot, long keyHash, long weight);
+  }
+
   private final int stride;
-  private final SplittableRandom random;
   private final long seedA;
   private final long seedB;
   private long[] entries;
@@ -43,14 +48,11 @@ final class SumTable {
 
   private int size;
 
-  /** How many entries have been through a sweep. They come first. */
-  private int old;
-
   /** Staged updates, laid out as entries. */
   private final long[] staged;
 
-  /** By update: its home cell of the index, and where the entry in that cell begins. */
-  private final int[] homes = new int[STAGED];
+  /** By update: its key's hash, and where the entry in its home cell begins. */
+  private final long[] hashes = new long[STAGED];
 
   private final int[] found = new int[STAGED];
 
@@ -63,7 +65,6 @@ final class SumTable {
    */
   SumTable(int addressWords, SplittableRandom random) {
     stride = addressWords + 2;
-    this.random = random;
     seedA = random.nextLong();
     seedB = random.nextLong();
     entries = new long[FIRST_CAPACITY * stride];
@@ -96,17 +97,17 @@ final class SumTable {
   /**
    * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
    *
-   * @param floors by slot. A new key that is lighter is sampled at once, as a sweep would later
+   * @param door null to let every new key in
    */
-  void apply(int count, int[] held, long[] floors) {
+  void apply(int count, int[] held, Door door) {
     makeRoom(size + count + 1);
     for (int update = 0; update < count; update++) {
-      homes[update] = home(staged, update * stride);
+      hashes[update] = hash(staged, update * stride);
     }
     fetch(count);
     int missed = stride == 3 ? addV4(count) : addV6(count);
     for (int i = 0; i < missed; i++) {
-      insert(found[i], held, floors);
+      insert(found[i], held, door);
     }
   }
 
@@ -116,17 +117,21 @@ final class SumTable {
     }
     if (needed * SPARSENESS > index.length && index.length < MOST_CELLS) {
       index = new char[2 * index.length];
-      reindex(0);
+      reindex();
     }
   }
 
-  private int home(long[] words, int at) {
+  private long hash(long[] words, int at) {
     long hash = Hashing.fold(words[at] ^ seedA, words[at + 1] ^ seedB);
     if (stride != 3) {
       hash += Hashing.fold(words[at + 2] ^ seedB, words[at + 3] ^ seedA);
       hash = Hashing.fold(hash ^ seedA, words[at + 4] ^ seedB);
     }
-    return Hashing.index(hash, index.length);
+    return hash;
+  }
+
+  private static int home(long hash, char[] cells) {
+    return (int) (hash >>> 32) & cells.length - 1;
   }
 
   /**
@@ -136,13 +141,13 @@ final class SumTable {
   private void fetch(int count) {
     char[] cells = index;
     for (int update = 0; update < count; update++) {
-      int entry = cells[homes[update] & cells.length - 1] - 1;
+      int entry = cells[home(hashes[update], cells)] - 1;
       found[update] = (entry & ~(entry >> 31)) * stride;
     }
     long[] all = entries;
     long sum = 0;
     for (int update = 0; update < count; update++) {
-      sum += all[found[update] + 1];
+      sum += all[found[update]] + all[found[update] + stride - 1];
     }
     touched = sum;
   }
@@ -189,11 +194,11 @@ final class SumTable {
   }
 
   /** Most often the home cell is empty. */
-  private void insert(int update, int[] held, long[] floors) {
+  private void insert(int update, int[] held, Door door) {
     long[] all = entries;
     char[] cells = index;
     int from = update * stride;
-    int cell = homes[update] & cells.length - 1;
+    int cell = home(hashes[update], cells);
     for (; cells[cell] != 0; cell = cell + 1 & cells.length - 1) {
       int at = (cells[cell] - 1) * stride;
       if (difference(at, from) == 0) {
@@ -202,12 +207,11 @@ final class SumTable {
       }
     }
     int slot = (int) (staged[from] >>> SLOT_SHIFT);
-    if (staged[from + stride - 1] < floors[slot]) {
-      if (Math.multiplyHigh(random.nextLong() >>> 1, 2 * floors[slot])
-          >= staged[from + stride - 1]) {
+    if (door != null) {
+      staged[from + stride - 1] = door.admit(slot, hashes[update], staged[from + stride - 1]);
+      if (staged[from + stride - 1] == 0) {
         return;
       }
-      staged[from + stride - 1] = floors[slot];
     }
     int at = size * stride;
     all[at] = staged[from];
@@ -255,13 +259,7 @@ final class SumTable {
 
   /** The same for a key throughout the epoch. */
   long keyHash(int entry) {
-    int at = entry * stride;
-    long hash = Hashing.mix(entries[at] ^ seedA, entries[at + 1] ^ seedB);
-    if (stride != 3) {
-      hash += Hashing.fold(entries[at + 2] ^ seedB, entries[at + 3] ^ seedA);
-      hash = Hashing.mix(hash ^ seedA, entries[at + 4] ^ seedB);
-    }
-    return hash;
+    return hash(entries, entry * stride);
   }
 
   /**
@@ -289,28 +287,8 @@ final class SumTable {
 
   /** Forgets the other entries, and takes them off {@code held}. */
   void keep(IntPredicate wanted, int[] held) {
-    Arrays.fill(index, (char) 0);
-    keepFrom(0, wanted, held);
-  }
-
-  /**
-   * The same among the entries made since the last call of either. No older key's probes lead past
-   * their cells, so the rest of the index stays as it is.
-   */
-  void keepYoung(IntPredicate wanted, int[] held) {
-    for (int entry = old; entry < size; entry++) {
-      int cell = home(entries, entry * stride);
-      while (index[cell] != entry + 1) {
-        cell = cell + 1 & index.length - 1;
-      }
-      index[cell] = 0;
-    }
-    keepFrom(old, wanted, held);
-  }
-
-  private void keepFrom(int first, IntPredicate wanted, int[] held) {
-    int kept = first;
-    for (int entry = first; entry < size; entry++) {
+    int kept = 0;
+    for (int entry = 0; entry < size; entry++) {
       if (wanted.test(entry)) {
         for (int word = 0; word < stride; word++) {
           entries[kept * stride + word] = entries[entry * stride + word];
@@ -322,20 +300,19 @@ final class SumTable {
     }
     size = kept;
     entries[kept * stride] = NO_TAG;
-    old = kept;
-    reindex(first);
+    Arrays.fill(index, (char) 0);
+    reindex();
   }
 
   void clear() {
     size = 0;
-    old = 0;
     entries[0] = NO_TAG;
     Arrays.fill(index, (char) 0);
   }
 
-  private void reindex(int first) {
-    for (int entry = first; entry < size; entry++) {
-      int cell = home(entries, entry * stride);
+  private void reindex() {
+    for (int entry = 0; entry < size; entry++) {
+      int cell = home(keyHash(entry), index);
       while (index[cell] != 0) {
         cell = cell + 1 & index.length - 1;
       }

@@ -2,6 +2,7 @@ package org.highwater.agent.classify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -57,11 +58,11 @@ class ClassifierTest {
         mask & random.nextInt(512));
   }
 
-  private static boolean matches(Filter filter, RecordBatch batch) {
-    long header = batch.header[0];
+  private static boolean matches(Filter filter, RecordBatch batch, int row) {
+    long header = batch.header[row];
     boolean v6 = Header.isV6(header);
-    return any(filter.srcIp(), prefix -> prefix.contains(v6, batch.srcHigh[0], batch.srcLow[0]))
-        && any(filter.dstIp(), prefix -> prefix.contains(v6, batch.dstHigh[0], batch.dstLow[0]))
+    return any(filter.srcIp(), prefix -> prefix.contains(v6, batch.srcHigh[row], batch.srcLow[row]))
+        && any(filter.dstIp(), prefix -> prefix.contains(v6, batch.dstHigh[row], batch.dstLow[row]))
         && any(filter.srcPort(), range -> range.contains(Header.srcPort(header)))
         && any(filter.dstPort(), range -> range.contains(Header.dstPort(header)))
         && any(filter.proto(), range -> range.contains(Header.proto(header)))
@@ -72,13 +73,66 @@ class ClassifierTest {
     return values.isEmpty() || values.stream().anyMatch(test);
   }
 
+  /** Many close prefixes put a table before the search, and several intervals in one bucket. */
+  @Test
+  void findsCrowdedPrefixesInWholeBatches() {
+    for (int spread : new int[] {3, 12, 30}) {
+      boolean v6 = spread != 12;
+      Supplier<long[]> address =
+          () -> {
+            long near = 0x2a00_0000L + random.nextLong(1L << spread);
+            return v6 ? new long[] {near << 64 - 30 - spread / 2, word()} : new long[] {0, near};
+          };
+      List<Filter> filters = new ArrayList<>();
+      for (int i = 0; i < 300; i++) {
+        long[] at = address.get();
+        Prefix prefix =
+            new Prefix(v6, at[0], at[1], v6 ? random.nextInt(20, 129) : random.nextInt(22, 33));
+        filters.add(new Filter(List.of(), List.of(prefix), List.of(), List.of(), List.of(), 0, 0));
+      }
+      RecordBatch batch = new RecordBatch();
+      while (!batch.isFull()) {
+        Prefix own = filters.get(batch.size).dstIp().get(0);
+        long[] at = random.nextBoolean() ? address.get() : new long[] {own.high(), own.low()};
+        batch.add(0, 0, 0, at[0], at[1], Header.of(v6, 0, 0, 0, 0), 1, 1);
+      }
+
+      List<BitSet> found = classify(new Classifier(filters), batch);
+      for (int row = 0; row < batch.size; row++) {
+        assertThat(found.get(row)).isEqualTo(matching(filters, batch, row));
+      }
+    }
+  }
+
+  private static List<BitSet> classify(Classifier classifier, RecordBatch batch) {
+    List<BitSet> found = Stream.generate(BitSet::new).limit(batch.size).toList();
+    classifier.classify(
+        batch,
+        0,
+        batch.size,
+        new Classifier.Scratch(),
+        (hits, count) ->
+            IntStream.of(hits)
+                .limit(count)
+                .forEach(
+                    hit -> classifier.filtersOf(hit >>> 8).forEach(found.get(hit & 0xff)::flip)));
+    return found;
+  }
+
+  private static BitSet matching(List<Filter> filters, RecordBatch batch, int row) {
+    BitSet all = new BitSet();
+    IntStream.range(0, filters.size())
+        .filter(i -> matches(filters.get(i), batch, row))
+        .forEach(all::set);
+    return all;
+  }
+
   @Test
   void agreesWithTryingEachFilter() {
     for (int count : new int[] {0, 1, 64, 65, 400, 4_200}) {
       List<Filter> filters = Stream.generate(this::filter).limit(count).toList();
       Classifier classifier = new Classifier(filters);
       assertThat(classifier.classes()).isLessThanOrEqualTo(192 + count * 5 / 4);
-      Classifier.Scratch scratch = new Classifier.Scratch();
       for (int trial = 0; trial < 2_000; trial++) {
         boolean v6 = random.nextBoolean();
         long high = v6 ? -1 : 0;
@@ -88,21 +142,7 @@ class ClassifierTest {
         RecordBatch batch = new RecordBatch();
         batch.add(0, word() & high, word() & low, word() & high, word() & low, header, 1, 1);
 
-        BitSet found = new BitSet();
-        classifier.classify(
-            batch,
-            0,
-            1,
-            scratch,
-            (hits, size) ->
-                IntStream.of(hits)
-                    .limit(size)
-                    .flatMap(hit -> classifier.filtersOf(hit >>> 8))
-                    .forEach(found::flip));
-        int[] actual = found.stream().toArray();
-        assertThat(actual)
-            .isEqualTo(
-                IntStream.range(0, count).filter(i -> matches(filters.get(i), batch)).toArray());
+        assertThat(classify(classifier, batch).get(0)).isEqualTo(matching(filters, batch, 0));
       }
     }
   }

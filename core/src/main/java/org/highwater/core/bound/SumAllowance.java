@@ -42,7 +42,6 @@ public class SumAllowance {
   private final double envelope;
   private final double logUnion;
   private final double tailPart;
-  private final double gatePart;
   private final double creditPart;
 
   public SumAllowance(Query query, Envelope envelope) {
@@ -59,10 +58,9 @@ public class SumAllowance {
             Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta()));
     boolean thin = envelope.total() > THIN_SPREAD * envelope.busiestSwitch();
     tailPart = thin ? 2 * SumBound.TAIL_PART : SumBound.TAIL_PART;
-    gatePart = thin ? GATE_PART / 2 : GATE_PART;
     // The grid gives the central tilt's neighbour a quarter of its share of delta.
     double tail = thin ? tailPart * (1 + Math.log(4) / logUnion) : tailPart;
-    creditPart = 1 - SPARE_PART - gatePart - tail;
+    creditPart = 1 - SPARE_PART - GATE_PART - tail;
   }
 
   /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
@@ -72,6 +70,11 @@ public class SumAllowance {
       case MATCHED -> threshold.value() * matched;
       case TOTAL -> threshold.value() * whole;
     };
+  }
+
+  /** Whether {@link #thresholdAtLeast} looks at the matching traffic. */
+  public boolean isShareOfMatched() {
+    return threshold.basis() == Threshold.Basis.MATCHED;
   }
 
   /**
@@ -108,7 +111,7 @@ public class SumAllowance {
 
   /** Records lighter than this may be sampled up to it before they are counted. */
   public double gate(double thresholdAtLeast) {
-    return gatePart * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
+    return GATE_PART * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
   }
 
   /** The quantum that this much credit buys for one random rounding of all keys. */
