@@ -3,6 +3,7 @@ package org.highwater.agent.count;
 import java.util.function.IntConsumer;
 import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.plan.Program;
+import org.highwater.core.bound.Forgetting;
 import org.highwater.core.bound.PairSampling;
 
 /** The duplicate filter of each kind of sampling, and how many counters each gets. */
@@ -17,11 +18,8 @@ final class PairFilters {
 
   private static final double HEADROOM = 2.2;
 
-  /** A pair that a full filter forgets is resent with its next record, and again after that. */
-  private static final int MANY_REPEATS = 15;
-
-  /** The filters' part of the pool when the sums want it all. */
-  private static final double USUAL_PART = 0.42;
+  /** The most of the pool that the filters get when the sums want it all. */
+  private static final double USUAL_PART = 0.3;
 
   private static final double PART_WITH_MANY_REPEATS = 0.5;
 
@@ -35,7 +33,8 @@ final class PairFilters {
   private final BloomPairFilter compact = new BloomPairFilter();
   private final PairFilter exact = new ExactPairFilter();
   private long pairsLastEpoch;
-  private double part = USUAL_PART;
+  private Forgetting forgetting = Forgetting.NONE;
+  private double part;
   private int limit;
 
   PairFilters(CounterBudget budget) {
@@ -54,7 +53,8 @@ final class PairFilters {
   /** Takes last epoch's traffic, by which the next epoch's filters are sized. */
   void expect(long records, long addressPairs) {
     pairsLastEpoch = addressPairs;
-    part = records > MANY_REPEATS * Math.max(1, addressPairs) ? PART_WITH_MANY_REPEATS : USUAL_PART;
+    forgetting = Forgetting.at(records, addressPairs);
+    part = forgetting.filterPart() < 1 ? USUAL_PART : PART_WITH_MANY_REPEATS;
   }
 
   /**
@@ -64,7 +64,9 @@ final class PairFilters {
     int pool = budget.pool();
     int forSums = Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length);
     limit = pool - Math.max(pool / 5, Math.min((int) (pool * (1 - part)), forSums));
-    double forCompact = wanted(PairSampling.COMPACT, program, previousSlot);
+    double whole = wanted(PairSampling.COMPACT, program, previousSlot);
+    double forCompact =
+        Math.max(forgetting.filterPart() * whole, Math.min(whole, pool - sumsNeed * 3 / 2));
     double forExact = wanted(PairSampling.EXACT, program, previousSlot);
     double scale = Math.min(1, (limit - 2 * UNIT) / (forCompact + forExact));
     // A counter remembers seven pairs in the compact filter and one in the exact, which so yields.

@@ -32,6 +32,12 @@ final class Fit {
   /** What is held is mostly heavy keys, which are back at once. */
   private static final double LEAST_BYTES_A_COUNTER = 40;
 
+  /**
+   * Once distinct counts hold half of an uplink, another gets at most this part of what is left.
+   * Their costs differ a hundredfold, so one large one would keep out dozens.
+   */
+  private static final double RATION = 0.1;
+
   /** With no traffic to go by, a share that needs more counters than this is refused. */
   private static final double MOST_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
 
@@ -123,7 +129,7 @@ final class Fit {
         worstRatio = ratio;
         worst =
             new Shortage(
-                budget, added.at(budget, place), free(budget, place), where(budget, place));
+                budget, added.at(budget, place), available(budget, place), where(budget, place));
       }
     }
     return worst == null ? amongOverrunPairs() : described(worst);
@@ -146,7 +152,16 @@ final class Fit {
   private double strain(Budget budget, int place) {
     double needed = added.at(budget, place);
     // Less than one counter, byte or key is rounding, or a shared measurement's nothing.
-    return needed >= 1 ? needed / Math.max(free(budget, place), 0.5) : 0;
+    return needed >= 1 ? needed / Math.max(available(budget, place), 0.5) : 0;
+  }
+
+  /** What this one query may take of the free room. */
+  private double available(Budget budget, int place) {
+    boolean rationed =
+        budget == Budget.UPLINK
+            && query.measure().isDistinct()
+            && standing.pairs.at(budget, place) > limits.of(budget) / 2.0;
+    return free(budget, place) * (rationed ? RATION : 1);
   }
 
   /** Sharing a measurement is free, but no use while a switch has to coarsen that measurement. */

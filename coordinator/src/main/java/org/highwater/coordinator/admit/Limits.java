@@ -49,7 +49,7 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
    * @param addressPairs of the switch in an epoch
    */
   double ofDistinct(Budget budget, double addressPairs) {
-    double uplink = 0.7 + 0.2 * Math.min(1, addressPairs / MANY_PAIRS);
+    double uplink = 0.7 + 0.17 * Math.min(1, addressPairs / MANY_PAIRS);
     return of(budget) * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? 0.55 : 1);
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.admit;
 
+import org.highwater.core.bound.Forgetting;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.frame.PairPacker;
 
@@ -26,9 +27,14 @@ final class PairCost {
     double keyBits = Math.max(LEAST_KEY_BITS, Byte.SIZE * matching.keyBytes - SORTED_BITS);
     double bits = sampling.mantissaBits() + BITS_BESIDE_MANTISSA + keysAPair * keyBits;
     for (int at : load.costed) {
-      double reports = matching.mass[at] * growth * probability;
+      Forgetting forgetting =
+          sampling == PairSampling.COMPACT
+              ? Forgetting.at(matching.survey.records[at], matching.survey.addressPairs[at])
+              : Forgetting.NONE;
+      double pairs = matching.mass[at] * growth * probability;
+      double reports = pairs * forgetting.sends();
       double present = Math.min(1, matching.draws[at] * growth);
-      load.counters[at] = reports / sampling.pairsACounter();
+      load.counters[at] = pairs * forgetting.filterPart() / sampling.pairsACounter();
       load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
       load.uplinkBytes[at] = reports * bits / Byte.SIZE + load.closingBytes[at];
       load.mergeReports += reports + present;
