@@ -24,7 +24,7 @@ A seed names a run of the code as it then was. Every fix changes the runs.
 | --- | --- | --- | --- |
 | 181 | With one link between coordinators cut, healthy switches missed a new query | Their home could not hear the log's leader, and the standby sent plans only if two *versions* lay 3.5 s apart | A standby always sends changes |
 | 181 again | The same, after that fix | A standby that first met a switch with no plan ignored all its later plan versions | It takes them |
-| 35, 80, and 7 more of 400 | `degraded` inside the envelope, after an outage as short as 900 ms | A busy switch took the outage's backlog for too much traffic, and halved its sampling | Only the backlog that a link without failures would have counts (`IdealLink`) |
+| 35, 80, and 7 more of 400 | `degraded` inside the envelope, after an outage as short as 900 ms | A busy switch took the outage's backlog for too much traffic, and halved its sampling | Only the backlog that a link without failures would have counts (now in `Backlog`) |
 | 1318 | One slow coordinator cost healthy switches their place in revision 0 | Every acknowledgement waited for the slow peer, so all switches failed over in circles and resent | After 500 ms a majority will do |
 | 177, 1178 | Late reports were never revised in | They went to the usual mergers, but a stand-in had made the answer, and only it held the rest | Late frames go to every coordinator |
 | 177 | A switch spent its three repeats of an epoch in under a second | The timer was not restarted by a repeat | It is; and there are six |
@@ -58,7 +58,9 @@ whether it left the test as strict.
 With both mended, seeds 1 to 1,000 pass, with 158,357 checks of `LateNotLost` (155,163 with only the first
 mended). Of seeds 5,001 to 8,000 one fails: 6857, as it should.
 
-## A limit that remains
+## A limit that remained
+
+[Since narrowed](storms-and-double-failures.md#4-reports-that-were-scattered-or-came-after-an-outage).
 
 Reports are held in memory, and a switch lets go of an epoch once it is in the answers. If both mergers of
 a shard then lose their copy, or one loses it and the other never had all of it (seed 6857), no revision

@@ -89,7 +89,7 @@ final class Briefing {
       long majorityForMs = mesh.majorityForMs();
       news.setMajorityForMs(majorityForMs < LONG_MAJORITY_MS ? 1 + (int) majorityForMs : 0);
       news.setLateCredit(
-          mesh.isCongested() ? 0 : lateCredit.grant(session.lateBytes, news.getStrained(), now));
+          mesh.isCongested() ? 0 : lateCredit.grant(session.lateBytes, lag.isBehind(now), now));
       session.lateBytes -= news.getLateCredit();
       if (session.busy || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS || closeIsNear()) {
         session.tunedMs = now;

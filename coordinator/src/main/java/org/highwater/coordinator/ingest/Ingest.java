@@ -95,6 +95,10 @@ public final class Ingest implements Connection.Listener {
     lag.set(lagMs, clock.monotonicMs());
   }
 
+  public void setOverloaded(boolean overloaded) {
+    lag.setOverloaded(overloaded);
+  }
+
   /** Sends what is due. */
   public void tick() {
     long now = clock.monotonicMs();

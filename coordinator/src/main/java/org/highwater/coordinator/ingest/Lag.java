@@ -9,7 +9,11 @@ final class Lag {
   private static final int STRAIN_MS = 400;
   private static final int STRAIN_LASTS_MS = 2_000;
 
+  /** In an overload, messages may be held up in the network too, where it cannot be measured. */
+  private static final int UNSEEN_MS = 1_300;
+
   private long lagMs;
+  private boolean overloaded;
   private long strainedUntilMs = Long.MIN_VALUE;
 
   void set(long newLagMs, long nowMs) {
@@ -17,16 +21,25 @@ final class Lag {
     strainedUntilMs = lagMs > STRAIN_MS ? nowMs + STRAIN_LASTS_MS : strainedUntilMs;
   }
 
+  void setOverloaded(boolean clusterOverloaded) {
+    overloaded = clusterOverloaded;
+  }
+
   long ms() {
-    return lagMs;
+    return overloaded ? Math.max(lagMs, UNSEEN_MS) : lagMs;
+  }
+
+  /** Whether this coordinator itself has lately been behind. */
+  boolean isBehind(long nowMs) {
+    return nowMs < strainedUntilMs;
   }
 
   boolean isStrained(long nowMs) {
-    return nowMs < strainedUntilMs;
+    return overloaded || isBehind(nowMs);
   }
 
   /** How long the switch is known to have said nothing. */
   long silenceMs(Session session, long nowMs) {
-    return nowMs - lagMs - session.heardMs;
+    return nowMs - ms() - session.heardMs;
   }
 }

@@ -167,6 +167,11 @@ public final class Mesh implements Connection.Listener {
     }
   }
 
+  /** In an overload, a peer is given longer before it is replaced and everything is repeated. */
+  public void setPatient(boolean patient) {
+    peers.values().forEach(peer -> peer.setPatient(patient));
+  }
+
   public Forwarder forwarder() {
     return forwarder;
   }

@@ -19,6 +19,8 @@ final class Peer implements Connection.Listener {
   private static final int REDIAL_SILENT_MS = 2_500;
   private static final int REDIAL_PAUSE_MS = 200;
 
+  private static final int MORE_PATIENCE = 3;
+
   /** Repeats wait while this much is unacknowledged, so that new frames never queue behind them. */
   private static final int REPEAT_WINDOW_BYTES = 4 << 20;
 
@@ -55,6 +57,7 @@ final class Peer implements Connection.Listener {
   private final Clock clock;
   private Connection outbound;
   private boolean open;
+  private int patience = 1;
   private long dialedMs = Long.MIN_VALUE / 2;
   private long heardMs = Long.MIN_VALUE / 2;
   private long heardUsMs = Long.MIN_VALUE / 2;
@@ -67,7 +70,7 @@ final class Peer implements Connection.Listener {
   }
 
   void keepConnected(Connection.Dialer dialer, long now) {
-    boolean silent = now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * (open ? 1 : 4);
+    boolean silent = now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * (open ? patience : 4);
     if (silent || sentBytes - acknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
       hangUp();
     }
@@ -75,6 +78,11 @@ final class Peer implements Connection.Listener {
       dialedMs = now;
       outbound = dialer.dial(member.peerAddress(), this);
     }
+  }
+
+  /** One that is already given up is not revived by this. */
+  void setPatient(boolean patient) {
+    patience = patient && reachable ? MORE_PATIENCE : 1;
   }
 
   void hangUp() {
@@ -95,12 +103,12 @@ final class Peer implements Connection.Listener {
   }
 
   boolean isHeard(long now) {
-    return now - heardMs < SILENCE_MS;
+    return now - heardMs < patience * SILENCE_MS;
   }
 
   /** Whether messages get through in both directions. */
   boolean answers(long now) {
-    return open && isHeard(now) && now - heardUsMs < 2 * SILENCE_MS;
+    return open && isHeard(now) && now - heardUsMs < 2 * patience * SILENCE_MS;
   }
 
   /** This node stood still, so the silence was its own. */
@@ -135,7 +143,7 @@ final class Peer implements Connection.Listener {
       acknowledged = Math.max(acknowledged, heartbeat.getAcknowledged());
       acknowledgedBytes = Math.min(sentBytes, heartbeat.getReceivedBytes());
     } else {
-      heardUsMs = Math.min(heardUsMs, now - 2 * SILENCE_MS);
+      heardUsMs = Math.min(heardUsMs, now - 2 * patience * SILENCE_MS);
     }
   }
 

@@ -26,7 +26,7 @@ final class Cutoffs {
   /** By now a node proposes what it has, even if a peer has more. */
   static final int LAST_MS = 2_600;
 
-  static final int LAST_OVERDUE_MS = 4_000;
+  static final int LAST_OVERDUE_MS = 6_000;
 
   /** Past the deadline a good answer matters more than a quick one, and merges may be queued. */
   private static final int OVERDUE_PER_RANK_MS = 1_200;

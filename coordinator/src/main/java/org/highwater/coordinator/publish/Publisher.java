@@ -260,21 +260,27 @@ public final class Publisher {
   }
 
   /**
-   * Busy workers do not repeat what a peer is doing, or an overload would double its own work. And
-   * a peer that holds more switches gets to go first, for as long as the deadline allows.
+   * A peer that holds more switches goes first, for as long as the deadline allows. And one that is
+   * merging is only overtaken by a node that is doing better, or an overload would double its work.
    */
   private boolean leavesToRival(ShardWork work, EpochReports held, String occasion, long now) {
     int own = held.complete(work.shard).cardinality();
-    if (mergers.load() >= 1 && mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
-      return true;
-    }
+    long sinceClose = mesh.clusterTimeMs() - Epochs.closeMs(work.epoch);
+    boolean overdue = sinceClose >= Epochs.DEADLINE_MS;
+    work.overdueSinceMs = overdue ? Math.min(work.overdueSinceMs, now) : work.overdueSinceMs;
     boolean mayWait =
-        switch (occasion) {
-          case "cutoff" -> mesh.clusterTimeMs() - Epochs.closeMs(work.epoch) < Cutoffs.LAST_MS;
-          case "overdue" -> now - work.overdueSinceMs < Cutoffs.LAST_OVERDUE_MS;
-          default -> false;
-        };
-    return mayWait && rivals.mostHeld(work, now) > own;
+        overdue
+            ? now - work.overdueSinceMs < Cutoffs.LAST_OVERDUE_MS
+            : sinceClose < Cutoffs.LAST_MS;
+    if (mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
+      return (overdue && mayWait) || mergers.load() >= 1 || awaitsOwnShards(work.epoch);
+    }
+    boolean complete = occasion.equals("complete") || occasion.equals("hedge");
+    return mayWait && !complete && rivals.mostHeld(work, now) > own;
+  }
+
+  private boolean awaitsOwnShards(long epoch) {
+    return epochs.get(epoch).shards.stream().anyMatch(own -> own.busy && mesh.rank(own.shard) == 0);
   }
 
   private static Counter merges(MeterRegistry metrics, String occasion) {

@@ -101,6 +101,11 @@ public final class Settlement {
     return firstOpenEpoch;
   }
 
+  public boolean lacksAnswers(long epoch) {
+    long offset = epoch - windowStart;
+    return offset >= 0 && offset < included.length && included[(int) offset] == null;
+  }
+
   /** Whether every answer of the epoch is published, with all these switches. */
   public boolean isFinal(long epoch, DeviceSet enrolled) {
     long offset = epoch - windowStart;

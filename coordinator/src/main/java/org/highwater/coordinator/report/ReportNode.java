@@ -56,6 +56,7 @@ public final class ReportNode {
   private final Clock clock;
   private final Tuner tuner = new Tuner();
   private final CensusBacklog newCensuses = new CensusBacklog();
+  private final Overload overload = new Overload();
   private final ReportStore store;
   private final Mesh mesh;
   private final Roster roster;
@@ -165,10 +166,17 @@ public final class ReportNode {
   }
 
   private void settle() {
-    long current = Epochs.at(mesh.clusterTimeMs());
+    long now = mesh.clusterTimeMs();
+    long current = Epochs.at(now);
     settlement.refresh(catalog, current);
     store.setWindow(settlement.windowStart(), () -> Epochs.at(mesh.clusterTimeMs()) + EPOCHS_AHEAD);
     roster.refresh(catalog, mesh);
+    if (mesh.hasMajority()) {
+      overload.observe(now, settlement.lacksAnswers(current - 1));
+    }
+    boolean overloaded = overload.isOn(now);
+    mesh.setPatient(overloaded);
+    ingest.setOverloaded(overloaded);
   }
 
   private void hear(String peer, PeerHeartbeat heartbeat) {

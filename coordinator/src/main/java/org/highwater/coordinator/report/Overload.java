@@ -1,0 +1,38 @@
+package org.highwater.coordinator.report;
+
+import org.highwater.core.time.Epochs;
+
+/**
+ * Whether the cluster has just missed a deadline although it was serving. One failure does not do
+ * that, so the cause is probably too much work, wherever the shortage is. Silence then means
+ * slowness more often than death, and acting on it would only add to the work.
+ */
+final class Overload {
+  /** Past the next epoch's deadline. */
+  private static final int LASTS_MS = 6_000;
+
+  private long servedEpoch = Long.MIN_VALUE;
+  private boolean servedEpochBefore;
+  private long untilMs = Long.MIN_VALUE;
+
+  /**
+   * Called while this node has a majority.
+   *
+   * @param unanswered whether the epoch that closed last lacks an answer
+   */
+  void observe(long clusterTimeMs, boolean unanswered) {
+    long epoch = Epochs.at(clusterTimeMs);
+    if (epoch != servedEpoch) {
+      servedEpochBefore = epoch - 1 == servedEpoch;
+      servedEpoch = epoch;
+    }
+    boolean pastDeadline = clusterTimeMs - Epochs.startMs(epoch) > Epochs.DEADLINE_MS;
+    if (pastDeadline && unanswered && servedEpochBefore) {
+      untilMs = clusterTimeMs + LASTS_MS;
+    }
+  }
+
+  boolean isOn(long clusterTimeMs) {
+    return clusterTimeMs < untilMs;
+  }
+}
