@@ -21,8 +21,8 @@ final class Outlook {
   private static final double GUESS_ERROR = 1.2;
 
   /**
-   * Until then the envelope will do for traffic that nobody has reckoned with: even a tenfold surge
-   * spends no more than the whole epoch's credit.
+   * Until then traffic that nobody has reckoned with earns by this switch's part of the last
+   * epoch's whole. Even if that has grown tenfold, it adds up to no more than the epoch's credit.
    */
   private static final int UNHEARD_MS = 500;
 
@@ -115,6 +115,10 @@ final class Outlook {
     }
   }
 
+  int switches() {
+    return switches;
+  }
+
   void observe(int nowElapsedMs) {
     elapsedMs = nowElapsedMs;
   }
@@ -173,7 +177,10 @@ final class Outlook {
     double matched = own.matched(sum);
     // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
     double reckoned = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
-    double unreckoned = elapsedMs < UNHEARD_MS ? 0 : (matched - reckoned) * switches;
+    double unreckoned = (matched - reckoned) * switches;
+    if (elapsedMs < UNHEARD_MS && bytesBefore > 0) {
+      unreckoned = Math.min(unreckoned, matched * bytesBefore / Math.max(1, own.bytes));
+    }
     double guess = value(guessCodes[slot]);
     double least = Double.POSITIVE_INFINITY;
     for (SumAllowance allowance : sum.allowances()) {

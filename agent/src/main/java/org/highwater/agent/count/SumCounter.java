@@ -3,6 +3,7 @@ package org.highwater.agent.count;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.flow.Header;
@@ -25,7 +26,7 @@ final class SumCounter {
   private static final double EARLY_CREDIT = 0.96;
 
   /** A sweep must leave the table at most this full. */
-  private static final double FULL_AFTER_SWEEP = 0.88;
+  private static final double FULL_AFTER_SWEEP = 0.94;
 
   /** Entries leave one counter in so many free, for the sieve to grow into. */
   private static final int KEPT_FREE = 64;
@@ -216,10 +217,12 @@ final class SumCounter {
     budget.holdEntries(sifter.counters());
   }
 
-  /** Doubles the credit of those furthest over their claims, which frees about a third of each. */
+  /** Doubles the credit of those furthest over their claims, which frees up to half of each. */
   private void coarsen(int wanted) {
     int[] each = countersBySlot();
-    for (int slot; wanted > 0 && (slot = Entitlements.furthestOver(each, counters::claim)) >= 0; ) {
+    // One that is degraded already has no claim, which spares others.
+    IntUnaryOperator claim = slot -> credit.isCoarsened(slot) ? 0 : counters.claim(slot);
+    for (int slot; wanted > 0 && (slot = Entitlements.furthestOver(each, claim)) >= 0; ) {
       credit.coarsen(slot);
       int freed = 1 + each[slot] / 2;
       wanted -= freed;
@@ -278,7 +281,7 @@ final class SumCounter {
     if (sweeps > 0) {
       sifter.pourOnly(held);
     }
-    reports.close(held, gates);
+    reports.close(held, gates, outlook.switches());
     budget.holdEntries(0);
   }
 

@@ -1,6 +1,5 @@
 package org.highwater.agent.count;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.SumSlot;
@@ -15,6 +14,14 @@ import org.highwater.wire.frame.Summary;
 final class SumReports {
   /** The uplink is taken to have this much room at the close, whatever its backlog. */
   static final int LEAST_CLOSING_BYTES = 120_000;
+
+  /**
+   * A measurement with so few keys is the likeliest to leave its envelope, or to lose most of its
+   * traffic with one switch. In a fleet this small, sending them exactly costs mergers nothing.
+   */
+  private static final int FEW_ENTRIES = 40;
+
+  private static final int SMALL_FLEET = 100;
 
   private final SumTable v4;
   private final SumTable v6;
@@ -52,10 +59,18 @@ final class SumReports {
     roundAndReport(quanta, null);
   }
 
-  /** Reports everything that is held, coarsely enough to leave in time, with the summaries. */
-  void close(int[] held, Gates gates) {
+  /**
+   * Reports everything that is held, coarsely enough to leave in time, with the summaries.
+   *
+   * @param switches in the fleet
+   */
+  void close(int[] held, Gates gates, int switches) {
     long[] quanta = new long[slots.length];
-    Arrays.setAll(quanta, slot -> held[slot] > 0 ? credit.quantum(slot, 1) : 0);
+    boolean roomy = switches <= SMALL_FLEET && reporter.timely() > 2 * LEAST_CLOSING_BYTES;
+    for (int slot = 0; slot < quanta.length; slot++) {
+      boolean exact = roomy && held[slot] <= FEW_ENTRIES;
+      quanta[slot] = held[slot] == 0 ? 0 : credit.quantum(slot, exact ? 0 : 1);
+    }
     fit(quanta, Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
     roundAndReport(quanta, gates);
   }

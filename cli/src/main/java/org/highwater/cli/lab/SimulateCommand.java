@@ -7,6 +7,7 @@ import org.highwater.lab.policy.AdmissionStudy;
 import org.highwater.lab.policy.AttackStudy;
 import org.highwater.lab.policy.Comparison;
 import org.highwater.lab.policy.DenseStudy;
+import org.highwater.lab.policy.EnvelopeStudy;
 import org.highwater.lab.policy.Policy;
 import org.highwater.lab.policy.Study;
 import org.highwater.lab.traffic.Workload;
@@ -29,6 +30,7 @@ final class SimulateCommand implements Callable<Integer> {
       description = {
         "policies: one trace through ours, its parts and its rivals.",
         "admission: what was reserved against what was used, through churn and greed.",
+        "envelope: the admitted mix at the traffic it was promised, and through storms.",
         "attacks: the spread attacks, and fixed local thresholds.",
         "dense: what fits on full links."
       })
@@ -70,11 +72,14 @@ final class SimulateCommand implements Callable<Integer> {
         switch (name) {
           case "policies" -> !Comparison.run(study, chosenPolicies()).isEmpty();
           case "admission" -> new AdmissionStudy(study).run().notOk() == 0;
+          case "envelope" -> new EnvelopeStudy(study).run() == 0;
           case "attacks" -> new AttackStudy(study).run();
           case "dense" -> DenseStudy.run(study);
           default ->
               throw wrong(
-                  "no study \"" + name + "\": choose policies, admission, attacks or dense");
+                  "no study \""
+                      + name
+                      + "\": choose policies, admission, envelope, attacks or dense");
         };
     study.out().flush();
     return passed ? 0 : 1;

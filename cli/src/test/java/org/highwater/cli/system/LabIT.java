@@ -90,7 +90,8 @@ class LabIT {
 
   @Test
   void aProcessThatCannotStartGetsOneLineAndLeavesNothing() throws Exception {
-    assertThat(up("--coordinator-jvm=-XX:+UseNonsense").endsWith(1)).contains("ended with code 1", ".log");
+    assertThat(up("--coordinator-jvm=-XX:+UseNonsense").endsWith(1))
+        .contains("ended with code 1", ".log");
     assertThat(Shell.processesOf(lab)).isEmpty();
   }
 

@@ -32,7 +32,7 @@ final class SumCost {
   private static final int FINE_BITS = 3;
 
   /** The rest of the table is room to go on after a sweep. */
-  private static final double FULL_AFTER_SWEEP = 0.9;
+  private static final double FULL_AFTER_SWEEP = 0.94;
 
   /**
    * A table that overflows is reported early. With fewer records an epoch than this that takes

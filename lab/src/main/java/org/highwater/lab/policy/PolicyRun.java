@@ -138,10 +138,15 @@ public final class PolicyRun {
   }
 
   public EpochResult run() {
+    return run(workload);
+  }
+
+  /** One epoch of other traffic through the same switches. */
+  public EpochResult run(Workload traffic) {
     Plan plan = catalog().plan();
     List<PlannedQuery> active = plan.activeIn(epoch);
     Program program = compile(active);
-    atEverySwitch(each -> each.open(workload, epoch, plan, program));
+    atEverySwitch(each -> each.open(traffic, epoch, plan, program));
     tuner.setPlan(plan);
     Tuning heard = null;
     Tuning sent = tuner.tuning(Epochs.startMs(epoch));

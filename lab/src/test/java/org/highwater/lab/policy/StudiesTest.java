@@ -28,6 +28,13 @@ class StudiesTest {
   }
 
   @Test
+  void admittedQueriesAreOkAnywhereInsideTheirEnvelopes() {
+    assertThat(new EnvelopeStudy(study("wide,switches=12,load=0.1", 200)).run())
+        .as("%s", tables)
+        .isZero();
+  }
+
+  @Test
   void everyPolicyIsTrueToItsBoundAndOursAnswersMost() {
     Map<Policy, EpochResult> outcomes =
         Comparison.run(study("demo,switches=8,load=0.5", 200), List.of(Policy.values()));
