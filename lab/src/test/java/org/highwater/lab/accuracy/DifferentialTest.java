@@ -116,8 +116,7 @@ class DifferentialTest {
     return result;
   }
 
-  private static void check(Query query, NaiveCount truth, Answer answer)
-      throws UnknownHostException {
+  static void check(Query query, NaiveCount truth, Answer answer) throws UnknownHostException {
     Long total =
         switch (query.threshold().basis()) {
           case ABSOLUTE -> null;

@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
@@ -23,7 +24,13 @@ import org.highwater.lab.accuracy.Pipeline.Row;
 /** A query's true values, counted the slow and obvious way, with none of the switch's masks. */
 final class NaiveCount {
   /** The leading bits of an address, as a number. */
-  private record Network(boolean v6, BigInteger bits) {}
+  private record Network(boolean v6, BigInteger bits) {
+    /** With the usual one, lists of addresses that count up collide by the thousand. */
+    @Override
+    public int hashCode() {
+      return (int) Hashing.scramble(bits.longValue() + Hashing.scramble(bits.hashCode()));
+    }
+  }
 
   final Map<List<Object>, Long> values = new HashMap<>();
   long whole;

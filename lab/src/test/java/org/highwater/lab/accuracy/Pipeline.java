@@ -106,7 +106,7 @@ final class Pipeline {
   }
 
   /** Every other switch selects ahead as its helpers would, by criteria that are a step old. */
-  private static void measure(Meter meter, List<Row> rows, Selector helper) {
+  static void measure(Meter meter, List<Row> rows, Selector helper) {
     Criteria old = meter.criteria();
     Selection ahead = new Selection();
     RecordBatch batch = new RecordBatch();

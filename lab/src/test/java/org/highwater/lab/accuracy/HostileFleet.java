@@ -1,0 +1,187 @@
+package org.highwater.lab.accuracy;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.Selector;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.coordinator.catalog.Catalog;
+import org.highwater.coordinator.merge.Answers;
+import org.highwater.coordinator.merge.EpochReports;
+import org.highwater.coordinator.merge.ShardMerge;
+import org.highwater.coordinator.tune.Tuner;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.accuracy.Pipeline.Row;
+import org.highwater.traffic.Fidelity;
+import org.highwater.wire.frame.Frame;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * The real meters and merger over several epochs, with all that decides cost gone wrong: envelopes
+ * are arbitrary, tuning lies, uplinks jam in mid-epoch, plans arrive late, and frames are held up.
+ */
+final class HostileFleet {
+  private static final int STEPS = 12;
+
+  /** Measurements crowd into so many shards. */
+  private static final int SHARDS = 3;
+
+  private final SplittableRandom random;
+  private final Selector helper;
+  private final List<Meter> meters = new ArrayList<>();
+  private final List<Frame> frames = new ArrayList<>();
+  private final PlanCompiler compiler = new PlanCompiler();
+  private final Tuner tuner = new Tuner();
+  private final ShardMerge.Hints[] hints = new ShardMerge.Hints[SHARDS];
+  private Plan plan;
+  private Plan lastPlan;
+  private long epoch = Pipeline.EPOCH;
+
+  HostileFleet(int switches, long seed) {
+    random = new SplittableRandom(seed);
+    helper = new Selector(random.split());
+    plan = new Plan(1, 1, 0, random.nextLong(), switches, List.of());
+    Arrays.setAll(hints, shard -> new ShardMerge.Hints(random.nextLong()));
+    for (int id = 0; id < switches; id++) {
+      int device = id;
+      meters.add(
+          new Meter(
+              (ofEpoch, frame, last) -> frames.add(Frame.fromSwitch(frame, device, 1)),
+              random.split(),
+              false));
+    }
+  }
+
+  PlannedQuery query(long number) {
+    return plan.queries().stream().filter(each -> each.number() == number).findAny().orElseThrow();
+  }
+
+  /**
+   * Runs one epoch, in which these queries begin. Each lasts for one or two.
+   *
+   * @return every revision of every answer
+   */
+  List<Answer> run(List<Query> arriving, List<List<Row>> traffic) {
+    epoch++;
+    frames.clear();
+    lastPlan = plan;
+    arriving.forEach(this::admit);
+    tuner.setPlan(plan);
+    measure(traffic);
+    return merge();
+  }
+
+  private void admit(Query query) {
+    List<PlannedQuery> queries = new ArrayList<>(plan.queries());
+    long number = (long) Measurement.SHARDS * queries.size() + random.nextInt(SHARDS);
+    long version = plan.version() + 1;
+    long total = 1L << random.nextInt(36);
+    queries.add(
+        new PlannedQuery(
+            number,
+            query,
+            Planner.measurementFor(query, number, plan),
+            new Envelope(total, 1 + (total >> random.nextInt(12))),
+            epoch,
+            epoch + random.nextInt(2),
+            version,
+            version));
+    plan = new Plan(version, 1, 0, plan.secret(), plan.switches(), queries);
+  }
+
+  private void measure(List<List<Row>> traffic) {
+    int[] jamsAt = new int[meters.size()];
+    for (int id = 0; id < meters.size(); id++) {
+      Plan held = random.nextInt(8) == 0 ? lastPlan : plan;
+      meters.get(id).open(epoch, held, compiler.compile(held, epoch));
+      jamsAt[id] = random.nextInt(3 * STEPS);
+    }
+    double lie = random.nextBoolean() ? 1 : Math.scalb(1.0, random.nextInt(-4, 7));
+    tuner.tuning(Epochs.startMs(epoch));
+    for (int step = 0; step < STEPS; step++) {
+      int elapsedMs = step * Epochs.LENGTH_MS / STEPS;
+      for (int id = 0; id < meters.size(); id++) {
+        Meter meter = meters.get(id);
+        List<Row> rows = traffic.get(id);
+        meter.observe(elapsedMs, step >= jamsAt[id] ? 2_000_000 : 0);
+        Pipeline.measure(
+            meter,
+            rows.subList(step * rows.size() / STEPS, (step + 1) * rows.size() / STEPS),
+            random.nextBoolean() ? helper : null);
+        Optional.ofNullable(meter.progress(elapsedMs)).ifPresent(tuner::hearSwitch);
+        if (random.nextInt(4) == 0) {
+          meter.flush();
+        }
+      }
+      Tuning tuning = times(lie, tuner.tuning(Epochs.startMs(epoch) + elapsedMs));
+      meters.forEach(meter -> meter.tune(tuning));
+    }
+    meters.forEach(meter -> meter.seal(Fidelity.EXACT));
+  }
+
+  private static Tuning times(double factor, Tuning tuning) {
+    return tuning.toBuilder()
+        .setBytesAtLeast((long) (factor * tuning.getBytesAtLeast()))
+        .setPacketsAtLeast((long) (factor * tuning.getPacketsAtLeast()))
+        .build();
+  }
+
+  /** Half the time, some frames come only after revision 0. */
+  private List<Answer> merge() {
+    EpochReports held = new EpochReports();
+    List<Frame> late = new ArrayList<>();
+    double lateness = random.nextBoolean() ? 0 : 0.3 * meters.size() / frames.size();
+    for (Frame frame : frames) {
+      if (random.nextDouble() < lateness) {
+        late.add(frame);
+      } else {
+        held.add(frame, true);
+      }
+    }
+    List<Answers.Wanted> first =
+        plan.activeIn(epoch).stream().map(each -> new Answers.Wanted(each, 0, null)).toList();
+    List<Answer> answers = merge(first, held);
+    late.forEach(frame -> held.add(frame, true));
+    List<Answers.Wanted> revised =
+        answers.stream()
+            .map(each -> new Answers.Wanted(query(each.query()), 1, each.contributors()))
+            .toList();
+    answers.addAll(merge(revised, held));
+    return answers;
+  }
+
+  private List<Answer> merge(List<Answers.Wanted> wanted, EpochReports held) {
+    DeviceSet all = DeviceSet.parse("0-" + (meters.size() - 1));
+    Answers maker = new Answers(epoch, new Catalog(plan, all, List.of(), Set.of()), () -> 0);
+    List<Answer> answers = new ArrayList<>();
+    wanted.stream()
+        .collect(Collectors.groupingBy(each -> each.query().measurement().shard()))
+        .forEach(
+            (shard, own) -> {
+              Map<Long, Measurement> measurements = new HashMap<>();
+              own.stream()
+                  .map(each -> each.query().measurement())
+                  .forEach(each -> measurements.put(each.id(), each));
+              ShardMerge merge = new ShardMerge(shard, measurements, hints[shard], 2);
+              merge.advance(held.pieces().subList(0, random.nextInt(held.pieces().size() + 1)));
+              answers.addAll(maker.make(own, merge, held.pieces(), held.contributions(shard, all)));
+              hints[shard] = merge.hints();
+            });
+    return answers;
+  }
+}
