@@ -28,6 +28,9 @@ final class SumCounter {
   /** A sweep must leave the table at most this full. */
   private static final double FULL_AFTER_SWEEP = 0.94;
 
+  /** The counters in use fall about as this power of the credit. */
+  private static final double COUNTERS_BY_CREDIT = 0.9;
+
   /** Entries leave one counter in so many free, for the sieve to grow into. */
   private static final int KEPT_FREE = 64;
 
@@ -193,15 +196,21 @@ final class SumCounter {
     int target = (int) (FULL_AFTER_SWEEP * limit);
     Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
     sifter.sift(held, needed > target / 2);
+    // A loan costs every lender reports, so it is asked for only if this would not fit without.
+    double unaided =
+        (limit + lent)
+            * FULL_AFTER_SWEEP
+            / Math.pow(Math.max(1, outlook.loan.factor()), COUNTERS_BY_CREDIT);
     // What one sift frees, the sieve can grow into in the next.
     for (int before = Integer.MAX_VALUE;
-        sifter.counters() > target && sifter.counters() < before - limit / KEPT_FREE; ) {
+        sifter.counters() > Math.min(target, unaided)
+            && sifter.counters() < before - limit / KEPT_FREE; ) {
       before = sifter.counters();
       sifter.sift(held, true);
     }
     Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
     needed = Math.max(needed, sifter.counters());
-    if (sifter.counters() > target / 2) {
+    if (sifter.counters() > Math.min(target, unaided)) {
       outlook.loan.noteShortOfCounters();
     }
     reportEarly(sifter.counters() - target);
