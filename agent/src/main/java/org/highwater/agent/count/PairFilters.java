@@ -121,7 +121,10 @@ final class PairFilters {
     }
   }
 
-  int countersNeeded() {
+  /** How often admission expects a pair to be reported. */
+double sends() { return forgetting.sends(); }
+
+int countersNeeded() {
     return compact.countersWanted() + exact.countersWanted();
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.agent.count;
 
+import org.highwater.core.time.Epochs;
+
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SplittableRandom;
@@ -18,7 +20,7 @@ import org.highwater.wire.frame.Summary;
  * Reports the (key, item) pairs of distinct counts whose keyed hash is below a cut. Every switch
  * uses the same hash in an epoch, so mergers can take the union.
  */
-final class PairSampler implements PairPacker.Slots {
+final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   /** Handicaps leave those that get one at least this many bytes between them. */
   private static final int LEAST_ROOM = 20_000;
@@ -29,6 +31,9 @@ final class PairSampler implements PairPacker.Slots {
   private static final double HANDICAPPED_FILL = 0.85;
 
   private static final double LEAST_PART = 0.1;
+
+/** Pairs come early: no more than this power of the epoch's elapsed part is expected. */
+private static final double EARLY_BIAS = 0.6;
 
   /** So many pairs' cache misses are taken together. */
   private static final int FETCHED = 64;
@@ -183,7 +188,14 @@ final class PairSampler implements PairPacker.Slots {
     }
   }
 
-  private boolean halve(int slot) {
+  @Override public boolean isBeyondEnvelope(int slot, int elapsedMs) {
+    PairSlot pairs = slots[slot];
+    double sampled = pairs.reservedPairs() * pairs.sampling().probability(pairs.level());
+    double due = Math.pow((double) elapsedMs / Epochs.LENGTH_MS, EARLY_BIAS);
+    return reported[slot] > sampled * filters.sends() * due;
+  }
+
+  @Override public boolean halve(int slot) {
     int before = levels[slot];
     setLevel(slot, Math.min(PairSampling.MAX_LEVEL, before + PairSampling.LEVELS_PER_HALVING));
     return levels[slot] > before;
@@ -192,7 +204,7 @@ final class PairSampler implements PairPacker.Slots {
   /** Hands over the reports so far. */
   void flush() {
     pack();
-    throttle.enforce(this::isCoarsened, this::halve);
+    throttle.enforce(this);
   }
 
   void close() {
@@ -229,7 +241,7 @@ final class PairSampler implements PairPacker.Slots {
     probation.close(slot -> totals.matchedRecords(slots[slot].filter()));
   }
 
-  boolean isCoarsened(int slot) {
+  @Override public boolean isCoarsened(int slot) {
     return levels[slot] > slots[slot].level();
   }
 

@@ -24,6 +24,20 @@ final class PairThrottle {
   /** Pairs keep this part of the uplink however long the backlog, which the rest still drains. */
   private static final double LEAST_PART = 0.15;
 
+/** Even then, its bytes count for only one in so many. */
+private static final int INNOCENCE = 64;
+
+  /** What it needs of the distinct counts, by slot. */
+  interface Slots {
+    boolean isCoarsened(int slot);
+
+    /** Whether it has sent more than its envelope allows for, this far into the epoch. */
+    boolean isBeyondEnvelope(int slot, int elapsedMs);
+
+    /** Halves its probability, or says that it cannot. */
+    boolean halve(int slot);
+  }
+
   private final Reporter reporter;
   private int firstIndex;
   private int[] recentBytes = {};
@@ -49,10 +63,7 @@ final class PairThrottle {
     recentTotal += bytes;
   }
 
-  /**
-   * @param halve halves a slot's probability, or says that it cannot
-   */
-  void enforce(IntPredicate isCoarsened, IntPredicate halve) {
+  void enforce(Slots slots) {
     if (recentTotal < NOTABLE_BYTES) {
       return;
     }
@@ -62,9 +73,13 @@ final class PairThrottle {
     double drained = (double) Reporter.DRAIN_RATE * remainingMs;
     double room = reporter.roomUntilClose();
     double allowed = Math.max(room, LEAST_PART * drained + NOTABLE_BYTES) * windowMs / remainingMs;
-    boolean pressed = room < Math.max(LAST_CHANCE * drained, reporter.claimedUntilClose());
-    if (pressed && recentTotal > allowed) {
-      halveUntil(allowed, isCoarsened, halve);
+    boolean lastChance = room < LAST_CHANCE * drained;
+    if ((lastChance || room < reporter.claimedUntilClose()) && recentTotal > allowed) {
+      for (int slot; recentTotal > allowed && (slot = mostToBlame(slots, nowMs, lastChance)) >= 0; ) {
+        int left = slots.halve(slot) ? recentBytes[slot] / 2 : 0;
+        recentTotal -= recentBytes[slot] - left;
+        recentBytes[slot] = left;
+      }
       Arrays.fill(recentBytes, 0);
       recentTotal = 0;
       recentSinceMs = nowMs;
@@ -75,16 +90,11 @@ final class PairThrottle {
     }
   }
 
-  private void halveUntil(double allowed, IntPredicate isCoarsened, IntPredicate halve) {
-    for (int slot; recentTotal > allowed && (slot = mostToBlame(isCoarsened)) >= 0; ) {
-      int left = halve.test(slot) ? recentBytes[slot] / 2 : 0;
-      recentTotal -= recentBytes[slot] - left;
-      recentBytes[slot] = left;
-    }
-  }
-
-  /** Whichever is sending most; sooner if it is over its claim, or degraded already. */
-  private int mostToBlame(IntPredicate isCoarsened) {
+  /**
+   * Whichever is sending most; sooner if it is over its claim, or degraded already. One that is inside
+   * its envelope is spared until the last chance. -1 if there is none.
+   */
+  private int mostToBlame(Slots slots, int nowMs, boolean lastChance) {
     int worst = -1;
     long most = 0;
     for (int slot = 0; slot < recentBytes.length; slot++) {
@@ -92,7 +102,9 @@ final class PairThrottle {
       long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
       long sending = recentBytes[slot];
       long blame =
-          isCoarsened.test(slot) ? 4 * sending : Math.max(Math.min(over, sending), sending / 4);
+          slots.isCoarsened(slot) ? 4 * sending
+              : slots.isBeyondEnvelope(slot, nowMs) ? Math.max(Math.min(over, sending), sending / 4)
+              : lastChance ? sending / INNOCENCE : 0;
       if (blame > most) {
         most = blame;
         worst = slot;
