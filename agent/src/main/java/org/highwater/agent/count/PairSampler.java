@@ -35,6 +35,9 @@ final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 /** Pairs come early: no more than this power of the epoch's elapsed part is expected. */
 private static final double EARLY_BIAS = 0.6;
 
+/** The meter hears the time only now and then. */
+private static final int CLOCK_STEP_MS = 150;
+
   /** So many pairs' cache misses are taken together. */
   private static final int FETCHED = 64;
 
@@ -191,7 +194,7 @@ private static final double EARLY_BIAS = 0.6;
   @Override public boolean isBeyondEnvelope(int slot, int elapsedMs) {
     PairSlot pairs = slots[slot];
     double sampled = pairs.reservedPairs() * pairs.sampling().probability(pairs.level());
-    double due = Math.pow((double) elapsedMs / Epochs.LENGTH_MS, EARLY_BIAS);
+    double due = Math.pow((double) (elapsedMs + CLOCK_STEP_MS) / Epochs.LENGTH_MS, EARLY_BIAS);
     return reported[slot] > sampled * filters.sends() * due;
   }
 

@@ -19,13 +19,19 @@ final class PairThrottle {
   private static final int LONGEST_WINDOW_MS = 500;
 
   /** It steps in when the room left is less than this part of the uplink's rate. */
+private static final double FIRST_CHANCE = 0.8;
+
+/** And at this part, even against what is inside its envelope. */
   private static final double LAST_CHANCE = 0.5;
 
   /** Pairs keep this part of the uplink however long the backlog, which the rest still drains. */
   private static final double LEAST_PART = 0.15;
 
-/** Even then, its bytes count for only one in so many. */
-private static final int INNOCENCE = 64;
+/** At the last chance, the bytes of one inside its envelope count for one in so many. */
+private static final int INNOCENCE = 16;
+
+/** Halving one that sends less than this part of what is allowed would spoil it for nothing. */
+private static final double LEAST_GAIN = 0.04;
 
   /** What it needs of the distinct counts, by slot. */
   interface Slots {
@@ -74,8 +80,8 @@ private static final int INNOCENCE = 64;
     double room = reporter.roomUntilClose();
     double allowed = Math.max(room, LEAST_PART * drained + NOTABLE_BYTES) * windowMs / remainingMs;
     boolean lastChance = room < LAST_CHANCE * drained;
-    if ((lastChance || room < reporter.claimedUntilClose()) && recentTotal > allowed) {
-      for (int slot; recentTotal > allowed && (slot = mostToBlame(slots, nowMs, lastChance)) >= 0; ) {
+    boolean pressed = room < Math.max(FIRST_CHANCE * drained, reporter.claimedUntilClose()); if (pressed && recentTotal > allowed) {
+      for (int slot; recentTotal > allowed && (slot = mostToBlame(slots, nowMs, lastChance, allowed)) >= 0; ) {
         int left = slots.halve(slot) ? recentBytes[slot] / 2 : 0;
         recentTotal -= recentBytes[slot] - left;
         recentBytes[slot] = left;
@@ -94,7 +100,7 @@ private static final int INNOCENCE = 64;
    * Whichever is sending most; sooner if it is over its claim, or degraded already. One that is inside
    * its envelope is spared until the last chance. -1 if there is none.
    */
-  private int mostToBlame(Slots slots, int nowMs, boolean lastChance) {
+  private int mostToBlame(Slots slots, int nowMs, boolean lastChance, double allowed) {
     int worst = -1;
     long most = 0;
     for (int slot = 0; slot < recentBytes.length; slot++) {
@@ -105,7 +111,7 @@ private static final int INNOCENCE = 64;
           slots.isCoarsened(slot) ? 4 * sending
               : slots.isBeyondEnvelope(slot, nowMs) ? Math.max(Math.min(over, sending), sending / 4)
               : lastChance ? sending / INNOCENCE : 0;
-      if (blame > most) {
+      if (blame > most && sending > allowed * LEAST_GAIN) {
         most = blame;
         worst = slot;
       }
