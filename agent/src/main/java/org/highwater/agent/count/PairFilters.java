@@ -122,9 +122,11 @@ final class PairFilters {
   }
 
   /** How often admission expects a pair to be reported. */
-double sends() { return forgetting.sends(); }
+  double sends() {
+    return forgetting.sends();
+  }
 
-int countersNeeded() {
+  int countersNeeded() {
     return compact.countersWanted() + exact.countersWanted();
   }
 }

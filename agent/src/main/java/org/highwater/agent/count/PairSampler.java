@@ -1,7 +1,5 @@
 package org.highwater.agent.count;
 
-import org.highwater.core.time.Epochs;
-
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.SplittableRandom;
@@ -12,6 +10,7 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
@@ -32,11 +31,11 @@ final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   private static final double LEAST_PART = 0.1;
 
-/** Pairs come early: no more than this power of the epoch's elapsed part is expected. */
-private static final double EARLY_BIAS = 0.6;
+  /** Pairs come early: no more than this power of the epoch's elapsed part is expected. */
+  private static final double EARLY_BIAS = 0.66;
 
-/** The meter hears the time only now and then. */
-private static final int CLOCK_STEP_MS = 150;
+  /** The meter hears the time only now and then. */
+  private static final int CLOCK_STEP_MS = 150;
 
   /** So many pairs' cache misses are taken together. */
   private static final int FETCHED = 64;
@@ -191,14 +190,18 @@ private static final int CLOCK_STEP_MS = 150;
     }
   }
 
-  @Override public boolean isBeyondEnvelope(int slot, int elapsedMs) {
+  @Override
+  public boolean isBeyondEnvelope(int slot, int elapsedMs) {
     PairSlot pairs = slots[slot];
     double sampled = pairs.reservedPairs() * pairs.sampling().probability(pairs.level());
-    double due = Math.pow((double) (elapsedMs + CLOCK_STEP_MS) / Epochs.LENGTH_MS, EARLY_BIAS);
-    return reported[slot] > sampled * filters.sends() * due;
+    double part = (double) (elapsedMs + CLOCK_STEP_MS) / Epochs.LENGTH_MS;
+    // The filter forgets only once it has filled.
+    double sends = 1 + (filters.sends() - 1) * part;
+    return reported[slot] > sampled * sends * Math.pow(part, EARLY_BIAS);
   }
 
-  @Override public boolean halve(int slot) {
+  @Override
+  public boolean halve(int slot) {
     int before = levels[slot];
     setLevel(slot, Math.min(PairSampling.MAX_LEVEL, before + PairSampling.LEVELS_PER_HALVING));
     return levels[slot] > before;
@@ -244,7 +247,8 @@ private static final int CLOCK_STEP_MS = 150;
     probation.close(slot -> totals.matchedRecords(slots[slot].filter()));
   }
 
-  @Override public boolean isCoarsened(int slot) {
+  @Override
+  public boolean isCoarsened(int slot) {
     return levels[slot] > slots[slot].level();
   }
 

@@ -1,7 +1,6 @@
 package org.highwater.agent.count;
 
 import java.util.Arrays;
-import java.util.function.IntPredicate;
 import org.highwater.core.time.Epochs;
 
 /**
@@ -19,19 +18,22 @@ final class PairThrottle {
   private static final int LONGEST_WINDOW_MS = 500;
 
   /** It steps in when the room left is less than this part of the uplink's rate. */
-private static final double FIRST_CHANCE = 0.8;
+  private static final double FIRST_CHANCE = 0.8;
 
-/** And at this part, even against what is inside its envelope. */
+  /** And at this part, even against what is inside its envelope. */
   private static final double LAST_CHANCE = 0.5;
 
   /** Pairs keep this part of the uplink however long the backlog, which the rest still drains. */
   private static final double LEAST_PART = 0.15;
 
-/** At the last chance, the bytes of one inside its envelope count for one in so many. */
-private static final int INNOCENCE = 16;
+  /** At the last chance, the bytes of one inside its envelope count for one in so many. */
+  private static final int INNOCENCE = 16;
 
-/** Halving one that sends less than this part of what is allowed would spoil it for nothing. */
-private static final double LEAST_GAIN = 0.04;
+  /** While there is room, no answer is spoilt to save less than this by the close. */
+  private static final int LEAST_SAVED_BYTES = 8_000;
+
+  /** What is degraded anyway goes on down to this part of the room, which spares others later. */
+  private static final double DEGRADED_FILL = 0.6;
 
   /** What it needs of the distinct counts, by slot. */
   interface Slots {
@@ -80,8 +82,13 @@ private static final double LEAST_GAIN = 0.04;
     double room = reporter.roomUntilClose();
     double allowed = Math.max(room, LEAST_PART * drained + NOTABLE_BYTES) * windowMs / remainingMs;
     boolean lastChance = room < LAST_CHANCE * drained;
-    boolean pressed = room < Math.max(FIRST_CHANCE * drained, reporter.claimedUntilClose()); if (pressed && recentTotal > allowed) {
-      for (int slot; recentTotal > allowed && (slot = mostToBlame(slots, nowMs, lastChance, allowed)) >= 0; ) {
+    boolean pressed = room < Math.max(FIRST_CHANCE * drained, reporter.claimedUntilClose());
+    if (pressed && recentTotal > allowed) {
+      double worthwhile = room > 0 ? 2.0 * LEAST_SAVED_BYTES * windowMs / remainingMs : 0;
+      for (int slot; (slot = mostToBlame(slots, nowMs, lastChance, worthwhile)) >= 0; ) {
+        if (recentTotal <= allowed * (slots.isCoarsened(slot) ? DEGRADED_FILL : 1)) {
+          break;
+        }
         int left = slots.halve(slot) ? recentBytes[slot] / 2 : 0;
         recentTotal -= recentBytes[slot] - left;
         recentBytes[slot] = left;
@@ -97,10 +104,10 @@ private static final double LEAST_GAIN = 0.04;
   }
 
   /**
-   * Whichever is sending most; sooner if it is over its claim, or degraded already. One that is inside
-   * its envelope is spared until the last chance. -1 if there is none.
+   * Whichever is sending most; sooner if it is over its claim, or degraded already. One that is
+   * inside its envelope is spared until the last chance. -1 if there is none.
    */
-  private int mostToBlame(Slots slots, int nowMs, boolean lastChance, double allowed) {
+  private int mostToBlame(Slots slots, int nowMs, boolean lastChance, double worthwhile) {
     int worst = -1;
     long most = 0;
     for (int slot = 0; slot < recentBytes.length; slot++) {
@@ -108,10 +115,12 @@ private static final double LEAST_GAIN = 0.04;
       long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
       long sending = recentBytes[slot];
       long blame =
-          slots.isCoarsened(slot) ? 4 * sending
-              : slots.isBeyondEnvelope(slot, nowMs) ? Math.max(Math.min(over, sending), sending / 4)
-              : lastChance ? sending / INNOCENCE : 0;
-      if (blame > most && sending > allowed * LEAST_GAIN) {
+          slots.isCoarsened(slot)
+              ? 4 * sending
+              : slots.isBeyondEnvelope(slot, nowMs)
+                  ? Math.max(Math.min(over, sending), sending / 4)
+                  : lastChance ? sending / INNOCENCE : 0;
+      if (blame > most && sending > (slots.isCoarsened(slot) ? worthwhile / 4 : worthwhile)) {
         most = blame;
         worst = slot;
       }
