@@ -7,6 +7,8 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Error as a budget that switches earn](error-as-a-budget.md)
 - [What a sampled pair costs](pair-encoding.md)
 - [How much of the standard mix fits, and whether admission knows](capacity.md)
+- [Admission that is never blind](whole-survey.md)
+- [Deciding faster](admission-speed.md)
 - [Does adapting pay?](policies.md)
 - [The packet path](packet-path.md)
 - [An independent review of the accuracy proof](proof-review.md)
@@ -19,6 +21,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [An overload that fed itself](overload-feeds-itself.md)
 - [From the mergers to the clients](answer-path.md)
 - [The ledger: time, repeats and lost histories](ledger.md)
+- [Memory and disk that stay flat](soak.md)
 - [A switch that turns hostile](hostile-switch.md)
 
 ## Faults

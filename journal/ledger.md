@@ -33,7 +33,7 @@ an epoch is kept for the retention after its last answer, and nothing is settled
 still lacks. The price is that an epoch which nobody publishes would hold everything behind it;
 `highwater_unpublished_epochs` shows that.
 
-Answers are keyed by epoch first, so expiry is one range delete, and whole files can be unlinked at once. After 400 MB were
+Answers are keyed by epoch first, so expiry was one range delete ([it is now none](soak.md)), and whole files can be unlinked at once. After 400 MB were
 written with 41 MB to keep, the files took 39 MB.
 
 RocksDB has no write-ahead log here, since the replicated log is one. When the disk is full, applying waits and the

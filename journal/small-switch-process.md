@@ -62,3 +62,26 @@ of the machine was overloaded, one run each:
 | with the quick compiler only | 31 s | 29 s | 29 s |
 
 So the demo, and a lab with fewer cores than coordinators, use the quick compiler only.
+
+## The peaks
+
+On `kestrel` a quarter of the 4,000 processes passed 96 MB at some moment, up to 114. A run of 90 s did not show it: its
+peaks were 77 to 86 MB. Code that runs a few times a second is compiled only after many minutes, so we hurried that with
+`-XX:CompileThreshold=300`, sampled resident memory every 50 ms, and laid it beside `-XX:+PrintCompilation`.
+
+The packet path was not the cause. Single compilations of class loading, TLS, Netty's pipeline, protobuf's parser and
+`Program`'s constructor each took 15 to 29 MB, with all that they inline.
+
+`lab up --profile kestrel,seed=1,switches=8`, with churn and that threshold, for 130 to 170 s:
+
+| options | queries | peak MB |
+| --- | ---: | --- |
+| as before | 234 | 97 to 108 |
+| a limit of 8,000 nodes on any compilation outside the packet path | 234 | 92 to 99 |
+| no inlining of those libraries | 234 | 85 to 90 |
+| the same, with the whole mix | 500 | 99 to 104 |
+| **and protobuf's largest methods not compiled at all** | 500 | **87 to 90** |
+
+At the usual threshold, with 500 queries for 100 s, each switch was run both ways. Peaks were 86 to 95 MB before and 82 to 90
+after. CPU outside the compiler was 7% higher in sum, but single switches differed by up to a third either way on the overloaded
+machine, so that may be noise. This has not been repeated on 4,000 processes.

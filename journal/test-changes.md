@@ -93,3 +93,11 @@ was admitted, or if any refusal leaves over a tenth of the short budget unused, 
 The [soak](../docs/performance.md#an-hours-soak) failed with 410s, because `Audience` resumed an idle operator's stream from an event past the
 retention. It now starts such a stream from its new queries' first epoch. A second reader found it as strict: what is due still follows from the
 submissions, and an undelivered answer still counts as missing. The soak has not been repeated.
+
+## With the mends for the soak
+
+- `RecoveryIT` once timed out while forming its cluster: a node never answered the test's first request, though all three logs show a
+  healthy cluster. The likely cause, not proven, is a JVM warning on the standard output, which carries the replies. Those warnings now go to
+  the error output. No limit, timing or assertion changed. Nobody else has checked this.
+- `StoreTest` asked that the newest dropped row be unreadable. The store now drops whole files, so it asks that of a row 59 epochs
+  older, and its limit on the disk fell from 150 to 100 MB. `LedgerTest` still holds expiry to the epoch.
