@@ -41,4 +41,6 @@ before and after each change, and never differed. `lab simulate admission` times
 
 In a coordinator that has just started, the JIT compilers took half of the CPU while 500 queries were decided. The rest was
 spread over the log, the ledger and the API, with no part above a fifth of the whole. The innermost search of the distinct bound still
-bisects. A study still costs every measurement again each epoch, at about a twentieth of a core for 200 of them.
+bisects. A study still costs every measurement again. With nearly 500 of them it was 43% of a coordinator's
+Java samples on `wide`, so a study that takes over a third of a second now comes every second or third epoch, unless traffic
+changes. That gain is by arithmetic, and was not measured. The price is that the model's error is corrected up to 10 s later.

@@ -25,7 +25,7 @@ Options, of which only the last was run:
 
 - A fixed heap, touched in advance. It is flat by construction, takes half the machine, and would hide a leak from the soak.
 - `G1PeriodicGCInterval`. It fires only when there has been no collection of any kind, which is never.
-- **A concurrent cycle every 30 s, in mid-epoch** (`HeapSweeper`). The heap then stayed between 750 and 1,120 MB, and live
+- **A concurrent cycle every 30 s, in mid-epoch** (`HeapSweeper`). After each, one coordinator's heap was between 750 and 1,120 MB, and live
   objects were 80 MB after 40 minutes. It costs two pauses, of 13 to 56 ms each on those crowded cores, at a time when no
   answer is due. The heap never shrinks below `-Xms`.
 
@@ -42,8 +42,19 @@ Reasoned from the settings and the files, at the soak's rate of about a snapshot
 Now snapshots come every 1,024 entries, segments are 2 MB, and a file leaves level 0 at once. There are no tombstones: the ledger
 knows its oldest epoch and does not read below it, and a file is unlinked when all of it has expired.
 
-What still grows is the audit log, to its limit of a million entries.
+What still grows is the audit log, to its limit of a million entries. And the log keeps its last 2,048 entries whatever their size, which
+can be gigabytes when an overloaded fleet publishes very long answers.
 
 ## Result
 
-RESULT
+The same command with `--epochs 600`, at `ff0b782`. Our other experiments overloaded its four cores for much of the time.
+
+| medians | second quarter | last quarter |
+| --- | ---: | ---: |
+| a coordinator's resident memory | 1,430 MB | 1,402 MB |
+| its disk | 11 MB | 11 MB |
+| wait | 191 ms | 260 ms |
+
+No answer was wrong or missing, of 78,229. The run as a whole still **failed**: the wait was not flat, the slowest answer took 6.3 s, some
+switches were late, and 394 of 3,184 queries were refused. Two streams also ended with a 410, for a query that was cancelled and past retention.
+By the code, those are idle streams of the benchmark that reconnected with nothing left to follow. The check was left as it is.

@@ -28,12 +28,6 @@ public final class Admission implements AutoCloseable {
 
   private static final int POLL_MS = 100;
 
-  /** Traffic that has changed by this part is not left waiting for the epoch's study. */
-  private static final double NOTABLE_CHANGE = 0.2;
-
-  /** Such extra studies take at most a quarter of a core, however the traffic swings. */
-  private static final int REST_TIMES_WORK = 3;
-
   private final Assessor assessor;
   private final Fleet fleet;
   private final Supplier<Catalog> catalog;
@@ -46,9 +40,7 @@ public final class Admission implements AutoCloseable {
           });
 
   private final Coverage coverage = new Coverage();
-  private long studiedRound = -1;
-  private double studiedWeight;
-  private long restedMs = Long.MIN_VALUE;
+  private final Timetable timetable = new Timetable();
 
   /** Monotonic. Guarded by this. */
   private long trustedUntilMs = Long.MIN_VALUE;
@@ -108,7 +100,7 @@ public final class Admission implements AutoCloseable {
         trustUntil(nowMs() + Coverage.TRUSTED_MS);
       } else if (coverage.lacksSwitches()) {
         trustUntil(Long.MIN_VALUE);
-        studiedRound = -1;
+        timetable.forget();
       }
     } catch (RuntimeException e) {
       LOG.error("Could not study the traffic", e);
@@ -119,13 +111,9 @@ public final class Admission implements AutoCloseable {
     long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
     double weight = weight(censuses);
     long startMs = nowMs();
-    boolean changed =
-        Math.abs(weight - studiedWeight) > NOTABLE_CHANGE * Math.min(weight, studiedWeight);
-    if (round != studiedRound || (changed && startMs >= restedMs)) {
-      studiedRound = round;
-      studiedWeight = weight;
+    if (timetable.isDue(round, weight, startMs)) {
       assessor.study(censuses, catalog.get());
-      restedMs = nowMs() + REST_TIMES_WORK * (nowMs() - startMs);
+      timetable.studied(weight, startMs, nowMs());
     }
   }
 

@@ -40,12 +40,8 @@ final class Effort {
 
   /** In microseconds an epoch, with no query at all. */
   static double ofReading(Survey survey, int at) {
-    double each = TAKE_RECORD + (isHelped(survey, at) ? 0 : READ_RECORD);
+    double each = TAKE_RECORD + (survey.helped[at] ? 0 : READ_RECORD);
     return each * measuredRecords(survey, at) / 1e3;
-  }
-
-  private static boolean isHelped(Survey survey, int at) {
-    return survey.newest[at] != null && survey.newest[at].helpers() > 0;
   }
 
   /** A load that is only expected has no records to time. */
@@ -73,7 +69,7 @@ final class Effort {
               ? probability * (LOOK_UP_PAIR * records + REPORT_PAIR * mass)
               : UPDATE_TABLE * updates(records, mass / gate, matching.mass[at] / matching.total);
       double nanos =
-          isHelped(survey, at)
+          survey.helped[at]
               ? Math.max(counting, HELPED_SELECTING * selecting)
               : counting + selecting;
       load.processorMicros[at] = nanos / 1e3;

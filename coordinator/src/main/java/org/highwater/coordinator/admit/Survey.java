@@ -39,6 +39,9 @@ final class Survey {
   /** Each switch's newest census; null where the traffic is only expected. */
   final SwitchCensus[] newest;
 
+  /** Whether a switch has helper threads. */
+  final boolean[] helped;
+
   final double[] records;
   final double[] packets;
   final double[] bytes;
@@ -83,6 +86,7 @@ final class Survey {
     boolean imagined = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
     int size = imagined ? Math.max(1, enrolled.size()) : bySwitch.size();
     newest = new SwitchCensus[size];
+    helped = new boolean[size];
     records = new double[size];
     packets = new double[size];
     bytes = new double[size];
@@ -93,6 +97,7 @@ final class Survey {
     }
     for (int at = 0; at < bySwitch.size(); at++) {
       newest[at] = bySwitch.get(at).get(0);
+      helped[at] = newest[at].helpers() > 0;
       for (SwitchCensus census : bySwitch.get(at)) {
         takePeak(at, census);
       }
