@@ -188,9 +188,10 @@ public final class Meter {
     }
     while (tally.counters() > 0) {
       RecordBatch released = tally.release();
-      sums.lend(tally.counters());
       selector.selectReleased(released, criteria, own);
       sums.count(released, own);
+      // Only now, as released flows are state until they have been counted.
+      sums.lend(tally.counters());
     }
   }
 
