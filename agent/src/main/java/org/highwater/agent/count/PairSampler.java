@@ -10,7 +10,6 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
-import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
@@ -30,12 +29,6 @@ final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private static final double HANDICAPPED_FILL = 0.85;
 
   private static final double LEAST_PART = 0.1;
-
-  /** Pairs come early: no more than this power of the epoch's elapsed part is expected. */
-  private static final double EARLY_BIAS = 0.66;
-
-  /** The meter hears the time only now and then. */
-  private static final int CLOCK_STEP_MS = 150;
 
   /** So many pairs' cache misses are taken together. */
   private static final int FETCHED = 64;
@@ -191,13 +184,10 @@ final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   @Override
-  public boolean isBeyondEnvelope(int slot, int elapsedMs) {
+  public double envelopeUsed(int slot) {
     PairSlot pairs = slots[slot];
     double sampled = pairs.reservedPairs() * pairs.sampling().probability(pairs.level());
-    double part = (double) (elapsedMs + CLOCK_STEP_MS) / Epochs.LENGTH_MS;
-    // The filter forgets only once it has filled.
-    double sends = 1 + (filters.sends() - 1) * part;
-    return reported[slot] > sampled * sends * Math.pow(part, EARLY_BIAS);
+    return reported[slot] / Math.max(1, sampled * filters.sends());
   }
 
   @Override

@@ -27,20 +27,31 @@ final class PairThrottle {
   private static final double LEAST_PART = 0.15;
 
   /** At the last chance, the bytes of one inside its envelope count for one in so many. */
-  private static final int INNOCENCE = 16;
+  private static final int INNOCENCE = 8;
 
-  /** While there is room, no answer is spoilt to save less than this by the close. */
-  private static final int LEAST_SAVED_BYTES = 8_000;
+  /** Until then, one that sends less than this part of the excess is not worth spoiling. */
+  private static final double LEAST_CURE = 0.15;
+
+  /** No further answer is spoilt to save less than this by the close. */
+  private static final int TOLERATED_BYTES = 30_000;
 
   /** What is degraded anyway goes on down to this part of the room, which spares others later. */
   private static final double DEGRADED_FILL = 0.6;
+
+  /**
+   * Inside its envelope, a count uses no more of it than this power of the epoch's elapsed part.
+   */
+  private static final double EARLY_BIAS = 0.7;
+
+  /** Or this much of it at once. */
+  private static final double BURST_PART = 0.5;
 
   /** What it needs of the distinct counts, by slot. */
   interface Slots {
     boolean isCoarsened(int slot);
 
-    /** Whether it has sent more than its envelope allows for, this far into the epoch. */
-    boolean isBeyondEnvelope(int slot, int elapsedMs);
+    /** Its reports so far, over those that its envelope allows in a whole epoch. */
+    double envelopeUsed(int slot);
 
     /** Halves its probability, or says that it cannot. */
     boolean halve(int slot);
@@ -84,9 +95,12 @@ final class PairThrottle {
     boolean lastChance = room < LAST_CHANCE * drained;
     boolean pressed = room < Math.max(FIRST_CHANCE * drained, reporter.claimedUntilClose());
     if (pressed && recentTotal > allowed) {
-      double worthwhile = room > 0 ? 2.0 * LEAST_SAVED_BYTES * windowMs / remainingMs : 0;
-      for (int slot; (slot = mostToBlame(slots, nowMs, lastChance, worthwhile)) >= 0; ) {
-        if (recentTotal <= allowed * (slots.isCoarsened(slot) ? DEGRADED_FILL : 1)) {
+      double tolerated =
+          allowed + (room > 0 ? (double) TOLERATED_BYTES * windowMs / remainingMs : 0);
+      for (int slot; (slot = mostToBlame(slots, nowMs, lastChance)) >= 0; ) {
+        boolean futile = !lastChance && recentBytes[slot] < LEAST_CURE * (recentTotal - allowed);
+        if (futile
+            || recentTotal <= (slots.isCoarsened(slot) ? DEGRADED_FILL * allowed : tolerated)) {
           break;
         }
         int left = slots.halve(slot) ? recentBytes[slot] / 2 : 0;
@@ -107,20 +121,21 @@ final class PairThrottle {
    * Whichever is sending most; sooner if it is over its claim, or degraded already. One that is
    * inside its envelope is spared until the last chance. -1 if there is none.
    */
-  private int mostToBlame(Slots slots, int nowMs, boolean lastChance, double worthwhile) {
+  private int mostToBlame(Slots slots, int nowMs, boolean lastChance) {
+    double due = Math.max(BURST_PART, Math.pow((double) nowMs / Epochs.LENGTH_MS, EARLY_BIAS));
     int worst = -1;
-    long most = 0;
+    double most = 0;
     for (int slot = 0; slot < recentBytes.length; slot++) {
       int index = firstIndex + slot;
       long over = reporter.uplink.used(index) - reporter.uplink.claim(index);
-      long sending = recentBytes[slot];
-      long blame =
+      double sending = recentBytes[slot];
+      double blame =
           slots.isCoarsened(slot)
               ? 4 * sending
-              : slots.isBeyondEnvelope(slot, nowMs)
+              : slots.envelopeUsed(slot) > due
                   ? Math.max(Math.min(over, sending), sending / 4)
                   : lastChance ? sending / INNOCENCE : 0;
-      if (blame > most && sending > (slots.isCoarsened(slot) ? worthwhile / 4 : worthwhile)) {
+      if (blame > most) {
         most = blame;
         worst = slot;
       }

@@ -35,6 +35,30 @@ class PairThrottleTest {
     assertThat(halvings).containsOnly(0);
   }
 
+  /** Each has an envelope of an even part of the uplink. */
+  private final class Counts implements PairThrottle.Slots {
+    private final Reporter reporter;
+
+    Counts(Reporter reporter) {
+      this.reporter = reporter;
+    }
+
+    @Override
+    public boolean isCoarsened(int slot) {
+      return halvings[slot] > 0;
+    }
+
+    @Override
+    public double envelopeUsed(int slot) {
+      return (double) reporter.uplink.used(slot) * SLOTS / Budgets.REPORT_BYTES_PER_EPOCH;
+    }
+
+    @Override
+    public boolean halve(int slot) {
+      return ++halvings[slot] > 0;
+    }
+  }
+
   /** The load is in uplinks, and is spread evenly over the slots. */
   private double backlogAtClose(IntToDoubleFunction loadAtMs) {
     Reporter reporter = new Reporter(null);
@@ -57,7 +81,7 @@ class PairThrottleTest {
           batch[slot] = 0;
         }
         reporter.observe(ms, (long) backlog);
-        throttle.enforce(slot -> halvings[slot] > 0, slot -> ++halvings[slot] > 0);
+        throttle.enforce(new Counts(reporter));
       }
     }
     return backlog;
