@@ -1,4 +1,8 @@
-# An independent review of the accuracy proof
+# Independent reviews of the accuracy proof
+
+There were two. [The second](#the-second-review) is of the code as it is now.
+
+## The first review
 
 The reviewer wrote none of the code. [docs/accuracy.md](../docs/accuracy.md) was read against `core.bound`,
 `agent.count`, `agent.classify`, `agent.Switch`, `wire.frame`, `coordinator.merge` and the live sources at commit
@@ -9,7 +13,7 @@ The mathematics of both bounds held. The two worst faults were in code that the 
 had missed both (the reviewer had even considered the hash, and passed it), and the new `DifferentialTest` found
 them within its first twelve random cases.
 
-## Wrong or missing answers
+### Wrong or missing answers
 
 | finding | how it was known | what was done |
 | --- | --- | --- |
@@ -25,7 +29,7 @@ a second was not measured, as the machine was overloaded. Its tails were: with 1
 positions and p = ¼, 300,000 secrets each, the variance was 1.000 to 1.005 of the binomial's, and 15 to 22 counts were
 beyond four deviations, where about 19 are expected.
 
-## Gaps in the proof
+### Gaps in the proof
 
 - **The exact filter's φ was too small.** All measurements share the filter, so a new pair can meet any of up to 2¹⁶
   hashes, however few records its own measurement has. φ is now 2⁻⁴⁸, not 2⁻⁶². Levels are planned with a far larger
@@ -36,7 +40,7 @@ beyond four deviations, where about 19 are expected.
 - **Shared gate draws** can decide when a sweep happens, so "each bound involves only one measurement" was not enough.
   The order of steps now puts a batch's gates first, which the code already guarantees.
 
-## State outside the budget
+### State outside the budget
 
 Words were counted by hand, from the arrays.
 
@@ -52,13 +56,13 @@ The sweep was made to reuse its arrays rather than be charged more, which would 
 hundred counters. The last epoch's census, a live source's queue and the file's read buffer were not mentioned on the
 page. They now are, with their sizes.
 
-## Drift
+### Drift
 
 The tail's part of the error was 0.3 on the page and 0.2 in the code. Lending was missing, and with it the claim that no
 forecast can make switches overspend was too strong. Handicaps now come after the epoch's start. The table of observed
 errors was stale.
 
-## Checked, and found sound
+### Checked, and found sound
 
 The supermartingale with adaptive gates, thresholds and quanta; the unions over keys, tilts and levels; the searches in
 `DistinctBound`; the listing, its limit of 20,000 keys, and the width rule; that lending, handicaps and tuning reach an
@@ -70,7 +74,7 @@ measurement; a switch with an old plan, or a newer one after a cancel; a frame t
 runs 50 random cases, with 8,000 answers, and none was wrong. It covers one epoch of unsampled input: plan changes,
 handicaps and sampled input were only read here.
 
-## What remains assumed
+### What remains assumed
 
 - Apart from collisions of pairs, that the hashes and coins behave as random is not proven, and they are not cryptographic.
   This review shows that such an assumption can be false. With 64-bit seeds, a δ below about 10⁻¹⁵ is nominal.
@@ -80,3 +84,85 @@ handicaps and sampled input were only read here.
   buffer". An operator can raise the queue to 64 MB, which no longer is small.
 - Counters are counted as entries and words in use. The table's index and spare capacity take more memory than that.
 - With a threshold near 10⁻³⁰⁰, a degraded answer's ε can overflow to infinity.
+
+## The second review
+
+Again the reviewer wrote none of the code. Since the first, both estimators had been largely rebuilt: floating-point
+coupons and their cells, an estimated number of pairs in the union, packs, sieves, floors, the tally, classes, helper
+threads, and a merger that counts only candidates. The page was read line by line against `core.bound`, `agent.count`,
+`agent.plan`, `agent.classify`, `Lookahead`, `wire.frame` and `coordinator.merge` at `fe2010b`, and every later change to
+them was read up to `c425cea`.
+
+**No way to a wrong answer was found.** The mathematics of both bounds held.
+
+### Faults
+
+| finding | how it was known | what was done |
+| --- | --- | --- |
+| **A sweep could run for ever**, which stops the switch. It coarsened and sifted until enough entries had gone, but nothing made sure that they ever did | `HostileFleetTest` hung in two of its first four fleets, at `90aca9c`. Reading had considered that loop, and passed it | The sieve was being rewritten just then, and from `0a9b321` a coarsened measurement can drop all its entries without cells. The same two fleets pass, and run in every build |
+| Flows that left the tally gave back their counters before the sums had counted them: up to 256 uncharged | Read | They are charged until then |
+
+### Gaps in the page
+
+None of these changed a bound.
+
+- The distinct proof bounded tails at one n, and the code rules out all n beyond it, by a search that assumed nothing
+  was out of order. The missing step is that more items never fill fewer cells. The event is now stated with true
+  tails, which also shows that N̂ may depend on the data, and that no formula needs to be monotone.
+- A clash of 64-bit hashes was given its plain chance *after* all coupons had been fixed, though two equal coupons make
+  it far likelier. Clashes are now settled first.
+- The empty answer at ε = 0 spent a chance that no part of δ paid for. The ladder of levels leaves enough.
+- Missing were: the merger's sieve, dropping a whole measurement, the cap on repacked cells, 2⁴¹ pairs as an assumption,
+  the gates of a late switch among what rests on a forecast, and how large a batch's lists can get.
+
+### What was measured
+
+**Distinct intervals against exact tails.** The bound is now so tight that trials cannot vouch for it. `ExactTail` takes
+the true tail from the generating function, by Cauchy's integral. It agrees with a dynamic program to 10⁻⁶ in the
+logarithm where that is feasible.
+
+    mvn verify -pl core -Dtest=DistinctBoundTest -Dtails=2000
+
+At 2,000 ends of intervals, over all levels and δ from 0.99 to 10⁻⁶⁰, the true tail was at most 0.996 of its share of δ,
+and 0.47 on average. So the bound holds, and little is left to gain from sharper tails. A separate version in Python
+(80-bit numbers and mpmath; not kept) gave the same 0.996 at 6,330 ends, and at most 0.15 for N̂ in 3,717 cases.
+
+**Hostile fleets.** `HostileFleetTest` runs real meters and mergers through five epochs: dust, one giant key with
+records of up to 2³⁰ packets, heavy keys that trickle or swell through a flood, and the same pairs everywhere. Envelopes
+are arbitrary, tuning lies by up to 64 times, uplinks jam, plans change and come late, and frames miss revision 0.
+
+    mvn verify -pl lab -am -Dtest=HostileFleetTest -Dcases=25 -DskipITs -Dsurefire.failIfNoSpecifiedTests=false
+
+No answer was wrong. Answers hide small faults behind the union, so a throwaway variant also took every key's raw X, in
+114 fleets of 1 to 300 switches, most of them built with 9,000 counters to force sweeps:
+
+| | δ = 10⁻⁶ | δ = 0.3 |
+| --- | --- | --- |
+| wrong sums | 0 of 1,355 | 0 of 1,450 |
+| wrong distinct counts | 0 of 483 | 4 of 460 |
+
+In 2,125 merged sums no key passed inequality (1) even at L = ln(N/v) + 0.8, and no key appeared that was not in the
+traffic. Only 88 of them had a floor, so floors were run apart, with 20,000 to 100,000 keys on one switch. In the 20 runs
+without slack the mean error was within 2.3 standard errors of 0, and the variance at most 0.31 of that declared.
+
+**The hash.** A tight bound leans harder on the hash being random. For 256 addresses in four arithmetic patterns, at p = ¼
+and 10⁸ secrets each, the tails of 2.9 and 3.5 in a million were hit 1,252 and 1,399 times, where 1,163 and 1,403 are
+expected. The first is 2.6 deviations high, so the two patterns that were highest were run again with 2 × 10⁸ new secrets
+each: 1,191 and 1,330, for the same expectations.
+
+**Extremes.** 40,000 bounds with thresholds from 5 × 10⁻³²⁴ to 2 × 10³⁰⁸, and ε and δ at both ends, gave no NaN, and none took over 51 ms.
+
+### State outside the budget
+
+A sum's words were counted again from the arrays: 10¾ at the peak of a sweep or of the close, where 11 are charged. That
+takes pointers, orders and chain heads (1½ more) as index. A distinct count has about 5. Nothing else that outlives a
+batch is uncharged.
+
+### What remains assumed
+
+All that the first review lists, and:
+
+- A switch with helpers holds 32 batches, each with its lists and with the gates that it was selected by. They are taken
+  to be input buffer, as they add nothing up and could be thrown away. But their size does depend on the records, and
+  the batches alone are as large as all the counters.
+- The table, the tally and the filters take turns with the same counters, but each keeps Java arrays of its own.
