@@ -5,11 +5,12 @@ package org.highwater.coordinator.admit;
  *
  * @param headroom recent traffic is multiplied by this
  * @param expectedLoad assumed instead where it is larger
- * @param mergeReportsPerSecond what one coordinator can receive and merge
+ * @param mergeReportsPerSecond what one coordinator can receive, pass on and merge
  */
 public record AdmissionSettings(
     double headroom, ExpectedLoad expectedLoad, long mergeReportsPerSecond) {
-  public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 40_000_000;
+  /** A little over half of eight cores, at the cost in docs/performance/growth.md. */
+  public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 16_000_000;
 
   /** Traffic entering the whole network, and its busiest switch. */
   public record ExpectedLoad(double totalBitsPerSecond, double busiestBitsPerSecond) {

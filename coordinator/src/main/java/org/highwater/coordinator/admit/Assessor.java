@@ -101,7 +101,8 @@ public final class Assessor {
   }
 
   private Limits limits(Catalog catalog) {
-    return new Limits(settings.mergeReportsPerSecond(), catalog.members().size());
+    return new Limits(
+        settings.mergeReportsPerSecond(), catalog.members().size(), catalog.enrolled().size());
   }
 
   private static long highest(Survey survey, ToLongFunction<SwitchCensus> amount) {

@@ -5,7 +5,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.PairPacker;
 
 /** How much of each budget may be reserved. */
-record Limits(long mergeReportsPerSecond, int coordinators) {
+record Limits(long mergeReportsPerSecond, int coordinators, int switches) {
   /** A switch's counters less those of its census, and of pairs that wait to be packed. */
   static final int COUNTERS = Budgets.COUNTERS - 1_650 - PairPacker.CAPACITY;
 
@@ -27,7 +27,8 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
   /** With so many address pairs, a single unfiltered distinct count needs most of an uplink. */
   private static final double MANY_PAIRS = 150_000;
 
-  private static final int MERGERS_A_SHARD = 2;
+  /** Keeping in touch with a switch for an epoch costs a coordinator as much as these. */
+  private static final long REPORTS_A_SWITCH = 5_000;
 
   long of(Budget budget) {
     return switch (budget) {
@@ -53,9 +54,10 @@ record Limits(long mergeReportsPerSecond, int coordinators) {
     return of(budget) * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? 0.55 : 1);
   }
 
-  /** With one coordinator down, the others must still merge every shard twice. */
+  /** With one coordinator down, the others must still do everything. */
   private long mergeReports() {
-    int survivors = Math.max(MERGERS_A_SHARD, coordinators - 1);
-    return mergeReportsPerSecond * Epochs.LENGTH_MS / 1000 * survivors / MERGERS_A_SHARD;
+    int survivors = Math.max(1, coordinators - 1);
+    long all = mergeReportsPerSecond * Epochs.LENGTH_MS / 1000 * survivors;
+    return Math.max(1, all - REPORTS_A_SWITCH * switches);
   }
 }

@@ -76,6 +76,14 @@ class AssessorTest {
   }
 
   @Test
+  void theSwitchesThemselvesTakeSomeOfTheMergersTime() {
+    Network slow = new Network(new AdmissionSettings(2, ExpectedLoad.NONE, 20_000)).carry(100_000);
+    Verdict.Refused refused = (Verdict.Refused) slow.assess(spreaders(0.5));
+    assertThat(refused.budget()).isEqualTo(Budget.MERGE);
+    assertThat((long) refused.available()).isEqualTo(5 * 20_000 - 5_000 * Network.SWITCHES);
+  }
+
+  @Test
   void bothOffersAreAdmittedEvenAfterAnotherEpoch() {
     network.carry(400_000);
     Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.05));
