@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [How much of the standard mix fits, and whether admission knows](capacity.md)
 - [Admission that is never blind](whole-survey.md)
 - [Deciding faster](admission-speed.md)
+- [Light keys: a sieve, or a floor](light-keys.md)
 - [Does adapting pay?](policies.md)
 - [The packet path](packet-path.md)
 - [An independent review of the accuracy proof](proof-review.md)

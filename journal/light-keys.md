@@ -65,7 +65,7 @@ admission took 350 of the 500:
 | storm, a fifth | 350 | 0 | 322 |
 
 On `wide,seed=107,switches=25,load=0.25` the storm's epoch had 92.6% `ok`, with one sum degraded inside its envelope, and
-96.4% once the pair filter had been made smaller.
+96.4% with none in a later run, after the pair filter had been made smaller.
 
 ## What went wrong on the way
 
@@ -79,7 +79,7 @@ On `wide,seed=107,switches=25,load=0.25` the storm's epoch had 92.6% `ok`, with 
 - **A switch that has just become busy** went on lending until it next told its progress. It sent 870 kB in a storm's epoch,
   and 250 once it stopped at its first sweep.
 - **Sums could not use their own claim on the uplink** for early reports, so the second epoch of a storm was worse than the first:
-  18 degraded against 1.
+  18 degraded against 1. It was 1 after this and the changes to the sieve.
 
 ## `service-0` on `dense`
 
