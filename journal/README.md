@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 
 - [Mergers keep frames, and the second one waits](merge-from-frames.md)
 - [Merging faster](merging.md)
+- [Merging through a sieve](merge-through-a-sieve.md)
 - [An overload that fed itself](overload-feeds-itself.md)
 - [From the mergers to the clients](answer-path.md)
 - [The ledger: time, repeats and lost histories](ledger.md)

@@ -44,7 +44,7 @@ record and reported finely, and fell further behind. Now it is tuned for the epo
 after `wide` collapsed on one machine. It did not cure that by itself: a quarter of the switches' time there was then
 in TLS handshakes, so packed switches now use native TLS too.
 
-**Not solved.** At a headroom of 1, with "over 2,000 destinations" admitted (660 MB an epoch), the same five coordinators did
+**Left open then.** At a headroom of 1, with "over 2,000 destinations" admitted (660 MB an epoch), the same five coordinators did
 not settle within the 90 s that we watched: half of the answers took over a second, 2% over 3 s, and 9% were degraded. One
 coordinator's process ended, probably out of memory; its log was lost. Coordinators now hold fewer frames, and build no new tables
-while older epochs are open. That was not tested at this size.
+while older epochs are open. That load has since [been merged](merge-through-a-sieve.md).

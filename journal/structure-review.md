@@ -51,7 +51,7 @@ were checked by the compiler and some unit tests, not on real processes.
 - **Two transports between coordinators,** `wire.link` and `coordinator.log.link`, each put TLS and lengths on
   Netty. The second, with its own appender, [replaces Ratis's](log-transport.md), and is the largest piece of
   hand-written code that a library also offers.
-- **Hand-written on purpose:** `SumTable`, `KeyTable` and `PairSet` are hash tables for the hot path, and `Pacer`
+- **Hand-written on purpose:** `SumTable` and `KeyTable` are hash tables for the hot path, and `Pacer`
   is a sliding window and not a token bucket. The client's 80-line `EventParser` could be a library's, at the
   price of the client's only dependency beyond `core`.
 - **Four runs of identical lines.** `SumTable` probes IPv4 and IPv6 in two loops, in the hot path. The simulation

@@ -12,8 +12,8 @@ set linetype 1 lc rgb "#1f5fa8" lw 2 pt 7 ps 0.7
 set linetype 2 lc rgb "#c2571a" lw 2 pt 5 ps 0.7
 do for [row = 0:1] {
   set xlabel row ? "queries, on 4,000 switches" : "switches, with 500 queries"
-  set xrange [0:row ? 1500 : 4400]
-  set xtics row ? 500 : 1000
+  set xrange [0:row ? 1800 : 21000]
+  set xtics row ? 500 : 5000
   set title "coordinator CPU, s an epoch"
   plot "growth.dat" index row using 1:2 notitle
   set title "upstream, MB an epoch"
