@@ -12,6 +12,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Light keys: a sieve, or a floor](light-keys.md)
 - [Does adapting pay?](policies.md)
 - [The packet path](packet-path.md)
+- [Fitting `wide` on one machine](wide-on-one-machine.md)
 - [An independent review of the accuracy proof](proof-review.md)
 - [A fair rival](packet-sampling.md)
 

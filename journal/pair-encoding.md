@@ -78,6 +78,25 @@ Fingerprints fail more gently, but they forget before they are full, and on a fu
 times. Larger Bloom blocks gain about as much and lose nothing there. Sharing entries would save 14% of the filter, and
 was left out for what it would cost each record.
 
+### Who gets the counters, and who gives way
+
+The sums need 42,000 of a busy switch's counters, and each one that they lack costs 35 to 75 bytes. One that the filter lacks costs
+about 26. I first gave the filter 42% of the pool: on real processes the sums then sent 430 kB early, and 15 to 20 of them were degraded
+in every epoch. It now gets 30%, and admission books the resends.
+
+Admission's estimates lost more than any encoding had gained. It put the 80 counts at 2.3 MB for about 1.1: it took keys to repeat as
+seldom within one switch as across the network (47 bits a pair), and counted each flow as a pair. It now says 1.4 MB before resends.
+
+In a storm some count must be coarsened. Answers `ok` of 479 in the storm's epoch (`wide,seed=2`, three times the traffic, virtual time):
+
+| rule | `ok` | |
+| --- | --- | --- |
+| halve whichever sends most, once the backlog passes the others' claims | 457 of 478 (seed 1) | also halved "over 2,000 destinations" *inside* its envelope, on the last close's backlog |
+| spare those inside their envelope until half the uplink's time is gone | 449 | the culprit had burnt 400 kB by then |
+| step in earlier against any count beyond its envelope | 419 | it slaughtered small counts whose envelopes were merely low |
+| and only where that saves 8 kB | 472 | left up to 130 kB at the close under an even overload, and could not tell a burst from a storm |
+| **only one that has used half its envelope and is a fair part of the excess** | **471** | `PairThrottleTest` passes unchanged |
+
 ### Only reasoned about
 
 | idea | why not |
