@@ -40,6 +40,9 @@ final class SumCounter {
    */
   private static final double LEFT_AT_NEXT_SWEEP = 0.4;
 
+  /** But a sweep is not worth its time for fewer new entries than this part of the table. */
+  private static final double LEAST_GROWTH = 0.06;
+
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int SPILL_PRIOR = 200;
 
@@ -222,7 +225,8 @@ final class SumCounter {
     for (int slot = 0; slot < slots.length; slot++) {
       counters.raiseTo(slot, kept[slot]);
     }
-    sweepAtRoom = (int) (room() * LEFT_AT_NEXT_SWEEP);
+    sweepAtRoom =
+        (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * LEAST_GROWTH));
     budget.holdEntries(sifter.counters());
   }
 

@@ -46,6 +46,9 @@ final class SumTable {
   /** An entry's number plus 1. */
   private char[] index;
 
+  /** A sweep may sift many times, so the index is only rebuilt for the next update. */
+  private boolean indexed;
+
   private int size;
 
   /** Staged updates, laid out as entries. */
@@ -117,6 +120,9 @@ final class SumTable {
     }
     if (needed * SPARSENESS > index.length && index.length < MOST_CELLS) {
       index = new char[2 * index.length];
+      indexed = false;
+    }
+    if (!indexed) {
       reindex();
     }
   }
@@ -213,17 +219,21 @@ final class SumTable {
         return;
       }
     }
-    int at = size * stride;
-    all[at] = staged[from];
-    all[at + 1] = staged[from + 1];
-    all[at + 2] = staged[from + 2];
-    if (stride != 3) {
-      all[at + 3] = staged[from + 3];
-      all[at + 4] = staged[from + 4];
-      all[at + 5] = staged[from + 5];
-    }
+    copy(staged, from, size * stride);
     cells[cell] = (char) ++size;
     held[slot]++;
+  }
+
+  private void copy(long[] words, int from, int to) {
+    long[] all = entries;
+    all[to] = words[from];
+    all[to + 1] = words[from + 1];
+    all[to + 2] = words[from + 2];
+    if (stride != 3) {
+      all[to + 3] = words[from + 3];
+      all[to + 4] = words[from + 4];
+      all[to + 5] = words[from + 5];
+    }
   }
 
   int size() {
@@ -290,27 +300,25 @@ final class SumTable {
     int kept = 0;
     for (int entry = 0; entry < size; entry++) {
       if (wanted.test(entry)) {
-        for (int word = 0; word < stride; word++) {
-          entries[kept * stride + word] = entries[entry * stride + word];
-        }
-        kept++;
+        copy(entries, entry * stride, kept++ * stride);
       } else {
         held[slot(entry)]--;
       }
     }
     size = kept;
     entries[kept * stride] = NO_TAG;
-    Arrays.fill(index, (char) 0);
-    reindex();
+    indexed = false;
   }
 
   void clear() {
     size = 0;
     entries[0] = NO_TAG;
-    Arrays.fill(index, (char) 0);
+    indexed = false;
   }
 
   private void reindex() {
+    Arrays.fill(index, (char) 0);
+    indexed = true;
     for (int entry = 0; entry < size; entry++) {
       int cell = home(keyHash(entry), index);
       while (index[cell] != 0) {
