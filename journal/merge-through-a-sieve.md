@@ -52,6 +52,7 @@ form and planted keys.
 | millions of reports an epoch, at each merger | 61, 24, 21, 20, 17 | 61, and about 16 at each other |
 | busy: the JVMs; the whole VMs, by their host | 18 to 25%; 55 to 61% | the JVMs at most 28% |
 | answers read, healthy: median; longest | 553; 888 ms | about 690; 942 ms |
+| answers `ok` | 98.6% | 99.7%; the largest count was degraded in 13 epochs of 21, by a switch's uplink |
 | 2% of the switches killed | longest 1,580 ms | |
 | the largest shard's merger killed 200 ms before a close | **a lasting overload**: half contributing, 3.8 s | longest 1,519 ms, all contributing; then a median of 1 s |
 

@@ -1,10 +1,11 @@
 # Merging faster
 
-The target is 20 million reports a second on one core, decoding included. The merge does 18.6 million.
+The target is 20 million reports a second on one core, decoding included. The first design, with a table of every key, did 18.6 million.
+Its successor is [at the end](#with-the-sieve), and **has not been shown to meet the target.**
 
     java -cp 'cli/target/lib/*' org.openjdk.jmh.Main MergeBench -wi 2 -i 4
 
-One operation merges an epoch of `wide` with the standard mix, about 30 million reports, from frames in memory. It does
+One operation then merged an epoch of `wide` with the standard mix, about 30 million reports, from frames in memory. It did
 not include TLS, forwarding or making answers. The machine was a 32-core AMD EPYC VM that ran nothing else.
 
 ## The problem
@@ -41,3 +42,16 @@ tried: it reads every frame twice, and a merger that works ahead on frames as th
 
 The key table's misses and probes still lead the profile. Next come the sets of pairs, which still read ahead only within
 a block. A shard that is split into parts now branches on whether a key is its own; the benchmark does not split shards.
+
+## With the sieve
+
+[The sieve](merge-through-a-sieve.md) replaced those tables. As it counts only when a cutoff is known, the benchmark now goes all the way to answers,
+over two epochs in turn, and so asks more than it did. `merge` starts from blocks, and `unpackAndMerge` adds the home's unpacking of pairs.
+
+| millions of reports a second | `1aeadbe`: tables, no answers | `merge` | `unpackAndMerge` |
+| --- | --- | --- | --- |
+| a 4-core VM of its own, alternately (`d26b11d`) | 17.5, 11.7 | not run | 12.8, 12.0 |
+| the 32-core VM at a load of 50 to 130 (`725aed3`) | 15.4, 16.0 | 12.6, 12.7, 18.3 | 6.9 |
+
+Some of the second row's errors are as large as its figures. Like for like, with answers and on the same frames of `wide`, the last replay gave 8 million for the tables and
+10 to 18 for the sieve. On frames of `kestrel` it was 6 against 15 to 19. Those ran on the busy machine too.
