@@ -31,7 +31,7 @@ So three entries in four were light keys on their way out, and no tuning of d wo
 | One-byte cells on `dense` (`4bda195`) | collapsed: 69 sums degraded, some 9,000 times too wide |
 | **Cells of as many bits as the counts need**, always rounded up | `dense` 10 degraded with all 420 forced in; `wide` as before |
 | Lenders keep 0.15 of their credit, not 0.3 | 20 kB less from a busy switch, for 28% more reports. Dropped |
-| **Borrowing only when the table would not fit without** | 200 `wide` switches: from 15.9 MB an epoch to 10.6 |
+| **Borrowing only when the table would not fit without** | 200 `wide` switches: from 15.9 MB an epoch to 10.6, from the third epoch on |
 
 The sieve is behind the table, not before it, since there it needed no change to a record's way. The packet path later
 [poured new keys at once](packet-path.md).
@@ -66,6 +66,13 @@ admission took 350 of the 500:
 
 On `wide,seed=107,switches=25,load=0.25` the storm's epoch had 92.6% `ok`, with one sum degraded inside its envelope, and
 96.4% with none in a later run, after the pair filter had been made smaller.
+
+On real processes, `highwater lab bench storm-up --switches 100 --seed 1` passed twice with every answer of the storm's epoch `ok`.
+That shows little: it had 5 shared cores, and the one busy switch was missing from answers in both runs.
+
+Bytes against packet sampling were not measured again at 4,000 switches, and nothing here should have moved that 0.82 much: it is
+light switches' reports, each a key of 3 to 16 bytes and a count. By my estimate, sorted keys, no count where it is 1, and credit
+lent the other way would together reach about 0.4, not 0.2. None was built.
 
 ## What went wrong on the way
 

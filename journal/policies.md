@@ -1,5 +1,45 @@
 # Does adapting pay?
 
+## With the sieve and floors
+
+`highwater lab simulate policies --workload wide,seed=1,switches=200 --epochs 2 --unchecked`, one run in virtual time, after
+[light keys had been made cheaper](light-keys.md). Rows marked * are from a run with `--epochs 1`, shortly before.
+
+| policy | `ok` of 420 | MB an epoch | kB, busiest switch |
+| --- | --- | --- | --- |
+| ours | 420 | 10.6 | 181 |
+| without tuning from coordinators | 420 | 10.8 | 182 |
+| without lending | 420 | 9.9 | 182 |
+| without shared measurements | 420 | 21.7 | 562 |
+| without the gate | 420 | 10.6 | 181 |
+| local thresholds alone: no gate, floor or random rounding | 420 | 10.2 | 143 |
+| without the sieve and floors: ours in the earlier table | 420 | 14.2 | 319 |
+| probability alone * | 67 | 17.4 | 1,115 |
+| the error dealt evenly over switches * | 274 | 11.0 | 1,068 |
+| exact counting * | 287 | 47.8 | 1,077 |
+| fixed local thresholds, shared memory * | 269 | 9.2 | 1,069 |
+| thresholds that follow traffic, even split of memory * | 357 | 8.1 | 101 |
+| fixed local thresholds, even split of memory | 330 | 5.4 | 200 |
+| two rounds of polling (and 18 MB down) * | 420 | 4.4 | 33 |
+
+The 420 now leave room to spare, so the ratio cannot pass 420 to 330. With more of the mix (`--queries 1000` and `2000`, `--epochs 1`), and still nothing refused:
+
+| sums | ours `ok` | fixed thresholds and an even split | ratio |
+| --- | --- | --- | --- |
+| 420 | 420 | 330 | 1.27 |
+| 840 | 840 | 557 | 1.51 |
+| 1,680 | 809 | 859 | 0.94 |
+
+- **Twice the queries is still missed, and so is half the bytes.** An even split confines an overload by construction, and answers the
+  cheap half of any mix. Ours, given twice what it can hold, degrades about as many; in service admission would refuse those. The rival never had
+  all of a mix `ok`, even of 21 sums.
+- At 200 switches, tuning, lending and randomness now buy nothing. Lending still cost 15.9 MB in the second epoch, after a start
+  in which the table overflowed. Randomness is for `kestrel`.
+- Four rows that overload our own switch code are worse than in the earlier table: probability alone, the even dealing, exact counting, and
+  fixed thresholds with shared memory. The cause was not traced. Take the better of the two figures as the rival's.
+
+## Before the sieve
+
 `highwater lab simulate policies --workload wide,seed=1,switches=200 --epochs 1`: one trace, the same
 budgets, the 420 sums of the standard mix, with nothing refused. The oracle checked each policy's epoch.
 Two of the 200 switches are busy. One run, in virtual time; bytes are reports alone.
