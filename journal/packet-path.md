@@ -7,7 +7,7 @@ A 100 Gbps link is 12 million packets a second, so a core has 83 ns for each. Wi
 (`PacketPathBenchmark`, 4-core AMD EPYC VM). [Performance](../docs/performance.md) has the final figures. **The target is
 missed by a wide margin.**
 
-## What was tried
+## First round: the loops
 
 The machines were shared, and the same build varied by a factor of two between runs. So the later rows are the best
 epoch of 80, in thread CPU time, and small differences mean little.
@@ -23,7 +23,7 @@ epoch of 80, in thread CPU time, and small differences mean little.
 queries, and 11.7 to 21.2 with one. Part of the fall in the table came from changing the harness and the statistic. In between, the gates were
 also made finer to gain capacity, and the pair hash stronger; we did not separate those from the gains.
 
-## Wrong guesses
+### Wrong guesses
 
 - **That mispredicted branches were the bottleneck.** One costs 7.7 ns here, and the first version had dozens a record.
   Removing nearly all of them gave far less than that sum. The cores are shared with other threads, so the number of
@@ -32,16 +32,86 @@ also made finer to gain capacity, and the pair hash stronger; we did not separat
   sums. But it follows a lower bound on the epoch's traffic, which starts at nothing. We counted 5.0 updates a record
   on average, 2.7 of them in the first half second. With their sweeps they are more than half of the time.
 
-## What would reach the target
+Admission knew nothing of this at first. On `dense` it let in 189 queries, every switch fell behind for good, and every
+answer was `no_data`. It now has a budget for a switch's processor (`Effort`).
 
-The cost is in the design and not in the loops.
+## Second round: the design
 
-1. Open each epoch's gates from a forecast. By the counts above that leaves about 2 updates a record. We did not, because a
-   collapse of the traffic would then degrade answers inside their envelope. It would be a fair trade on a switch that
-   cannot keep up anyway.
-2. Hold gated records, not keys, until the gate is known: one record stands for 30 table entries.
-3. Split classifying, sums and pairs over three threads. They share only the counter budget.
+On a quiet 32-core AMD EPYC VM, in millions of records a second (median and range of three alternating runs):
 
-None of these was built. Until then a full link carries the two example queries on one core, and little more.
-Admission did not know that at first. On `dense` it let in 189 queries, every switch fell behind for good, and every
-answer was `no_data`. It now has a budget for a switch's processor, from the rough costs above.
+| queries | `1aeadbe` | `906bbbc` | allocated in an epoch of 250,000 records |
+| ---: | ---: | ---: | ---: |
+| 1 | 21.6 (21.4 to 21.8) | 28.0 (20.1 to 29.2) | 0.1 MB |
+| 50 | 7.05 (7.00 to 7.12) | 7.60 (7.40 to 7.90) | 0.3 MB |
+| 500 | 1.99 (1.80 to 2.01) | 2.64 (2.64 to 2.76) | 1.6 MB |
+| 2,000 | 0.82 (0.70 to 0.84) | 0.67 (0.62 to 0.67) | 15 MB |
+
+```
+java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -wi 3 -i 3 -prof gc
+```
+
+**The target is still missed by a factor of 4.5, and 2,000 queries got slower.** The two commits also differ by the
+[sieve](light-keys.md) and the [pack](pair-encoding.md), which spend time to save counters and bytes. 2,000 queries are far more than
+admission would give this switch, and sweeps were two thirds of their time in the last profile. An earlier commit, `692f5d6`, measured 3.07 (2.75 to 3.20)
+against 2.15 with 500; we did not find out which change lost that. Nothing is allocated for a record; those megabytes are for epochs,
+sweeps and frames.
+
+The benchmark is not quite a real switch. It runs the coordinators' tuner on the same thread (3% of the time), tells its progress
+more often than a real one, and gives every query an envelope of a thinly spread fleet.
+
+### What was kept
+
+These figures come from profiles and throwaway harnesses around `Meter`, on a VM so busy that one build varied by a factor of
+three. The counts are exact; times are only compared within a run or side by side.
+
+| change | what it did |
+| --- | --- |
+| **Classes.** A record gets one class in each of four groups of filters, and totals are kept by class | 331 filters make 428 classes, which take 260 counters fewer. One group for all services crossed ports with ports: 927 classes |
+| **One hash for each shape of pair,** whose top bits rule out a class's counts in one subtraction | 4 hashes a record, and a few more for candidates, where there were 11 |
+| **Short passes over table updates,** the first of which only fetch | a random read cost 6 ns within 256 kB and 170 ns beyond 1 to 4 MB, on that VM |
+| **The tally.** Flows wait for the gates in counters that are still free | updates a record on `kestrel`: 6.0 to 4.6. On a light `wide` switch: 12 to between 4 and 6 |
+| **A key without an entry is sampled or poured at once** | entries made in a `kestrel` epoch: 440,000 to 100,000, with the floors themselves |
+| **Rests.** A light switch reads its source about 11 times an epoch, not 27 | its time a record, relative to a busy switch's in the same run: 0.93 to 0.77 |
+| **The whole gate for thin spreads,** where it had been halved | 13% less time on `kestrel`, for 4% more bytes |
+| **Helpers** (`Lookahead`) read and select ahead on two more threads | see `dense` below |
+
+For `wide` we ran 100 of its switches with 500 queries on one thread, with their generators, and with progress scaled up to 4,000.
+Side by side with `1aeadbe`, a light switch's record fell from about 2,200 ns to 790, and a busy one's from 1,400 to 840. That was before
+the rests and the pouring at once; runs after them read 510 to 800 ns over all. The generator is about 5% of that, so it was left alone. With next to no traffic, a packed
+switch's time is mostly its sockets: status messages alone are an eighth.
+
+### What lost
+
+- **Pouring only young entries** (`133c659`) cut a busy switch's whole sweeps from 750 an epoch to 43. Pouring at once took about a quarter
+  less time again, and less code. At first it needed a tenth more counters (55,000 against 50,300), because sweeps then came too late
+  to grow a clogged sieve. They now come when 60% of the room is used.
+- **A forecast gate** was not built for a switch that keeps up. Dividing it by a tolerated collapse is not enough: when a trace or an attack
+  ends early in an epoch, traffic falls by any factor, inside the envelope. Only waiting loses nothing.
+- **A priority sample of records** would wait longer than the tally. But when a record is released would depend on its own coin, and
+  we had no proof for that. **A cache of recent flows** would hit about a third of the lab's records. Both were only reasoned.
+
+### Wrong guesses
+
+- **That the first second was the problem.** By calculation, a `kestrel` record still made 1.6 updates at the final gate, and a `wide` one 9. Counting is now 43% of
+  the time, selecting 23%, pairs 10% and decoding 7%. So with no counting at all, the rate would not even double.
+- **That three cores would carry 250 queries.** All counting stays on one. Admission goes in the order of arrival, and a few
+  unfiltered sums take most of that core.
+
+### Full links
+
+`lab bench dense --epochs 6 --warm-up 3 --oracle-seconds 1`, with all 8 switches, their generators and the coordinators on the quiet VM:
+
+| commit | costs of queries, relative to `Effort`'s | of the mix | contributing | `ok` | longest wait |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `1aeadbe`, three runs | its own | 4 to 15 | 0 to 27% | | |
+| `692f5d6` | 0.8 | 55 | 100% | 100% | 2.0 s |
+| | 0.7 | 71 | 92% | 100% | 2.1 s |
+| | 0.52 | 112 | 0 | 0 | |
+| `906bbbc` | 1 | 64 | 100% | 100% | 2.0 s |
+
+Each of the last four is one run, on a new seed. A switch takes 2.8 cores, some of it spinning, and up to 106 MB. A median wait of 1.5 s
+says that it has little to spare. The last run failed one of the scenario's criteria: the offer for "over 2,000 destinations", at
+0.4, was admitted and then degraded in 3 of its 4 epochs for lack of uplink. The cause has not been found.
+
+What is left to try: give the gate a larger part of the error where the processor is scarcer than counters. On `kestrel`, twice the
+present gate took another 9% off the time for 6% more bytes.
