@@ -10,7 +10,7 @@ was refused, and a refusal searched for two offers by costing the query at 4,000
 Three epochs of censuses from `wide,seed=1` were saved, and one thread gave the mix to an `Assessor`, four times over
 in one JVM. The figures are that thread's CPU time in the last three rounds. The machine, a 32-core AMD EPYC VM, was
 shared with heavy work, and the same code varied by up to 1.7 times. A hash of every refusal and offer was compared
-before and after each change, and never differed. `lab simulate admission` times assessments in much the same way.
+before and after each change, and never differed. `lab study admission` times assessments in much the same way.
 
 | | the mix | refused sums | refused distinct counts | p99 | costing the plan again |
 | --- | ---: | ---: | ---: | ---: | ---: |

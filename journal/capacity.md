@@ -1,6 +1,6 @@
 # How much of the standard mix fits, and whether admission knows
 
-All figures are from `highwater lab simulate` in virtual time, seed 1, one run each, `--epochs 1`, on a
+All figures are from `highwater lab study` in virtual time, seed 1, one run each, `--epochs 1`, on a
 32-core AMD EPYC VM shared with other work. Bytes are reports alone. The oracle was off unless said.
 
 ## The problem
@@ -67,7 +67,7 @@ census when it knows that traffic flows; that is not built.
 
 ## Where it stands
 
-`highwater lab simulate admission --workload W --epochs 1`, headroom 2, before the changes of the last
+`highwater lab study admission --workload W --epochs 1`, headroom 2, before the changes of the last
 section, which has the newer figures. `wide` at full size and the idle start were not run again.
 
 | W | mix admitted | not `ok` in 4 epochs | counters reserved, needed | uplink kB reserved, used |
@@ -96,7 +96,7 @@ with the machine overloaded. On 200 idle switches the median was 0.23 ms.
 
 This was measured before admission had a budget for the processor, which now binds long before the others.
 
-`highwater lab simulate dense --workload dense,seed=1,switches=3 --headroom 1.25 --epochs 1`, three of the
+`highwater lab study dense --workload dense,seed=1,switches=3 --headroom 1.25 --epochs 1`, three of the
 eight switches: "/24s above 1%" at 0.1 and "over 2,000 destinations" at 0.5 are admitted and `ok`, in 670 kB.
 At 0.05 it is refused, with an offer. The best epsilon is 0.5: the model puts 0.45 at 0.99 MB and 0.25
 at 2.6 MB. Beside the two, 112 of the mix are admitted, not 250, and 5 of the 114 answers were degraded in
@@ -106,5 +106,5 @@ their first epoch, which breaks the promise. Later epochs were not run.
 
 The oracle caught one under the fixed-threshold policy, in the product's own code. A measurement whose
 credit does not grow was doubled at every sweep, until its slack wrapped around and was reported as none.
-It now saturates. `highwater lab simulate policies --policy fixed --epochs 1` showed it, and
+It now saturates. `highwater lab study policies --policy fixed --epochs 1` showed it, and
 `SumCreditTest` guards it.

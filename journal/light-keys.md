@@ -3,7 +3,7 @@
 Measured on a 32-core AMD EPYC VM shared with other work, in virtual time, seed 1, one run each. Figures for "a busy
 switch" are of the mix's 420 sums at twice the traffic. They come from a scratch harness that is not in the repository: it ran
 100 of `wide`'s switches or 16 of `kestrel`'s, each standing for 40 or 250, through the real meter, tuner and merger, with the
-table's size capped by hand. `highwater lab simulate envelope --workload W` runs the whole thing, with admission and pairs.
+table's size capped by hand. `highwater lab study envelope --workload W` runs the whole thing, with admission and pairs.
 
 ## The problem
 
@@ -54,7 +54,7 @@ watch list, which would degrade the first epoch of every new attack.
 
 **The aim of 30,000 is missed.** Below these sizes early reports cost 35 to 75 bytes a counter, where admission had assumed 4 to 17.
 
-`highwater lab simulate envelope --workload wide,seed=1 --epochs 1 --unchecked`, on all 4,000 switches, at a commit where
+`highwater lab study envelope --workload wide,seed=1 --epochs 1 --unchecked`, on all 4,000 switches, at a commit where
 admission took 350 of the 500:
 
 | traffic | `ok` of 350 | not `ok` inside their envelope | busiest uplink, kB |

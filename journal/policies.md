@@ -2,7 +2,7 @@
 
 ## With the sieve and floors
 
-`highwater lab simulate policies --workload wide,seed=1,switches=200 --epochs 2 --unchecked`, one run in virtual time, after
+`highwater lab study policies --workload wide,seed=1,switches=200 --epochs 2 --unchecked`, one run in virtual time, after
 [light keys had been made cheaper](light-keys.md). Rows marked * are from a run with `--epochs 1`, shortly before.
 
 | policy | `ok` of 420 | MB an epoch | kB, busiest switch |
@@ -40,7 +40,7 @@ The 420 now leave room to spare, so the ratio cannot pass 420 to 330. With more 
 
 ## Before the sieve
 
-`highwater lab simulate policies --workload wide,seed=1,switches=200 --epochs 1`: one trace, the same
+`highwater lab study policies --workload wide,seed=1,switches=200 --epochs 1`: one trace, the same
 budgets, the 420 sums of the standard mix, with nothing refused. The oracle checked each policy's epoch.
 Two of the 200 switches are busy. One run, in virtual time; bytes are reports alone.
 
@@ -82,7 +82,7 @@ answer. So streaming stays. Random rounding should gain on it as switches multip
 
 ## Spread attacks
 
-`highwater lab simulate attacks --workload wide,seed=1 --epochs 1 --unchecked`: 4,000 switches, one query at
+`highwater lab study attacks --workload wide,seed=1 --epochs 1 --unchecked`: 4,000 switches, one query at
 a time, the attack's first epoch. No policy showed a decoy. Where the bound is wider than was asked, a key
 counts as found only if its lower end reaches the band.
 

@@ -58,3 +58,7 @@ The same command with `--epochs 600`, at `ff0b782`. Our other experiments overlo
 No answer was wrong or missing, of 78,229. The run as a whole still **failed**: the wait was not flat, the slowest answer took 6.3 s, some
 switches were late, and 394 of 3,184 queries were refused. Two streams also ended with a 410, for a query that was cancelled and past retention.
 By the code, those are idle streams of the benchmark that reconnected with nothing left to follow. The check was left as it is.
+
+A second run of 330 epochs, at `5d9cebe`, on the same crowded cores, passed all four checks of flatness: memory 1,147 and 1,134 MB, disk 12 and
+13 MB, wait 227 and 125 ms. No answer was wrong, missing or later than 3 s, and no request failed. It too failed as a whole: 128 of 1,829 queries
+were refused, 99.675% of answers were `ok`, and 98% of switches contributed.

@@ -33,8 +33,8 @@ same small job was done in several places.
 
 **How we know that the three splits changed nothing.** The simulation is deterministic, so it can be compared
 before and after. `./highwater lab sim --seeds 1-200` gave the same count of checks for each invariant, and no
-failure. The `--trace` of seeds 1 to 10 was the same byte for byte. A four-switch `lab simulate admission`, and
-the first ten rows of `lab simulate policies`, which fill the counters, gave the same figures. Speed was not
+failure. The `--trace` of seeds 1 to 10 was the same byte for byte. A four-switch `lab study admission`, and
+the first ten rows of `lab study policies`, which fill the counters, gave the same figures. Speed was not
 measured again; the loops that run for each record were not touched. The renames and the parsing of addresses
 were checked by the compiler and some unit tests, not on real processes.
 
@@ -47,7 +47,7 @@ were checked by the compiler and some unit tests, not on real processes.
   `Findings` and `Saved`.
 - **Two words for a switch:** the API and `DeviceSet` say *device*, and the module is `agent`. The API's word is
   fixed, and `switch` cannot name a Java package.
-- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies.
+- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies. The second is now `lab study`.
 - **Two transports between coordinators,** `wire.link` and `coordinator.log.link`, each put TLS and lengths on
   Netty. The second, with its own appender, [replaces Ratis's](log-transport.md), and is the largest piece of
   hand-written code that a library also offers.

@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
       ChaosCommand.class,
       CheckCommand.class,
       SimCommand.class,
-      SimulateCommand.class,
+      StudyCommand.class,
       BenchCommand.class,
       CompareCommand.class,
     })

@@ -18,11 +18,11 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code highwater lab simulate}. */
+/** {@code highwater lab study}. */
 @Command(
-    name = "simulate",
+    name = "study",
     description = "Run admission, switches and mergers in virtual time, and print tables.")
-final class SimulateCommand implements Callable<Integer> {
+final class StudyCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   @Parameters(
