@@ -21,7 +21,8 @@ final class PairFilters {
   /** The most of the pool that the filters get when the sums want it all. */
   private static final double USUAL_PART = 0.3;
 
-  private static final double PART_WITH_MANY_REPEATS = 0.5;
+  /** There a filter that is short fails at once, so this covers all that admission books. */
+  private static final double PART_WITH_MANY_REPEATS = 0.62;
 
   /** A new measurement with a filter is taken to match this part of the pairs. */
   private static final double FILTERED_PART = 0.15;
@@ -54,7 +55,11 @@ final class PairFilters {
   void expect(long records, long addressPairs) {
     pairsLastEpoch = addressPairs;
     forgetting = Forgetting.at(records, addressPairs);
-    part = forgetting.filterPart() < 1 ? USUAL_PART : PART_WITH_MANY_REPEATS;
+    part = seeManyRepeats() ? PART_WITH_MANY_REPEATS : USUAL_PART;
+  }
+
+  boolean seeManyRepeats() {
+    return forgetting.equals(Forgetting.NONE);
   }
 
   /**

@@ -191,6 +191,11 @@ final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   @Override
+  public boolean comeEarly() {
+    return filters.seeManyRepeats();
+  }
+
+  @Override
   public boolean halve(int slot) {
     int before = levels[slot];
     setLevel(slot, Math.min(PairSampling.MAX_LEVEL, before + PairSampling.LEVELS_PER_HALVING));

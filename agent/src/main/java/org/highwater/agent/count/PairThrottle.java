@@ -53,6 +53,9 @@ final class PairThrottle {
     /** Its reports so far, over those that its envelope allows in a whole epoch. */
     double envelopeUsed(int slot);
 
+    /** Whether pairs have so many records that most show up early in the epoch. */
+    boolean comeEarly();
+
     /** Halves its probability, or says that it cannot. */
     boolean halve(int slot);
   }
@@ -122,7 +125,8 @@ final class PairThrottle {
    * inside its envelope is spared until the last chance. -1 if there is none.
    */
   private int mostToBlame(Slots slots, int nowMs, boolean lastChance) {
-    double due = Math.max(BURST_PART, Math.pow((double) nowMs / Epochs.LENGTH_MS, EARLY_BIAS));
+    double elapsed = (double) nowMs / Epochs.LENGTH_MS;
+    double due = slots.comeEarly() ? 1 : Math.max(BURST_PART, Math.pow(elapsed, EARLY_BIAS));
     int worst = -1;
     double most = 0;
     for (int slot = 0; slot < recentBytes.length; slot++) {

@@ -54,6 +54,11 @@ class PairThrottleTest {
     }
 
     @Override
+    public boolean comeEarly() {
+      return false;
+    }
+
+    @Override
     public boolean halve(int slot) {
       return ++halvings[slot] > 0;
     }
