@@ -123,5 +123,9 @@ held to the exact oracle (`--oracle-epochs 2`):
 | 106 | held | 1,663 ms | none |
 | 107 | held | 2,368 ms | 3: one after a storm, two beyond their envelope |
 
+Then, at 906bbbc and with 8 faults each, seed 108 passed, and **seed 105 found a bug in the last remedy of section 6**. A coordinator that came back from a cut
+had an old log, and took that for a missed deadline. It said that it was strained, so when another was paused 4 s later, two switches waited too long to move
+and missed revision 0. Now a peer must see the same, and the node must have been serving since the close.
+
 Earlier, seeds 104 and 106 were run together with a benchmark on the same 10 cores, at load averages of 130 to 150. Both missed many deadlines, by up to 4.5 s or more,
 and 104 also contributors and revisions. A starved machine still breaks those promises.

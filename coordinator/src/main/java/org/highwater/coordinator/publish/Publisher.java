@@ -159,6 +159,11 @@ public final class Publisher {
         work.shards.stream().filter(each -> each.busy).mapToLong(each -> 1L << each.shard).sum());
   }
 
+  /** A peer must agree, as this node's copy of the log may only be behind. */
+  public boolean isUnanswered(long epoch) {
+    return settlement.lacksAnswers(epoch) && rivals.await(epoch, clock.monotonicMs());
+  }
+
   public void hear(String peer, PeerHeartbeat heartbeat) {
     rivals.hear(peer, heartbeat.getHoldingsList(), clock.monotonicMs());
   }

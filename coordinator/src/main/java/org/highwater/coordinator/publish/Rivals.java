@@ -20,6 +20,14 @@ final class Rivals {
     byPeer.put(peer, new Said(holdings, nowMs));
   }
 
+  /** Whether some peer sees answers missing from the epoch. */
+  boolean await(long epoch, long nowMs) {
+    return byPeer.values().stream()
+        .filter(said -> nowMs - said.heardMs() < BELIEVED_MS)
+        .flatMap(said -> said.holdings().stream())
+        .anyMatch(holding -> holding.getEpoch() == epoch);
+  }
+
   /** The most switches that a peer has for the shard; -1 if none says. */
   int mostHeld(ShardWork work, long nowMs) {
     return most(work, false, nowMs);

@@ -11,8 +11,6 @@ final class Overload {
   /** Past the next epoch's deadline. */
   private static final int LASTS_MS = 6_000;
 
-  private long servedEpoch = Long.MIN_VALUE;
-  private boolean servedEpochBefore;
   private long untilMs = Long.MIN_VALUE;
 
   /**
@@ -20,14 +18,11 @@ final class Overload {
    *
    * @param unanswered whether the epoch that closed last lacks an answer
    */
-  void observe(long clusterTimeMs, boolean unanswered) {
-    long epoch = Epochs.at(clusterTimeMs);
-    if (epoch != servedEpoch) {
-      servedEpochBefore = epoch - 1 == servedEpoch;
-      servedEpoch = epoch;
-    }
-    boolean pastDeadline = clusterTimeMs - Epochs.startMs(epoch) > Epochs.DEADLINE_MS;
-    if (pastDeadline && unanswered && servedEpochBefore) {
+  void observe(long clusterTimeMs, long steadyForMs, boolean unanswered) {
+    long sinceCloseMs = Math.floorMod(clusterTimeMs, Epochs.LENGTH_MS);
+    // A node that has just come back from a failure is behind for that reason.
+    boolean served = steadyForMs > sinceCloseMs || isOn(clusterTimeMs);
+    if (unanswered && served && sinceCloseMs > Epochs.DEADLINE_MS) {
       untilMs = clusterTimeMs + LASTS_MS;
     }
   }

@@ -172,7 +172,7 @@ public final class ReportNode {
     store.setWindow(settlement.windowStart(), () -> Epochs.at(mesh.clusterTimeMs()) + EPOCHS_AHEAD);
     roster.refresh(catalog, mesh);
     if (mesh.hasMajority()) {
-      overload.observe(now, settlement.lacksAnswers(current - 1));
+      overload.observe(now, mesh.steadyForMs(), publisher.isUnanswered(current - 1));
     }
     boolean overloaded = overload.isOn(now);
     mesh.setPatient(overloaded);

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class OverloadTest {
   private final Overload overload = new Overload();
+  private long steadyForMs = 60_000;
 
   @Test
   void aMissedDeadlineCountsUntilTheNextIsMet() {
@@ -18,14 +19,15 @@ class OverloadTest {
   }
 
   @Test
-  void oneMissedWithoutAMajorityDoesNot() {
-    isOnAt(5, 0, 5);
+  void oneMissedByANodeThatWasAwayDoesNot() {
+    isOnAt(10, 0, 10);
+    steadyForMs = 100;
 
-    assertThat(isOnAt(11, 3_500, 5)).isFalse();
+    assertThat(isOnAt(11, 4_700, 10)).isFalse();
   }
 
   private boolean isOnAt(long epoch, int elapsedMs, long firstOpenEpoch) {
-    overload.observe(Epochs.startMs(epoch) + elapsedMs, firstOpenEpoch < epoch);
+    overload.observe(Epochs.startMs(epoch) + elapsedMs, steadyForMs, firstOpenEpoch < epoch);
     return overload.isOn(Epochs.startMs(epoch) + elapsedMs);
   }
 }
