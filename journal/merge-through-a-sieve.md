@@ -1,5 +1,7 @@
 # Merging through a sieve
 
+The code and the docs now call this a *sketch* (`merge.Sketch`), and keep *sieve* for [the switch's](light-keys.md).
+
 ## The problem
 
 On `kestrel`, "over 2,000 destinations" is one measurement with 60 million sampled pairs an epoch. The merger put every pair

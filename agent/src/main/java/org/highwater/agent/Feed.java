@@ -1,7 +1,7 @@
 package org.highwater.agent;
 
-import org.highwater.agent.count.Glance;
-import org.highwater.agent.count.Selection;
+import org.highwater.agent.census.Glance;
+import org.highwater.agent.select.Selection;
 import org.highwater.core.flow.RecordBatch;
 
 /** A switch's place in its source: hands out records in time order, and never beyond a limit. */

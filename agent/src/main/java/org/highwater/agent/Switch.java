@@ -9,6 +9,7 @@ import org.highwater.agent.report.Backlog;
 import org.highwater.agent.report.Events;
 import org.highwater.agent.report.Uplink;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -50,7 +51,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private static final int LONGEST_REST_MS = 900;
 
   private static final int WAIT_FOR_PLAN_MS = 1_500;
-  private static final int BUSY_RECORDS = 40_000;
 
   /** Bytes that have really left through this switch's sockets. */
   public interface SocketMeter {
@@ -244,7 +244,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private boolean isBusy() {
-    return Math.max(recordsLastEpoch, meter.records()) >= BUSY_RECORDS;
+    return Math.max(recordsLastEpoch, meter.records()) >= SwitchCensus.BUSY_RECORDS;
   }
 
   private void reportProgress() {

@@ -1,5 +1,5 @@
 /**
- * The switch. {@code Switch} drives classify, count and report from one thread; {@code SwitchHost}
+ * The switch. {@code Switch} drives select, count and report from one thread; {@code SwitchHost}
  * gives it that thread and its sockets.
  */
 package org.highwater.agent;

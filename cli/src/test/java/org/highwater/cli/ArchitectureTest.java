@@ -44,6 +44,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void sumsAndDistinctCountsShareOnlyTheirAccounts() {
+    mayNotUse("agent.count.sum", List.of("agent.count.pair"));
+    mayNotUse("agent.count.pair", List.of("agent.count.sum"));
+  }
+
+  @Test
+  void whatHelperThreadsRunTouchesNoCounter() {
+    mayNotUse("agent.select", List.of("agent.count"));
+  }
+
+  @Test
   void theClientKnowsOnlyTheApi() {
     mayNotUse("client", List.of("wire", "agent", "coordinator"));
   }

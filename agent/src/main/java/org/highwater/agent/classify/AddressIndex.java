@@ -38,7 +38,7 @@ final class AddressIndex implements FieldIndex {
   private final long[] v6Highs;
   private final long[] v6Lows;
   private final int[] v6Rows;
-  private final Search v6Search;
+  private final V6Search v6Search;
 
   AddressIndex(List<List<Prefix>> constraints, boolean source) {
     this.source = source;
@@ -59,7 +59,7 @@ final class AddressIndex implements FieldIndex {
     v6Highs = Arrays.stream(v6).mapToLong(Point::high).toArray();
     v6Lows = Arrays.stream(v6).mapToLong(Point::low).toArray();
     v6Rows = rows.numbersOf(rowsOf(constraints, true, v6));
-    v6Search = new Search(v6Highs);
+    v6Search = new V6Search(v6Highs);
   }
 
   private int ofNetwork(int network) {

@@ -10,7 +10,6 @@ import org.highwater.core.query.Range;
 /** The row for a protocol and its flags together, as only TCP has any. */
 final class ProtocolIndex implements FieldIndex {
   private static final int PROTOCOLS = 256;
-  private static final int TCP = 6;
 
   private final Rows rows = new Rows();
 
@@ -40,7 +39,7 @@ final class ProtocolIndex implements FieldIndex {
       ofFlags[flags] =
           (flags & used) != flags
               ? ofFlags[flags & used]
-              : numberOf(protocols[TCP], passing(filters, flags)) - ofProtocol[TCP];
+              : numberOf(protocols[Header.TCP], passing(filters, flags)) - ofProtocol[Header.TCP];
     }
   }
 

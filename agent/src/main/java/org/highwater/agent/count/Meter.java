@@ -3,8 +3,23 @@ package org.highwater.agent.count;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.highwater.agent.census.FlowSample;
+import org.highwater.agent.census.RecordSample;
+import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.count.account.Reporter;
+import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.count.pair.PairSampler;
+import org.highwater.agent.count.sum.FlowTally;
+import org.highwater.agent.count.sum.Outlook;
+import org.highwater.agent.count.sum.SumCounter;
 import org.highwater.agent.plan.Program;
+import org.highwater.agent.select.Criteria;
+import org.highwater.agent.select.Gates;
+import org.highwater.agent.select.PairPicker;
+import org.highwater.agent.select.Selection;
+import org.highwater.agent.select.Selector;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
@@ -26,7 +41,6 @@ public final class Meter {
   private static final int TOTAL_BITS = 50;
 
   private final FrameBuilder frames;
-  private final SplittableRandom random;
   private final boolean gated;
   private final CounterBudget budget = new CounterBudget();
   private final Totals totals = new Totals();
@@ -39,6 +53,7 @@ public final class Meter {
   private final FlowTally tally;
   private final Selector selector;
   private final Selection own = new Selection();
+  private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
   /** The only field that other threads read. Null before the first epoch. */
@@ -57,10 +72,10 @@ public final class Meter {
    */
   public Meter(FrameBuilder.Output output, SplittableRandom random, boolean sampledInput) {
     frames = new FrameBuilder(output);
-    this.random = random;
     gated = !sampledInput;
     reporter = new Reporter(frames);
     sums = new SumCounter(budget, totals, outlook, reporter, random);
+    sumsNeed = sums::needed;
     pairs = new PairSampler(budget, totals, reporter, random);
     sample = new RecordSample(random);
     flows = new FlowSample(random);
@@ -105,7 +120,6 @@ public final class Meter {
     totals.open(next);
     pairs.open(next, previousPairs, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums);
-    pairs.suspendHandicaps(previousPairs);
     Gates gates = new Gates(next);
     tally.open(gates.unfiltered[0].length + gates.unfiltered[1].length);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
@@ -170,7 +184,7 @@ public final class Meter {
     totals.add(batch, selection);
     sums.count(batch, selection);
     pairs.take(batch, selection);
-    pairs.filters.grow(sums, shrinkSums);
+    pairs.filters.grow(sumsNeed, shrinkSums);
   }
 
   private void shrinkSumsTo(int limit) {
@@ -241,7 +255,6 @@ public final class Meter {
   public void seal(Fidelity fidelity) {
     releaseFlows();
     pairs.close();
-    pairs.noteRecords();
     sums.close(criteria.gates);
     frames.seal(
         overflowed || !fidelity.complete()

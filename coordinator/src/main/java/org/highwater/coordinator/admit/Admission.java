@@ -1,5 +1,6 @@
 package org.highwater.coordinator.admit;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -32,15 +33,10 @@ public final class Admission implements AutoCloseable {
   private final Fleet fleet;
   private final Supplier<Catalog> catalog;
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(
-          task -> {
-            Thread daemon = new Thread(task, "admission");
-            daemon.setDaemon(true);
-            return daemon;
-          });
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("admission", true));
 
   private final Coverage coverage = new Coverage();
-  private final Timetable timetable = new Timetable();
+  private final StudySchedule schedule = new StudySchedule();
 
   /** Monotonic. Guarded by this. */
   private long trustedUntilMs = Long.MIN_VALUE;
@@ -100,7 +96,7 @@ public final class Admission implements AutoCloseable {
         trustUntil(nowMs() + Coverage.TRUSTED_MS);
       } else if (coverage.lacksSwitches()) {
         trustUntil(Long.MIN_VALUE);
-        timetable.forget();
+        schedule.forget();
       }
     } catch (RuntimeException e) {
       LOG.error("Could not study the traffic", e);
@@ -111,9 +107,9 @@ public final class Admission implements AutoCloseable {
     long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
     double weight = weight(censuses);
     long startMs = nowMs();
-    if (timetable.isDue(round, weight, startMs)) {
+    if (schedule.isDue(round, weight, startMs)) {
       assessor.study(censuses, catalog.get());
-      timetable.studied(weight, startMs, nowMs());
+      schedule.studied(weight, startMs, nowMs());
     }
   }
 

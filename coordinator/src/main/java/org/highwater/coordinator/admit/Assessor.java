@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.ToLongFunction;
-import org.highwater.coordinator.admit.Fit.Shortage;
 import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Plan;

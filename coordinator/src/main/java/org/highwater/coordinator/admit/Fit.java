@@ -1,6 +1,5 @@
 package org.highwater.coordinator.admit;
 
-import java.util.Locale;
 import java.util.stream.IntStream;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.Listing;
@@ -16,9 +15,6 @@ import org.highwater.core.query.Threshold;
 
 /** One query tried against the standing ones. */
 final class Fit {
-  /** A budget that does not cover what is needed. */
-  record Shortage(Budget budget, double needed, double available, String sentence) {}
-
   /** A filter's prefixes and ranges. */
   private static final int MOST_ENTRIES_A_QUERY = 4096;
 
@@ -132,7 +128,7 @@ final class Fit {
                 budget, added.at(budget, place), available(budget, place), where(budget, place));
       }
     }
-    return worst == null ? amongOverrunPairs() : described(worst);
+    return worst == null ? amongOverrunPairs() : worst.described(limits);
   }
 
   private int tightestPlace(Budget budget) {
@@ -172,7 +168,8 @@ final class Fit {
       if (query.measure().isDistinct()
           && needed >= 1
           && standing.pairs.at(Budget.UPLINK, place) > most) {
-        return described(new Shortage(Budget.UPLINK, needed, 0, where(Budget.UPLINK, place)));
+        return new Shortage(Budget.UPLINK, needed, 0, where(Budget.UPLINK, place))
+            .described(limits);
       }
     }
     return null;
@@ -239,7 +236,7 @@ final class Fit {
   private Shortage inItself(double usable) {
     int entries = CostModel.planEntries(query.filter());
     if (entries > MOST_ENTRIES_A_QUERY) {
-      return shortage(
+      return Shortage.of(
           Budget.PLAN_ENTRIES,
           entries,
           MOST_ENTRIES_A_QUERY,
@@ -259,7 +256,7 @@ final class Fit {
       double records = Math.max(0x1p31, envelope.total());
       double best = DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, records);
       if (best > query.epsilon()) {
-        return shortage(
+        return Shortage.of(
             Budget.ACCURACY,
             query.epsilon(),
             best,
@@ -274,14 +271,14 @@ final class Fit {
         && query.threshold().isShare()
         && ofItsOwn
         && counters > usable * MOST_COUNTERS_UNSEEN) {
-      return shortage(
+      return Shortage.of(
           Budget.COUNTERS,
           counters,
           Limits.COUNTERS,
           "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
     }
     if (added.answerKeys > usable * Listing.MAX_KEYS) {
-      return shortage(
+      return Shortage.of(
           Budget.ANSWER_KEYS,
           added.answerKeys,
           Listing.MAX_KEYS,
@@ -296,23 +293,5 @@ final class Fit {
     }
     int device = standing.survey.isIdle() ? -1 : standing.survey.device(place);
     return device < 0 ? "" : " (switch " + device + ")";
-  }
-
-  private Shortage described(Shortage bare) {
-    return shortage(
-        bare.budget,
-        bare.needed,
-        bare.available,
-        "It needs %,.0f "
-            + bare.budget.unit()
-            + bare.sentence
-            + String.format(
-                Locale.ROOT, ", and %%,.0f of %,d are free for it.", limits.of(bare.budget)));
-  }
-
-  @SuppressWarnings("AnnotateFormatMethod")
-  private static Shortage shortage(Budget budget, double needed, double available, String format) {
-    return new Shortage(
-        budget, needed, available, String.format(Locale.ROOT, format, needed, available));
   }
 }

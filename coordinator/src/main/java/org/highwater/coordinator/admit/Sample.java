@@ -32,8 +32,8 @@ final class Sample {
   /** A row's words lie together, since a key is read whole. */
   private final long[] addresses;
 
-  private final AddressIndex sources;
-  private final AddressIndex destinations;
+  private final AddressOrder sources;
+  private final AddressOrder destinations;
   private final int[] allRows;
 
   Sample(List<List<SampledRecord>> bySwitch) {
@@ -58,8 +58,8 @@ final class Sample {
         header[row++] = record.header();
       }
     }
-    sources = new AddressIndex(this, SOURCE);
-    destinations = new AddressIndex(this, DESTINATION);
+    sources = new AddressOrder(this, SOURCE);
+    destinations = new AddressOrder(this, DESTINATION);
     allRows = IntStream.range(0, rows).toArray();
   }
 

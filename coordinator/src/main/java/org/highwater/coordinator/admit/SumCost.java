@@ -1,5 +1,7 @@
 package org.highwater.coordinator.admit;
 
+import static org.highwater.core.plan.Budgets.FULL_AFTER_SWEEP;
+
 import org.highwater.core.bound.Lending;
 import org.highwater.core.bound.SumAllowance;
 
@@ -30,9 +32,6 @@ final class SumCost {
 
   /** A cell has so many bits more than it takes to count usual records up to the depth. */
   private static final int FINE_BITS = 3;
-
-  /** The rest of the table is room to go on after a sweep. */
-  private static final double FULL_AFTER_SWEEP = 0.94;
 
   /**
    * A table that overflows is reported early. With fewer records an epoch than this that takes

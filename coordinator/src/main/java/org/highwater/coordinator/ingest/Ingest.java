@@ -12,6 +12,7 @@ import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.peer.Mesh;
 import org.highwater.coordinator.publish.Settlement;
 import org.highwater.coordinator.tune.Tuner;
+import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.BadFrameException;
@@ -28,7 +29,6 @@ import org.highwater.wire.tls.Identity;
 
 /** Talks to switches: takes their connections and frames, and has them briefed. */
 public final class Ingest implements Connection.Listener {
-  private static final int BUSY_RECORDS = 40_000;
 
   private static final int DROP_SILENT_MS = 20_000;
   private static final int CONNECTED_MS = 2_000;
@@ -227,7 +227,7 @@ public final class Ingest implements Connection.Listener {
     }
     if (message.hasCensus()) {
       CensusCodec.check(message.getCensus());
-      session.busy = message.getCensus().getRecords() >= BUSY_RECORDS;
+      session.busy = message.getCensus().getRecords() >= SwitchCensus.BUSY_RECORDS;
       censuses.accept(
           message.getCensus().toBuilder()
               .setDevice(session.device)

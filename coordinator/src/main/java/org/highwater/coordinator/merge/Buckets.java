@@ -2,14 +2,14 @@ package org.highwater.coordinator.merge;
 
 import java.util.Arrays;
 
-/** Some of a {@link Sieve}'s buckets. Immutable. */
+/** Some of a {@link Sketch}'s buckets. Immutable. */
 final class Buckets {
   private final long[] bits;
   private final int shift;
 
   private Buckets(long[] bits) {
     this.bits = bits;
-    shift = Sieve.shift(size());
+    shift = Sketch.shift(size());
   }
 
   static Buckets none(int size) {
@@ -24,7 +24,7 @@ final class Buckets {
     return new Buckets(bits);
   }
 
-  /** Of the sieve. */
+  /** Of the sketch. */
   int size() {
     return bits.length * Long.SIZE;
   }

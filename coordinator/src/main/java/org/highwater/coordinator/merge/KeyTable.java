@@ -60,7 +60,7 @@ final class KeyTable {
     return size - 1;
   }
 
-  /** Not by the hash's top bits, which are alike in the keys that share a bucket of the sieve. */
+  /** Not by the hash's top bits, which are alike in the keys that share a bucket of the sketch. */
   private int home(long tag) {
     return (int) (tag >>> 16) & cells.length - 1;
   }

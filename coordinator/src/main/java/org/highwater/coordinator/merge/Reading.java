@@ -8,12 +8,12 @@ import org.highwater.wire.frame.KeyLayout;
 /** What one thread makes of the blocks that it is dealt of one measurement. */
 final class Reading {
   Declared declared = new Declared();
-  Tally tally;
+  KeyCounts counts;
   long reports;
   long reportsReadAgain;
 
-  /** Null until it has a block to sift. */
-  Sieve sieve;
+  /** Null until it has a block to sketch. */
+  Sketch sketch;
 
   private final KeyLayout layout;
   private final long seed;
@@ -31,10 +31,10 @@ final class Reading {
     sampling = distinct ? PairSampling.of(measurement.exactPairs()) : null;
     pairs = distinct ? new PairReader(layout, sampling) : null;
     sums = distinct ? null : new SumReader(layout);
-    tally = new Tally(layout);
+    counts = new KeyCounts(layout);
   }
 
-  /** For a block that has been sifted, and so is sound. */
+  /** For a block that has been sketched, and so is sound. */
   void declare(Block block, int device) {
     if (pairs != null) {
       declared.raiseLevel((int) block.scale(), device);
@@ -45,17 +45,17 @@ final class Reading {
   }
 
   void forgetKeys() {
-    tally = new Tally(layout);
+    counts = new KeyCounts(layout);
   }
 
   /**
-   * Sifts all of a block, and counts the keys of the watched buckets. Throws if it is damaged.
+   * Sketches all of a block, and counts the keys of the watched buckets. Throws if it is damaged.
    *
    * @return how many reports it had
    */
-  long sift(Block block, Buckets watched) {
-    sieve = sieve == null ? new Sieve(watched.size()) : sieve;
-    return pairs == null ? readSums(block, sieve, watched) : readPairs(block, sieve, watched, 0);
+  long sketch(Block block, Buckets watched) {
+    sketch = sketch == null ? new Sketch(watched.size()) : sketch;
+    return pairs == null ? readSums(block, sketch, watched) : readPairs(block, sketch, watched, 0);
   }
 
   /**
@@ -67,7 +67,7 @@ final class Reading {
     return pairs == null ? readSums(block, null, wanted) : readPairs(block, null, wanted, level);
   }
 
-  private long readSums(Block block, Sieve into, Buckets counted) {
+  private long readSums(Block block, Sketch into, Buckets counted) {
     sums.open(block);
     long read = 0;
     for (; sums.next(); read++) {
@@ -76,13 +76,13 @@ final class Reading {
         into.add(hash, sums.amount);
       }
       if (counted.has(hash)) {
-        tally.addSum(sums, hash);
+        counts.addSum(sums, hash);
       }
     }
     return read;
   }
 
-  private long readPairs(Block block, Sieve into, Buckets counted, int level) {
+  private long readPairs(Block block, Sketch into, Buckets counted, int level) {
     pairs.open(block);
     long cut = sampling.cut(Math.max(level, Math.max(declared.level(), (int) block.scale())));
     long read = 0;
@@ -92,7 +92,7 @@ final class Reading {
         into.add(hash, pairs.amount);
       }
       if (counted.has(hash)) {
-        tally.addPairs(pairs, hash, cut);
+        counts.addPairs(pairs, hash, cut);
       }
     }
     return read;

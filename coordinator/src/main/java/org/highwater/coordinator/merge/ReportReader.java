@@ -19,7 +19,7 @@ abstract sealed class ReportReader permits SumReader, PairReader {
   int words;
   boolean v6;
 
-  /** The most that the report can add to its key. It is below {@link Sieve#MOST}. */
+  /** The most that the report can add to its key. It is below {@link Sketch#MOST}. */
   long amount;
 
   ByteSource source;

@@ -11,7 +11,7 @@ final class Search {
   /** The mean bucket should hold no more than this part of the cutoff. */
   private static final double FILL = 0.15;
 
-  /** A sieve keeps its size until that is wrong by more than this factor. */
+  /** A sketch keeps its size until that is wrong by more than this factor. */
   private static final int SIZE_TOLERANCE = 2;
 
   /** A bucket that reaches the cutoff divided by this is watched in the next epoch. */
@@ -29,7 +29,7 @@ final class Search {
   /** One for each lane. */
   final List<Reading> readings = new ArrayList<>();
 
-  /** Whose keys are counted as they are sifted. Its size is that of the sieves. */
+  /** Whose keys are counted as they are sketched. Its size is that of the sketches. */
   Buckets watched;
 
   /** None, of that size. */
@@ -45,7 +45,7 @@ final class Search {
   Declared declared;
 
   private Buckets passing;
-  private Tally tally;
+  private KeyCounts counts;
 
   Search(Measurement measurement) {
     this.measurement = measurement;
@@ -56,7 +56,7 @@ final class Search {
     unwatched = Buckets.none(buckets.size());
   }
 
-  /** Forgets the keys that were counted while sifting, and counts no more. */
+  /** Forgets the keys that were counted while sketching, and counts no more. */
   void unwatch() {
     watched = unwatched;
     readings.forEach(Reading::forgetKeys);
@@ -74,21 +74,21 @@ final class Search {
   /**
    * Works out which buckets reach the cutoff.
    *
-   * @return false if nearly all would, in which case it has made room to sift everything again
+   * @return false if nearly all would, in which case it has made room to sketch everything again
    */
   boolean narrow(long cutoff) {
     long[] sums = new long[watched.size()];
-    readings.stream().filter(each -> each.sieve != null).forEach(each -> each.sieve.addTo(sums));
+    readings.stream().filter(each -> each.sketch != null).forEach(each -> each.sketch.addTo(sums));
     double total = 0;
     for (long sum : sums) {
       total += sum;
     }
     // The reports limit it, as their amounts may be lies.
-    int fitting = Sieve.sizeFor(Math.min(reports(), total / cutoff / FILL));
+    int fitting = Sketch.sizeFor(Math.min(reports(), total / cutoff / FILL));
     if (fitting > SIZE_TOLERANCE * sums.length) {
       watch(Buckets.none(fitting));
       unwatch();
-      readings.forEach(reading -> reading.sieve = null);
+      readings.forEach(reading -> reading.sketch = null);
       return false;
     }
     passing = Buckets.reaching(cutoff, sums);
@@ -105,16 +105,16 @@ final class Search {
 
   /** Once the keys of every passing bucket have been counted in the lanes. */
   void gather(long cutoff, int threads) {
-    tally = new Tally(new KeyLayout(measurement.key()));
-    readings.forEach(reading -> tally.join(reading.tally, passing));
+    counts = new KeyCounts(new KeyLayout(measurement.key()));
+    readings.forEach(reading -> counts.join(reading.counts, passing));
     if (measurement.measure().isDistinct()) {
       long cut = PairSampling.of(measurement.exactPairs()).cut(declared.level());
-      tally.countCoupons(
+      counts.countCoupons(
           cut, cutoff, (int) Math.min(threads, 1 + reports() / PAIRS_WORTH_A_THREAD));
     }
   }
 
   ShardMerge.Top top(long cutoff, int mostKeys) {
-    return tally.top(cutoff, mostKeys);
+    return counts.top(cutoff, mostKeys);
   }
 }

@@ -11,10 +11,10 @@ import org.highwater.coordinator.merge.EpochReports.Piece;
 import org.highwater.core.plan.Measurement;
 
 /**
- * Merges one shard of one epoch. Every report goes into a {@link Sieve}, and only the keys whose
+ * Merges one shard of one epoch. Every report goes into a {@link Sketch}, and only the keys whose
  * bucket reaches a cutoff are counted exactly, which takes a second reading of the frames.
  *
- * <p>The first reading can run ahead of the close, on whoever has reported, since a sieve stays
+ * <p>The first reading can run ahead of the close, on whoever has reported, since a sketch stays
  * true whichever switches are left out later. It also counts the keys of the buckets that were
  * heavy an epoch ago. If no other bucket passes, and every switch that began also finishes, there
  * is no second reading. Used by one thread at a time.
@@ -59,7 +59,7 @@ public final class ShardMerge {
   private final int threads;
   private final Map<Long, Search> searches = new HashMap<>();
   private final Lanes lanes;
-  private final List<Piece> sifted = new ArrayList<>();
+  private final List<Piece> sketched = new ArrayList<>();
 
   /** The pieces whose declarations and watched keys the readings hold. */
   private List<Piece> included = new ArrayList<>();
@@ -84,10 +84,10 @@ public final class ShardMerge {
 
   /** Works ahead, on whoever has reported. */
   public void advance(List<Piece> pieces) {
-    sift(pieces, piece -> true);
+    sketch(pieces, piece -> true);
   }
 
-  private void sift(List<Piece> pieces, Predicate<Piece> wanted) {
+  private void sketch(List<Piece> pieces, Predicate<Piece> wanted) {
     List<Piece> within = new ArrayList<>();
     List<Piece> without = new ArrayList<>();
     for (Piece piece : pieces.subList(cursor, pieces.size())) {
@@ -95,23 +95,23 @@ public final class ShardMerge {
         (wanted.test(piece) ? within : without).add(piece);
       }
     }
-    if (sifted.isEmpty()) {
+    if (sketched.isEmpty()) {
       searches.values().forEach(search -> search.watch(firstWatched(search.measurement, within)));
     }
     cursor = pieces.size();
-    sifted.addAll(within);
-    sifted.addAll(without);
+    sketched.addAll(within);
+    sketched.addAll(without);
     included.addAll(within);
     lanes.run(
         within,
         (search, reading, block, device) -> {
-          reading.reports += reading.sift(block, search.watched);
+          reading.reports += reading.sketch(block, search.watched);
           reading.declare(block, device);
         });
     lanes.run(
         without,
         (search, reading, block, device) ->
-            reading.reports += reading.sift(block, search.unwatched));
+            reading.reports += reading.sketch(block, search.unwatched));
   }
 
   private Buckets firstWatched(Measurement measurement, List<Piece> pieces) {
@@ -119,7 +119,7 @@ public final class ShardMerge {
       return hints.watched.get(measurement.id());
     }
     return Buckets.none(
-        Sieve.sizeFor(
+        Sketch.sizeFor(
             measurement.measure().isDistinct()
                 ? (double) Lanes.bytes(pieces, shard) / BYTES_PER_FIRST_BUCKET
                 : FIRST_SUM_BUCKETS));
@@ -134,9 +134,9 @@ public final class ShardMerge {
     BitSet wanted = new BitSet();
     contributions.forEach(contribution -> wanted.set(contribution.index()));
     Predicate<Piece> isWanted = piece -> wanted.get(piece.from().index());
-    sift(pieces, isWanted);
+    sketch(pieces, isWanted);
     wanted.andNot(lanes.damaged());
-    List<Piece> chosen = new ArrayList<>(sifted);
+    List<Piece> chosen = new ArrayList<>(sketched);
     chosen.removeIf(isWanted.negate());
     if (counted || chosen.size() != included.size() || !included.stream().allMatch(isWanted)) {
       included = chosen;
@@ -166,10 +166,10 @@ public final class ShardMerge {
               .filter(search -> !search.narrow(cutoffs.get(search.measurement.id())))
               .toList();
       lanes.run(
-          outgrown.isEmpty() ? List.of() : sifted,
+          outgrown.isEmpty() ? List.of() : sketched,
           (search, reading, block, device) -> {
             if (outgrown.contains(search)) {
-              reading.reportsReadAgain += reading.sift(block, search.unwatched);
+              reading.reportsReadAgain += reading.sketch(block, search.unwatched);
             }
           });
       unsettled = outgrown;

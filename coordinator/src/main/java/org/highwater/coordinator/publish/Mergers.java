@@ -120,7 +120,7 @@ public final class Mergers {
         && revisionsPaidMs - clock.monotonicMs() < MOST_REVISION_DEBT_MS;
   }
 
-  /** Sifts the frames that have come so far. */
+  /** Sketches the frames that have come so far. */
   void workAhead(ShardWork work, EpochReports held) {
     ShardMerge merge = mergeFor(work);
     List<EpochReports.Piece> pieces = held.pieces();

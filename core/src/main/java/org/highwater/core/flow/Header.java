@@ -9,7 +9,8 @@ public final class Header {
   private static final int V6_SHIFT = 56;
   public static final long V6 = 1L << V6_SHIFT;
 
-  private static final int TCP = 6;
+  /** The one protocol that has flags. */
+  public static final int TCP = 6;
 
   private Header() {}
 

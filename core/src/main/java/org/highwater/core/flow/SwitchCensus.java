@@ -38,6 +38,9 @@ public record SwitchCensus(
     int samplingRate,
     int helpers,
     boolean forecast) {
+  /** From so many records an epoch a switch is busy: it tells progress and is tuned more often. */
+  public static final int BUSY_RECORDS = 40_000;
+
   private static final int FRESH_EPOCHS = 4;
 
   /** Whether it still describes the switch. */

@@ -10,6 +10,9 @@ public final class Budgets {
   /** A measurement's thresholds, error so far, and use of both budgets. */
   public static final int COUNTERS_PER_MEASUREMENT = 11;
 
+  /** A sweep leaves the table of sums at most this full. The rest is room to go on. */
+  public static final double FULL_AFTER_SWEEP = 0.94;
+
   /** In any sliding second, over all sockets, with framing, TLS and resends. */
   public static final int UPLINK_BYTES_PER_SECOND = 250_000;
 

@@ -26,7 +26,6 @@ final class VirtualSwitch {
   static final int STEP_MS = 125;
   static final int DRAIN_BYTES_PER_MS = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
 
-  private static final int BUSY_RECORDS = 40_000;
   private static final int[] PROGRESS_MS = {625, 2_500, 4_375};
   private static final int[] BUSY_PROGRESS_MS = {125, 375, 750, 1_375, 2_125, 3_125, 4_375};
   private static final int[] FLUSH_MS = {2_375, 4_500};
@@ -101,7 +100,7 @@ final class VirtualSwitch {
   }
 
   private boolean isBusy() {
-    return Math.max(records, census == null ? 0 : census.records()) >= BUSY_RECORDS;
+    return Math.max(records, census == null ? 0 : census.records()) >= SwitchCensus.BUSY_RECORDS;
   }
 
   private void measureUntil(long limitMs) {

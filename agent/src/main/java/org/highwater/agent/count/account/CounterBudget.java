@@ -1,0 +1,81 @@
+package org.highwater.agent.count.account;
+
+import org.highwater.agent.plan.Program;
+import org.highwater.core.plan.Budgets;
+
+/**
+ * The one owner of a switch's 64,000 counters. Per-measurement bookkeeping and the record sample
+ * are set aside first, duplicate filters must ask, and the table of sums is lent all the rest.
+ */
+public final class CounterBudget {
+  /** The switch's own totals and running figures, its counts of events, and the pacer's window. */
+  private static final int BASE = 192;
+
+  private int setAside;
+  private int filters;
+  private int flows;
+  private int entries;
+  private int peak;
+
+  /** Starts an epoch, with nothing held. */
+  public void open(Program program, int sampleCounters) {
+    setAside =
+        BASE
+            + sampleCounters
+            // A sweep marks, with a bit each, the sums that it reports early.
+            + program.sums.length / Long.SIZE
+            // A class has three totals, and a byte for each of its two least gates.
+            + (13 * program.classes + 3) / 4
+            + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);
+    filters = 0;
+    flows = 0;
+    entries = 0;
+    peak = 0;
+    check();
+  }
+
+  /** What filters and the table share. */
+  public int pool() {
+    return Budgets.COUNTERS - setAside;
+  }
+
+  public int filters() {
+    return filters;
+  }
+
+  /** The most entries that the table may hold. */
+  public int entryLimit() {
+    return pool() - filters - flows;
+  }
+
+  /** The table tells its size whenever that has peaked, and after it has shrunk. */
+  public void holdEntries(int count) {
+    entries = count;
+    check();
+  }
+
+  public void holdFilters(int count) {
+    filters = count;
+    check();
+  }
+
+  public void holdFlows(int count) {
+    flows = count;
+    check();
+  }
+
+  public int setAside() {
+    return setAside;
+  }
+
+  public int peak() {
+    return peak;
+  }
+
+  private void check() {
+    peak = Math.max(peak, setAside + filters + flows + entries);
+    if (peak > Budgets.COUNTERS) {
+      throw new IllegalStateException(peak + " counters is over the budget");
+    }
+  }
+}

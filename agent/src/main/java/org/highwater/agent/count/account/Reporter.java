@@ -1,0 +1,79 @@
+package org.highwater.agent.count.account;
+
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.PairPacker;
+import org.highwater.wire.frame.Summary;
+
+/** Writes blocks into frames, and keeps account of each measurement's use of the uplink. */
+public final class Reporter {
+  /** How fast the pacer drains, in bytes a millisecond. */
+  public static final int DRAIN_RATE = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
+
+  /** Reports should have left this long after the close. */
+  private static final int GRACE_MS = 1_300;
+
+  /** What may still be waiting at the close, so that the closing reports leave soon after it. */
+  private static final int WAITING_AT_CLOSE = 50_000;
+
+  /** Sums come first, then distinct counts. */
+  public final Entitlements uplink = new Entitlements();
+
+  private final FrameBuilder frames;
+  private long backlog;
+  private int remainingMs;
+
+  public Reporter(FrameBuilder frames) {
+    this.frames = frames;
+  }
+
+  /** {@code backlogBytes} are those of timely frames that the pacer has yet to send. */
+  public void observe(int elapsedMs, long backlogBytes) {
+    remainingMs = Epochs.LENGTH_MS - elapsedMs;
+    backlog = backlogBytes;
+  }
+
+  public void report(int index, long measurement, BlockBuilder block, long scale, Summary summary) {
+    int bytes = frames.add(measurement, block, scale, summary);
+    uplink.add(index, bytes);
+    backlog += bytes;
+  }
+
+  /**
+   * Packs the pairs that wait, and returns the bytes that each took on average.
+   *
+   * @param reports by slot, to which each pair adds one
+   */
+  public double report(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
+    int count = pairs.size();
+    int bytes = frames.add(pairs, slots, reports);
+    backlog += bytes;
+    return (double) bytes / count;
+  }
+
+  /** Bytes of this epoch's budget that nobody has used or claimed. */
+  public long unclaimed() {
+    return Budgets.REPORT_BYTES_PER_EPOCH - uplink.committed();
+  }
+
+  public int remainingMs() {
+    return remainingMs;
+  }
+
+  /** Bytes that could still be added before the close, and be all but gone by then. */
+  public long roomUntilClose() {
+    return (long) DRAIN_RATE * remainingMs + WAITING_AT_CLOSE - backlog;
+  }
+
+  /** What measurements may still send before the close within their claims. */
+  public long claimedUntilClose() {
+    return uplink.stillClaimed((double) remainingMs / Epochs.LENGTH_MS);
+  }
+
+  /** Bytes that could still be added and leave in time. */
+  public long timely() {
+    return (long) DRAIN_RATE * (remainingMs + GRACE_MS) - backlog;
+  }
+}

@@ -1,0 +1,110 @@
+package org.highwater.agent.count.pair;
+
+import java.util.Arrays;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.Hashing;
+
+/**
+ * A Bloom filter with six bits of one 512-bit block for each pair. The chance of holding back a new
+ * pair is exactly the mean of {@code (set bits / 512)^6} over the blocks, which is kept up to date;
+ * blocks are wiped in turn whenever it would pass {@link PairSampling#COMPACT}'s limit.
+ */
+final class BloomPairFilter implements PairFilter {
+  static final int BLOCK_WORDS = 8;
+
+  private static final int PLACES = 6;
+  private static final int PLACE_BITS = 9;
+
+  /** Risks drop this many bits, rounding up, so that their sum fits a word. */
+  private static final int RISK_SHIFT = 14;
+
+  private static final long FULL_BLOCK = 1L << PLACES * PLACE_BITS - RISK_SHIFT;
+
+  private long[] words = {};
+  private long risk;
+  private long riskLimit;
+  private int nextToWipe;
+  private int added;
+  private boolean crowded;
+
+  /** Keeps the compiler from dropping the reads that only fetch. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
+  @Override
+  public boolean add(long hash) {
+    int block = blockOf(hash);
+    long present = 1;
+    for (int place = 0; place < PLACES; place++) {
+      int bit = (int) (hash >>> PLACE_BITS * place);
+      present &= words[block + (bit >>> 6 & BLOCK_WORDS - 1)] >>> bit;
+    }
+    if (present != 0) {
+      return false;
+    }
+    risk -= riskOf(block);
+    for (int place = 0; place < PLACES; place++) {
+      int bit = (int) (hash >>> PLACE_BITS * place);
+      words[block + (bit >>> 6 & BLOCK_WORDS - 1)] |= 1L << bit;
+    }
+    risk += riskOf(block);
+    added++;
+    while (risk > riskLimit) {
+      crowded = true;
+      risk -= riskOf(nextToWipe);
+      Arrays.fill(words, nextToWipe, nextToWipe + BLOCK_WORDS, 0);
+      nextToWipe = (nextToWipe + BLOCK_WORDS) % words.length;
+    }
+    return true;
+  }
+
+  private int blockOf(long hash) {
+    return BLOCK_WORDS * Hashing.index(Hashing.scramble(hash), words.length / BLOCK_WORDS);
+  }
+
+  /** Reads both ends of each pair's block, which seldom lies in one cache line. */
+  void fetch(long[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count && words.length > 0; i++) {
+      int block = blockOf(hashes[i]);
+      sum += words[block] + words[block + BLOCK_WORDS - 1];
+    }
+    touched = sum;
+  }
+
+  private long riskOf(int block) {
+    long bits = 0;
+    for (int word = 0; word < BLOCK_WORDS; word++) {
+      bits += Long.bitCount(words[block + word]);
+    }
+    long cubed = bits * bits * bits;
+    return cubed * cubed + (1L << RISK_SHIFT) - 1 >>> RISK_SHIFT;
+  }
+
+  @Override
+  public void reset(int counters) {
+    int blocks = counters / BLOCK_WORDS;
+    words = new long[blocks * BLOCK_WORDS];
+    // A little under the limit, as indexing by multiplication is not perfectly even.
+    riskLimit = (long) (0.999 * PairSampling.COMPACT.falseSuppression() * FULL_BLOCK * blocks);
+    risk = 0;
+    nextToWipe = 0;
+    added = 0;
+    crowded = false;
+  }
+
+  @Override
+  public int counters() {
+    return words.length;
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return crowded;
+  }
+
+  @Override
+  public int countersWanted() {
+    return (int) (added / PairSampling.COMPACT.pairsACounter());
+  }
+}

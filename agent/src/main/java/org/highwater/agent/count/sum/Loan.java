@@ -1,0 +1,99 @@
+package org.highwater.agent.count.sum;
+
+import org.highwater.agent.count.account.Totals;
+import org.highwater.core.bound.Lending;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/** This switch's side of {@link Lending}: whether it lends or borrows, and how much so far. */
+final class Loan {
+  /** A forecast from less of the epoch than this would be mostly noise. */
+  private static final int LEAST_ELAPSED_MS = 50;
+
+  private final Totals own;
+  private Lending terms = Lending.NONE;
+  private boolean light;
+  private boolean swept;
+  private boolean wasShort;
+  private boolean isShort;
+  private long toldLight;
+  private long toldShort;
+
+  /** Its bytes up to {@link #settledBytes}, each times the factor that held when it came. */
+  private double weightedBytes;
+
+  private long settledBytes;
+
+  Loan(Totals own) {
+    this.own = own;
+  }
+
+  /** Call before the totals are reset. */
+  void open() {
+    light = own.records < Lending.LIGHT_RECORDS;
+    wasShort = isShort;
+    isShort = false;
+    swept = false;
+    toldLight = 0;
+    toldShort = 0;
+    weightedBytes = 0;
+    settledBytes = 0;
+  }
+
+  /** A switch that was light until now may not be able to wait until it next tells. */
+  void noteSweep(int elapsedMs) {
+    settle();
+    light &= own.records * scaleAt(elapsedMs) < Lending.LIGHT_RECORDS;
+    swept = true;
+  }
+
+  void noteShortOfCounters() {
+    settle();
+    isShort = true;
+  }
+
+  void hear(Tuning tuning) {
+    settle();
+    terms = Lending.between(tuning.getLightBytes(), tuning.getShortBytes());
+  }
+
+  /** Adds how its forecast for the epoch has changed since it last told. */
+  void tell(int elapsedMs, Progress.Builder progress) {
+    settle();
+    double scale = scaleAt(elapsedMs);
+    light = own.records * scale < Lending.LIGHT_RECORDS;
+    long forecast = (long) (own.bytes * scale);
+    long asLight = light ? forecast : 0;
+    long asShort = borrows() ? forecast : 0;
+    progress.setLightBytes(asLight - toldLight).setShortBytes(asShort - toldShort);
+    toldLight = asLight;
+    toldShort = asShort;
+  }
+
+  /**
+   * What its credit is multiplied by. Once it has spent some on a sweep, that is the mean over its
+   * traffic so far, since credit that fell back would stall the sweeps.
+   */
+  double factor() {
+    if (light && !swept) {
+      return terms.lenderKeeps();
+    }
+    settle();
+    return own.bytes > 0 ? weightedBytes / own.bytes : 1;
+  }
+
+  private static double scaleAt(int elapsedMs) {
+    return (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
+  }
+
+  boolean borrows() {
+    return !light && (isShort || wasShort);
+  }
+
+  private void settle() {
+    double factor = light ? terms.lenderKeeps() : borrows() ? terms.borrowerGets() : 1;
+    weightedBytes += (own.bytes - settledBytes) * factor;
+    settledBytes = own.bytes;
+  }
+}

@@ -1,0 +1,223 @@
+package org.highwater.agent.count.sum;
+
+import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.codec.VolumeList;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * What a switch knows of the whole network's traffic in this epoch: its own, and what coordinators
+ * have told it. It tells them its own in return. This decides cost only, never truth.
+ */
+public final class Outlook {
+  /** Headroom on the coordinators' guess at a whole epoch's matching traffic. */
+  private static final double GUESS_HEADROOM = 1.3;
+
+  /** The guess is rounded up, and may be this much too high. */
+  private static final double GUESS_ERROR = 1.2;
+
+  /**
+   * Until then traffic that nobody has reckoned with earns by this switch's part of the last
+   * epoch's whole. Even if that has grown tenfold, it adds up to no more than the epoch's credit.
+   */
+  private static final int UNHEARD_MS = 500;
+
+  /** Progress has gone round the coordinators and come back within this. */
+  private static final int ROUND_TRIP_MS = 250;
+
+  /** The part of the last epoch's traffic that a switch in a hurry counts on. */
+  private static final int PRESUMED_ONE_IN = 5;
+
+  final Loan loan;
+
+  private final Totals own;
+  private Program program;
+  private long epoch;
+  private int switches;
+
+  private long bytesAtLeast;
+  private long packetsAtLeast;
+  private byte[] atLeastCodes = {};
+
+  /**
+   * What it knew at the end of the last epoch. While it stays in a hurry, the most that it knew.
+   */
+  private long bytesBefore;
+
+  private long packetsBefore;
+  private byte[] codesBefore = {};
+  private boolean presuming;
+
+  private byte[] guessCodes = {};
+  private byte[] lastEpochCodes = {};
+
+  private long toldBytes;
+  private long toldPackets;
+  private long[] told = {};
+  private int elapsedMs;
+  private int firstToldMs;
+  private boolean heardBack;
+
+  public Outlook(Totals own) {
+    this.own = own;
+    loan = new Loan(own);
+  }
+
+  /** Call before the totals are reset, as it keeps their size from the last epoch. */
+  public void open(long newEpoch, Program next, int[] previousSlot, int enrolled) {
+    int slots = next.sums.length;
+    byte[] guesses = new byte[slots];
+    lastEpochCodes = new byte[slots];
+    byte[] known = new byte[slots];
+    for (int slot = 0; slot < slots; slot++) {
+      int before = previousSlot[slot];
+      if (before >= 0) {
+        guesses[slot] = guessCodes[before];
+        int earlier = presuming ? codesBefore[before] & 0xff : 0;
+        known[slot] = (byte) Math.max(earlier, atLeastCodes[before] & 0xff);
+        lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(program.sums[before]));
+      }
+    }
+    codesBefore = known;
+    bytesBefore = Math.max(presuming ? bytesBefore : 0, bytesAtLeast);
+    packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
+    presuming = false;
+    loan.open();
+    guessCodes = guesses;
+    atLeastCodes = new byte[slots];
+    told = new long[slots];
+    program = next;
+    epoch = newEpoch;
+    switches = enrolled;
+    bytesAtLeast = 0;
+    packetsAtLeast = 0;
+    toldBytes = 0;
+    toldPackets = 0;
+    elapsedMs = 0;
+    firstToldMs = Epochs.LENGTH_MS;
+    heardBack = false;
+  }
+
+  /**
+   * Left with open gates, a switch that is behind does several times the work, and falls further
+   * behind. If the traffic has fallen to less than is presumed, answers are degraded, and say so.
+   */
+  public void presumeLastEpoch() {
+    presuming = true;
+    bytesAtLeast = bytesBefore / PRESUMED_ONE_IN;
+    packetsAtLeast = packetsBefore / PRESUMED_ONE_IN;
+    for (int slot = 0; slot < atLeastCodes.length; slot++) {
+      atLeastCodes[slot] = (byte) LogScale.floor(value(codesBefore[slot]) / PRESUMED_ONE_IN);
+    }
+  }
+
+  int switches() {
+    return switches;
+  }
+
+  public void observe(int nowElapsedMs) {
+    elapsedMs = nowElapsedMs;
+  }
+
+  public void hear(Tuning tuning) {
+    loan.hear(tuning);
+    heardBack |= tuning.getElapsedMs() >= firstToldMs + ROUND_TRIP_MS;
+    bytesAtLeast = Math.max(bytesAtLeast, tuning.getBytesAtLeast());
+    packetsAtLeast = Math.max(packetsAtLeast, tuning.getPacketsAtLeast());
+    VolumeList.read(
+        tuning.getMeasurements(),
+        (id, atLeast, guess) -> {
+          int slot = program.sumSlotOf(id);
+          if (slot >= 0) {
+            atLeastCodes[slot] = (byte) Math.max(atLeast, atLeastCodes[slot] & 0xff);
+            guessCodes[slot] = (byte) guess;
+          }
+        });
+  }
+
+  /** The traffic not yet told, where it would make a difference. Null if there is none. */
+  public Progress tell(int elapsedMs) {
+    if (own.packets == toldPackets && own.bytes == toldBytes) {
+      return null;
+    }
+    VolumeList list = new VolumeList();
+    for (int slot = 0; slot < told.length; slot++) {
+      SumSlot sum = program.sums[slot];
+      long matched = own.matched(sum);
+      long news = matched - told[slot];
+      long negligible = Math.max(matched / 8, value(atLeastCodes[slot]) / (8L * switches + 8));
+      if (sum.followsMatched() && news > negligible) {
+        int code = LogScale.floor(news);
+        told[slot] += LogScale.value(code);
+        list.add(sum.id(), code, Math.min(LogScale.MAX_CODE, LogScale.floor(told[slot]) + 1));
+      }
+    }
+    Progress.Builder progress =
+        Progress.newBuilder()
+            .setEpoch(epoch)
+            .setBytes(own.bytes - toldBytes)
+            .setPackets(own.packets - toldPackets)
+            .setBytesSoFar(own.bytes)
+            .setPacketsSoFar(own.packets)
+            .setMeasurements(list.build());
+    loan.tell(elapsedMs, progress);
+    toldBytes = own.bytes;
+    toldPackets = own.packets;
+    firstToldMs = Math.min(firstToldMs, elapsedMs);
+    return progress.build();
+  }
+
+  /** The error that this switch may add to the measurement, for its strictest query. */
+  double credit(int slot) {
+    SumSlot sum = program.sums[slot];
+    double matched = own.matched(sum);
+    // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
+    double reckoned = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
+    double unreckoned = (matched - reckoned) * switches;
+    if (elapsedMs < UNHEARD_MS && bytesBefore > 0) {
+      unreckoned = Math.min(unreckoned, matched * bytesBefore / Math.max(1, own.bytes));
+    }
+    double guess = value(guessCodes[slot]);
+    double least = Double.POSITIVE_INFINITY;
+    for (SumAllowance allowance : sum.allowances()) {
+      // Caution about traffic beyond the envelope is a luxury for a switch that is short.
+      boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope();
+      double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, unreckoned);
+      double earned = allowance.credit(matched, own.whole(sum), expected, switches);
+      least = Math.min(least, allowance.takesLoans() ? earned * loan.factor() : earned);
+    }
+    return least;
+  }
+
+  double variancePrice(int slot) {
+    double most = 0;
+    for (SumAllowance allowance : program.sums[slot].allowances()) {
+      most = Math.max(most, allowance.variancePrice(thresholdAtLeast(slot, allowance)));
+    }
+    return most;
+  }
+
+  double gate(int slot) {
+    double least = Double.POSITIVE_INFINITY;
+    for (SumAllowance allowance : program.sums[slot].allowances()) {
+      least = Math.min(least, allowance.gate(thresholdAtLeast(slot, allowance)));
+    }
+    return least;
+  }
+
+  private double thresholdAtLeast(int slot, SumAllowance allowance) {
+    SumSlot sum = program.sums[slot];
+    return allowance.thresholdAtLeast(
+        allowance.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
+        Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
+  }
+
+  private static long value(byte code) {
+    return LogScale.value(code & 0xff);
+  }
+}

@@ -1,0 +1,200 @@
+package org.highwater.agent.count.sum;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.bound.SumAllowance;
+
+/**
+ * Clears the sum tables of light keys, as far as each measurement's credit allows, in whichever of
+ * two ways that credit buys more of. A switch with much of the traffic pours them into the {@link
+ * Sieve}, for slack. One with little samples them, for variance: a count below the <em>floor</em>
+ * is lifted to it or dropped, at random and without bias, and is then held like any other.
+ */
+final class Sifter implements SumTable.Door {
+  /** Credit is not wasted on a measurement that holds this few counters. */
+  private static final int FEW_ENTRIES = 8;
+
+  /**
+   * The sieve holds about as many counters as sampling does with a floor of so many depths. Every
+   * run of sampling is paid for, so one begins only at a higher floor.
+   */
+  private static final double BREAK_EVEN_DEPTHS = 2;
+
+  /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
+  private static final int ENOUGH_DEPTHS = 5;
+
+  /** The depth is at most one part in so many of the matching traffic. */
+  private static final int LEAST_DEPTHS = 24;
+
+  private final SumTable v4;
+  private final SumTable v6;
+  private final SumCredit credit;
+  private final CounterBudget budget;
+  private final SplittableRandom random;
+
+  private SumSlot[] slots;
+  private int unfiltered;
+  private double releasedPart;
+
+  /** Null for a slot that has none. */
+  private Sieve[] sieves;
+
+  private int sieveCounters;
+
+  /** By slot, during a sift: the largest count that may go. */
+  private long[] lightUpTo;
+
+  Sifter(
+      SumTable v4, SumTable v6, SumCredit credit, CounterBudget budget, SplittableRandom random) {
+    this.v4 = v4;
+    this.v6 = v6;
+    this.credit = credit;
+    this.budget = budget;
+    this.random = random;
+  }
+
+  void open(Program program) {
+    slots = program.sums;
+    unfiltered = program.unfiltered;
+    releasedPart = 1;
+    sieves = new Sieve[slots.length];
+    sieveCounters = 0;
+    lightUpTo = new long[slots.length];
+  }
+
+  /** Tells how much of the {@link FlowTally} the sums without a filter have been given. */
+  void noteReleased(double part) {
+    releasedPart = part;
+  }
+
+  /** Of the tables and the sieve. */
+  int counters() {
+    return v4.size() + v6.size() + sieveCounters;
+  }
+
+  int sieveCounters(int slot) {
+    return sieves[slot] == null ? 0 : sieves[slot].counters();
+  }
+
+  /**
+   * @param held each slot's entries, which this keeps up to date
+   * @param hard whether floors go as high as the credit allows
+   */
+  void sift(int[] held, boolean hard) {
+    for (int slot = 0; slot < held.length; slot++) {
+      boolean worthIt =
+          held[slot] > FEW_ENTRIES || sieves[slot] != null || credit.isCoarsened(slot);
+      lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
+    }
+    clearOut(held);
+  }
+
+  /**
+   * Does to a new key at once what a sweep would do to it later, so that light keys never take an
+   * entry. That takes no more credit: the floor and the sieve stay as the last sweep left them.
+   */
+  @Override
+  public long admit(int slot, long keyHash, long weight) {
+    long floor = credit.floor(slot);
+    if (weight < floor) {
+      return floor & Math.multiplyHigh(random.nextLong() >>> 1, 2 * floor) - weight >> 63;
+    }
+    Sieve sieve = sieves[slot];
+    return sieve != null && weight > 0 && sieve.pour(keyHash, weight) ? 0 : weight;
+  }
+
+  /** Before the close, where slots that sample are better served by one coarse rounding. */
+  void pourOnly(int[] held) {
+    Arrays.setAll(lightUpTo, slot -> sieves[slot] != null ? depthAllowed(slot) : 0);
+    clearOut(held);
+  }
+
+  private long choose(int slot, boolean hard) {
+    double depth = credit.wholeDepth(slot);
+    double worth =
+        depth * (credit.floor(slot) > 0 ? BREAK_EVEN_DEPTHS : SumAllowance.SAMPLE_FROM_DEPTHS);
+    if (credit.wholeFloor(slot) <= Math.max(2, worth)) {
+      credit.endSampling(slot);
+      return depthAllowed(slot);
+    }
+    giveUpSieve(slot);
+    credit.raiseFloor(
+        slot, SumAllowance.SWEEP_PART, hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
+    return Math.max(0, credit.floor(slot) - 1);
+  }
+
+  /** What keys have lost there is forgotten, so a later sieve pays for its depth in full. */
+  private void giveUpSieve(int slot) {
+    sieveCounters -= sieveCounters(slot);
+    sieves[slot] = null;
+  }
+
+  private long depthAllowed(int slot) {
+    long depth = sieves[slot] == null ? 0 : sieves[slot].depth();
+    long allowed = depth + credit.threshold(slot, SumAllowance.SWEEP_PART);
+    if (credit.isCoarsened(slot)) {
+      return allowed;
+    }
+    // Cells that fill while the sieve is small stay full when it grows, so depth waits for traffic.
+    double counted = slots[slot].filter() == unfiltered ? releasedPart : 1;
+    return Math.max(
+        depth, (long) (counted * Math.min(allowed, credit.matched(slot) / LEAST_DEPTHS)));
+  }
+
+  private void clearOut(int[] held) {
+    long[] light = new long[held.length];
+    int[] entries = new int[held.length];
+    v4.addLight(lightUpTo, light, entries);
+    v6.addLight(lightUpTo, light, entries);
+    for (int slot = 0; slot < held.length; slot++) {
+      if (credit.floor(slot) > 0) {
+        continue;
+      }
+      if (credit.isCoarsened(slot)
+          && entries[slot] == held[slot]
+          && light[slot] < credit.threshold(slot, SumAllowance.SWEEP_PART) / 4) {
+        // Dropping them all needs no cells, so that coarsening can always get down to nothing.
+        giveUpSieve(slot);
+        credit.spendOnSweep(slot, light[slot]);
+      } else if (lightUpTo[slot] == 0 || !deepen(slot, light[slot], entries[slot])) {
+        lightUpTo[slot] = 0;
+      }
+    }
+    v4.keep(entry -> stays(v4, entry), held);
+    v6.keep(entry -> stays(v6, entry), held);
+  }
+
+  private boolean deepen(int slot, long light, int entries) {
+    if (light == 0 && sieves[slot] == null) {
+      return false;
+    }
+    Sieve sieve = sieves[slot] == null ? new Sieve() : sieves[slot];
+    long depth = sieve.depth();
+    int own = sieve.counters();
+    if (!sieve.deepen(lightUpTo[slot], light, entries, own + budget.entryLimit() - counters())) {
+      return false;
+    }
+    sieves[slot] = sieve;
+    sieveCounters += sieve.counters() - own;
+    budget.holdEntries(counters());
+    credit.spendOnSweep(slot, sieve.depth() - depth);
+    return true;
+  }
+
+  private boolean stays(SumTable table, int entry) {
+    int slot = table.slot(entry);
+    long count = table.count(entry);
+    if (count == 0 || count > lightUpTo[slot]) {
+      return count > 0;
+    }
+    long floor = credit.floor(slot);
+    if (floor == 0) {
+      return sieves[slot] != null && !sieves[slot].pour(table.keyHash(entry), count);
+    }
+    table.setCount(entry, floor);
+    return random.nextLong(floor) < count;
+  }
+}

@@ -1,0 +1,317 @@
+package org.highwater.agent.count.sum;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.function.IntUnaryOperator;
+import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.count.account.Entitlements;
+import org.highwater.agent.count.account.Reporter;
+import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.agent.select.Gates;
+import org.highwater.agent.select.Selection;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.KeyLayout;
+
+/**
+ * Counts bytes and packets by key, for all sum measurements, in one table.
+ *
+ * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
+ * spends each measurement's credit on clearing out its light keys ({@link Sifter}), so counters end
+ * up wherever keys survive that. If too many do, the measurements slowest to refill are reported
+ * early, which costs uplink instead. Only when both are gone is a measurement coarsened beyond its
+ * credit. {@link SumCredit} keeps that account, and at the close {@link SumReports} reports what is
+ * left.
+ */
+public final class SumCounter {
+  /** Early reports leave the rest of the credit for rounding at the close. */
+  private static final double EARLY_CREDIT = 0.96;
+
+  /** The counters in use fall about as this power of the credit. */
+  private static final double COUNTERS_BY_CREDIT = 0.9;
+
+  /** Entries leave one counter in so many free, for the sieve to grow into. */
+  private static final int KEPT_FREE = 64;
+
+  /**
+   * Between sweeps, entries grow mostly by keys that find their cells full. A sieve that waits for
+   * the whole table to fill that way stays clogged, and takes a tenth more counters.
+   */
+  private static final double LEFT_AT_NEXT_SWEEP = 0.4;
+
+  /** But a sweep is not worth its time for fewer new entries than this part of the table. */
+  private static final double LEAST_GROWTH = 0.06;
+
+  /** Keeps measurements with a handful of entries from being reported early for no gain. */
+  private static final int SPILL_PRIOR = 200;
+
+  private final CounterBudget budget;
+  private final Outlook outlook;
+  private final Reporter reporter;
+  private final SumTable v4;
+  private final SumTable v6;
+  private final int[] v6Items = new int[SumTable.STAGED];
+  private final SumCredit credit;
+  private final Sifter sifter;
+  private final SumReports reports;
+  private final Entitlements counters = new Entitlements();
+
+  private SumSlot[] slots = {};
+  private long[] keyMasks;
+  private int limit;
+  private int lent;
+  private int sweepAtRoom;
+  private int mostLent;
+  private int needed;
+  private int sweeps;
+
+  private int[] held;
+
+  /** How many of its entries sweeps have removed in this epoch. */
+  private int[] removed;
+
+  public SumCounter(
+      CounterBudget budget,
+      Totals totals,
+      Outlook outlook,
+      Reporter reporter,
+      SplittableRandom random) {
+    this.budget = budget;
+    this.outlook = outlook;
+    this.reporter = reporter;
+    v4 = new SumTable(1, random);
+    v6 = new SumTable(4, random);
+    credit = new SumCredit(totals, outlook);
+    sifter = new Sifter(v4, v6, credit, budget, random);
+    reports = new SumReports(v4, v6, credit, totals, reporter, random);
+  }
+
+  public void open(Program next, int[] previousSlot) {
+    counters.open(previousSlot, this::isCoarsened, budget.pool() / 2);
+
+    slots = next.sums;
+    keyMasks = next.sumKeyMasks;
+    credit.open(slots);
+    reports.open(slots);
+    held = new int[slots.length];
+    removed = new int[slots.length];
+    sifter.open(next);
+
+    v4.clear();
+    v6.clear();
+    limit = budget.entryLimit();
+    lent = 0;
+    sweepAtRoom = 0;
+    mostLent = 0;
+    needed = 0;
+    sweeps = 0;
+  }
+
+  /** The gates, as high as what is known of this epoch allows. */
+  public Gates raise(Gates gates) {
+    return gates.raised(credit::gate);
+  }
+
+  public void count(RecordBatch batch, Selection selection) {
+    for (int from = 0; from < selection.sumCount; ) {
+      if (room() <= sweepAtRoom) {
+        sweep();
+      }
+      int to = Math.min(selection.sumCount, from + Math.min(SumTable.STAGED, room()));
+      int v6Updates = stageV4(batch, selection, from, to);
+      v4.apply(to - from - v6Updates, held, sweeps > 0 ? sifter : null);
+      stageV6(batch, selection.criteria.gates, v6Updates);
+      v6.apply(v6Updates, held, sweeps > 0 ? sifter : null);
+      from = to;
+    }
+  }
+
+  /** Lists the IPv6 items instead, and returns how many they are. */
+  private int stageV4(RecordBatch batch, Selection selection, int from, int to) {
+    long[] masks = keyMasks;
+    Gates gates = selection.criteria.gates;
+    int[] items = selection.sums;
+    int v6Updates = 0;
+    for (int i = from; i < to; i++) {
+      int item = items[i];
+      int slot = item >>> Selection.SLOT_SHIFT;
+      int row = item >>> 1 & 0xff;
+      long header = batch.header[row] & masks[2 * slot];
+      long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
+      long weight = gates.lift(slot, weightOf(batch, item));
+      v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, weight);
+      v6Items[v6Updates] = item;
+      v6Updates += Header.family(header);
+    }
+    return v6Updates;
+  }
+
+  private void stageV6(RecordBatch batch, Gates gates, int count) {
+    for (int i = 0; i < count; i++) {
+      int slot = v6Items[i] >>> Selection.SLOT_SHIFT;
+      int row = v6Items[i] >>> 1 & 0xff;
+      KeyLayout key = slots[slot].key();
+      v6.stageV6(
+          i,
+          SumTable.tag(slot, batch.header[row] & key.headerMask),
+          batch.srcHigh[row] & key.srcHighMask,
+          batch.srcLow[row] & key.srcLowMask,
+          batch.dstHigh[row] & key.dstHighMask,
+          batch.dstLow[row] & key.dstLowMask,
+          gates.lift(slot, weightOf(batch, v6Items[i])));
+    }
+  }
+
+  private static long weightOf(RecordBatch batch, int item) {
+    long bytes = batch.bytes[item >>> 1 & 0xff];
+    return bytes ^ (bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L);
+  }
+
+  /** Leaves so many counters to the {@link FlowTally}, which has seen that there is room. */
+  public void lend(int counters) {
+    limit += lent - counters;
+    lent = counters;
+    mostLent = Math.max(mostLent, lent);
+    sifter.noteReleased(1 - lent / (mostLent + 1.0));
+    budget.holdEntries(sifter.counters());
+    budget.holdFlows(lent);
+  }
+
+  /** Gives counters back, for the duplicate filters. */
+  public void shrinkTo(int newLimit) {
+    limit = newLimit - lent;
+    if (room() < 0) {
+      sweep();
+    }
+    budget.holdEntries(sifter.counters());
+  }
+
+  /** Counters that entries may still take. */
+  public int room() {
+    return limit - limit / KEPT_FREE - sifter.counters();
+  }
+
+  private void sweep() {
+    budget.holdEntries(sifter.counters());
+    sweeps++;
+    outlook.loan.noteSweep(Epochs.LENGTH_MS - reporter.remainingMs());
+    int target = (int) (Budgets.FULL_AFTER_SWEEP * limit);
+    Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
+    sifter.sift(held, needed > target / 2);
+    // A loan costs every lender reports, so it is asked for only if this would not fit without.
+    double unaided =
+        (limit + lent)
+            * Budgets.FULL_AFTER_SWEEP
+            / Math.pow(Math.max(1, outlook.loan.factor()), COUNTERS_BY_CREDIT);
+    // What one sift frees, the sieve can grow into in the next.
+    for (int before = Integer.MAX_VALUE;
+        sifter.counters() > Math.min(target, unaided)
+            && sifter.counters() < before - limit / KEPT_FREE; ) {
+      before = sifter.counters();
+      sifter.sift(held, true);
+    }
+    Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
+    needed = Math.max(needed, sifter.counters());
+    if (sifter.counters() > Math.min(target, unaided)) {
+      outlook.loan.noteShortOfCounters();
+    }
+    reportEarly(sifter.counters() - target);
+    while (sifter.counters() > target) {
+      coarsen(sifter.counters() - target);
+      sifter.sift(held, true);
+    }
+    int[] kept = countersBySlot();
+    for (int slot = 0; slot < slots.length; slot++) {
+      counters.raiseTo(slot, kept[slot]);
+    }
+    sweepAtRoom =
+        (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * LEAST_GROWTH));
+    budget.holdEntries(sifter.counters());
+  }
+
+  /** Doubles the credit of those furthest over their claims, which frees up to half of each. */
+  private void coarsen(int wanted) {
+    int[] each = countersBySlot();
+    // One that is degraded already has no claim, which spares others.
+    IntUnaryOperator claim = slot -> credit.isCoarsened(slot) ? 0 : counters.claim(slot);
+    for (int slot; wanted > 0 && (slot = Entitlements.furthestOver(each, claim)) >= 0; ) {
+      credit.coarsen(slot);
+      int freed = 1 + each[slot] / 2;
+      wanted -= freed;
+      each[slot] -= freed;
+    }
+  }
+
+  private int[] countersBySlot() {
+    int[] each = new int[slots.length];
+    Arrays.setAll(each, slot -> held[slot] + sifter.sieveCounters(slot));
+    return each;
+  }
+
+  /** Frees this many counters, or as many as the uplink has room for. */
+  private void reportEarly(int wanted) {
+    // What sums claim beyond their closing reports, they earned by reporting early before.
+    long ours = reporter.unclaimed() - SumReports.LEAST_CLOSING_BYTES;
+    for (int slot = 0; slot < slots.length; slot++) {
+      ours += Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
+    }
+    long room =
+        Math.min(
+            Math.max(ours, reporter.unclaimed()),
+            reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
+    BitSet early = new BitSet();
+    for (int slot; wanted > 0 && room > 0 && (slot = slowestToRefill(early)) >= 0; ) {
+      early.set(slot);
+      room -= (long) held[slot] * (slots[slot].key().bytes(false) + 2);
+      wanted -= held[slot];
+      counters.raiseTo(slot, held[slot]);
+    }
+    if (!early.isEmpty()) {
+      reports.reportEarly(early, EARLY_CREDIT);
+      v4.keep(entry -> !early.get(v4.slot(entry)), held);
+      v6.keep(entry -> !early.get(v6.slot(entry)), held);
+    }
+  }
+
+  /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
+  private int slowestToRefill(BitSet chosen) {
+    int best = -1;
+    double most = 0;
+    for (int slot = 0; slot < held.length; slot++) {
+      double staying = held[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
+      if (staying > most && !chosen.get(slot)) {
+        most = staying;
+        best = slot;
+      }
+    }
+    return best;
+  }
+
+  /** Reports everything that is left, with each measurement's summary. */
+  public void close(Gates gates) {
+    budget.holdEntries(sifter.counters());
+    if (sweeps > 0) {
+      sifter.pourOnly(held);
+    }
+    reports.close(held, gates, outlook.switches());
+    budget.holdEntries(0);
+  }
+
+  public boolean isCoarsened(int slot) {
+    return credit.isCoarsened(slot);
+  }
+
+  /** The most counters that were still in use after a sweep's sifting; 0 with no sweep. */
+  public int needed() {
+    return needed;
+  }
+
+  public int sweeps() {
+    return sweeps;
+  }
+}

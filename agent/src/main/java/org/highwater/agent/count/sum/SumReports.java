@@ -1,0 +1,174 @@
+package org.highwater.agent.count.sum;
+
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import org.highwater.agent.count.account.Entitlements;
+import org.highwater.agent.count.account.Reporter;
+import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.agent.select.Gates;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.Summary;
+
+/**
+ * Rounds the sum tables' counts to quanta and writes them as reports. A slot's quantum is positive
+ * for rounding down, negative for rounding at random, and 0 if it is not to be reported.
+ */
+final class SumReports {
+  /** The uplink is taken to have this much room at the close, whatever its backlog. */
+  static final int LEAST_CLOSING_BYTES = 120_000;
+
+  /**
+   * A measurement with so few keys is the likeliest to leave its envelope, or to lose most of its
+   * traffic with one switch. In a fleet this small, sending them exactly costs mergers nothing.
+   */
+  private static final int FEW_ENTRIES = 40;
+
+  private static final int SMALL_FLEET = 100;
+
+  private final SumTable v4;
+  private final SumTable v6;
+  private final SumCredit credit;
+  private final Totals totals;
+  private final Reporter reporter;
+  private final SplittableRandom random;
+  private final BlockBuilder block = new BlockBuilder();
+
+  private SumSlot[] slots = {};
+
+  SumReports(
+      SumTable v4,
+      SumTable v6,
+      SumCredit credit,
+      Totals totals,
+      Reporter reporter,
+      SplittableRandom random) {
+    this.v4 = v4;
+    this.v6 = v6;
+    this.credit = credit;
+    this.totals = totals;
+    this.reporter = reporter;
+    this.random = random;
+  }
+
+  void open(SumSlot[] next) {
+    slots = next;
+  }
+
+  /** Reports these slots before the close, for this part of their credit. */
+  void reportEarly(BitSet early, double part) {
+    long[] quanta = new long[slots.length];
+    early.stream().forEach(slot -> quanta[slot] = credit.quantum(slot, part));
+    roundAndReport(quanta, null);
+  }
+
+  /**
+   * Reports everything that is held, coarsely enough to leave in time, with the summaries.
+   *
+   * @param switches in the fleet
+   */
+  void close(int[] held, Gates gates, int switches) {
+    long[] quanta = new long[slots.length];
+    boolean roomy = switches <= SMALL_FLEET && reporter.timely() > 2 * LEAST_CLOSING_BYTES;
+    for (int slot = 0; slot < quanta.length; slot++) {
+      boolean exact = roomy && held[slot] <= FEW_ENTRIES;
+      quanta[slot] = held[slot] == 0 ? 0 : credit.quantum(slot, exact ? 0 : 1);
+    }
+    fit(quanta, Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
+    roundAndReport(quanta, gates);
+  }
+
+  private void fit(long[] quanta, long allowedBytes) {
+    while (v4.size() * 16L + v6.size() * 40L > allowedBytes) {
+      int[] bytes = new int[slots.length];
+      long over = expectBytes(v4, quanta, bytes) + expectBytes(v6, quanta, bytes) - allowedBytes;
+      if (over <= 0) {
+        return;
+      }
+      // Coarsening roughly halves a measurement's reports.
+      for (int slot;
+          over > 0 && (slot = Entitlements.furthestOver(bytes, this::unusedClaim)) >= 0; ) {
+        credit.coarsen(slot);
+        quanta[slot] = credit.quantum(slot, 1);
+        over -= bytes[slot] / 2;
+        bytes[slot] = bytes[slot] > unusedClaim(slot) ? bytes[slot] / 2 : 0;
+      }
+    }
+  }
+
+  private int unusedClaim(int slot) {
+    return Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
+  }
+
+  private long expectBytes(SumTable table, long[] quanta, int[] bytes) {
+    long sum = 0;
+    for (int entry = 0; entry < table.size(); entry++) {
+      int slot = table.slot(entry);
+      long quantum = quanta[slot];
+      double needs = quantum > 0 ? quantum : -quantum * random.nextDouble();
+      if (table.count(entry) >= needs) {
+        int size = slots[slot].key().bytes(table == v6) + 2;
+        bytes[slot] += size;
+        sum += size;
+      }
+    }
+    return sum;
+  }
+
+  /**
+   * Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards.
+   *
+   * @param closing the last gates, for the summaries; null before the close
+   */
+  private void roundAndReport(long[] quanta, Gates closing) {
+    long[] lost = new long[slots.length];
+    char[] firstV4 = round(v4, quanta, lost);
+    char[] firstV6 = round(v6, quanta, lost);
+    for (int slot = 0; slot < slots.length; slot++) {
+      long quantum = Math.max(1, Math.abs(quanta[slot]));
+      credit.spendOnRounding(slot, quanta[slot], lost[slot]);
+      report(v4, firstV4[slot] - 1, slot, quantum);
+      report(v6, firstV6[slot] - 1, slot, quantum);
+      long mass = totals.matched(slots[slot]);
+      if (closing != null && mass > 0) {
+        int gateCode = closing.of(slot) > 1 ? LogScale.floor(closing.of(slot)) : 0;
+        Summary summary = credit.summary(slot, mass, gateCode);
+        reporter.report(slot, slots[slot].id(), block, quantum, summary);
+      } else if (block.size() > 0) {
+        reporter.report(slot, slots[slot].id(), block, quantum, null);
+      }
+    }
+  }
+
+  /** Turns counts into quanta, and chains those above 0. Returns each slot's first, plus 1. */
+  private char[] round(SumTable table, long[] quanta, long[] lost) {
+    char[] first = new char[slots.length];
+    for (int entry = 0; entry < table.size(); entry++) {
+      int slot = table.slot(entry);
+      long quantum = quanta[slot];
+      long count = table.count(entry);
+      if (quantum < 0) {
+        quantum = -quantum;
+        count += (long) (random.nextDouble() * quantum);
+      } else if (quantum > 0) {
+        lost[slot] = Math.max(lost[slot], count < quantum ? count : count % quantum);
+      }
+      if (quantum > 0 && count >= quantum) {
+        table.setCount(entry, count / quantum);
+        table.link(entry, first[slot] - 1);
+        first[slot] = (char) (entry + 1);
+      }
+    }
+    return first;
+  }
+
+  private void report(SumTable table, int first, int slot, long quantum) {
+    for (int entry = first; entry >= 0; entry = table.next(entry)) {
+      table.report(entry, slots[slot].key(), block);
+      if (block.size() >= BlockBuilder.FULL_BYTES) {
+        reporter.report(slot, slots[slot].id(), block, quantum, null);
+      }
+    }
+  }
+}

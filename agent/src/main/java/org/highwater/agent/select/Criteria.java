@@ -1,0 +1,35 @@
+package org.highwater.agent.select;
+
+import org.highwater.agent.plan.Program;
+
+/**
+ * All that a {@link Selector} goes by. It never changes, so other threads may select with it while
+ * the meter moves on.
+ */
+public final class Criteria {
+  final Program program;
+  public final Gates gates;
+
+  /** Of the pairs' hash. Every switch has the same ones in an epoch. */
+  final long[] secrets;
+
+  /** Whether the {@code FlowTally} stands in for the sums without a filter. */
+  public final boolean tallying;
+
+  public Criteria(Program program, Gates gates, long[] secrets, boolean tallying) {
+    this.program = program;
+    this.gates = gates;
+    this.secrets = secrets;
+    this.tallying = tallying;
+  }
+
+  public Criteria with(Gates newGates, boolean nowTallying) {
+    return new Criteria(program, newGates, secrets, nowTallying);
+  }
+
+  /** Whether a selection by these is right under the later ones too. Lower gates only cost time. */
+  @SuppressWarnings("ArrayEquals")
+  public boolean holdUnder(Criteria later) {
+    return secrets == later.secrets && tallying == later.tallying;
+  }
+}

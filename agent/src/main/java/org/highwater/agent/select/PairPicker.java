@@ -1,0 +1,231 @@
+package org.highwater.agent.select;
+
+import static org.highwater.agent.plan.PairShapes.CUT;
+import static org.highwater.agent.plan.PairShapes.HEADER;
+import static org.highwater.agent.plan.PairShapes.STRIDE;
+import static org.highwater.agent.plan.PairShapes.V4;
+import static org.highwater.agent.plan.PairShapes.V6;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.highwater.agent.plan.PairShapes;
+import org.highwater.agent.plan.Program;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+
+/**
+ * Hashes each record's (key, item) pair for each distinct count that it matches, and picks those
+ * below the planned cut. Like {@link SumPicker}, it works on lists so that no branch depends on a
+ * record.
+ */
+public final class PairPicker {
+  private static final int ROWS = RecordBatch.CAPACITY;
+
+  /** Two words for the header and for each word of the addresses, and one to add to their sum. */
+  private static final int SECRETS = 11;
+
+  /** Items are {@code slot << 8 | row}; a candidate's slot is still a place in the lists. */
+  private final int[] candidates = new int[2 * ROWS + 1];
+
+  private final int[] v4Items = new int[2 * ROWS + 1];
+  private final int[] v6Items = new int[2 * ROWS + 1];
+
+  /** By row: the hash of the shape in hand, and {@link PairShapes#top}s of all shapes. */
+  private final long[] shapeHashes = new long[ROWS];
+
+  private final long[] tops = new long[ROWS];
+  private int candidateCount;
+
+  private RecordBatch batch;
+  private Selection selection;
+  private Program program;
+  private long[] secrets;
+  private long[] slots;
+
+  public static long[] secretsOf(long epochSecret) {
+    return new SplittableRandom(epochSecret).longs(SECRETS).toArray();
+  }
+
+  /** Offers every record to the distinct counts that have no filter. */
+  void begin(RecordBatch next, int from, int to, Selection into) {
+    batch = next;
+    selection = into;
+    program = into.criteria.program;
+    secrets = into.criteria.secrets;
+    slots = program.shapes.words;
+    Arrays.fill(tops, from, to, 0);
+    int[][] shapes = program.shapes.slots;
+    if (shapes.length == 0) {
+      return;
+    }
+    int v6 = 0;
+    for (int row = from; row < to; row++) {
+      v6Items[v6] = row;
+      v6 += Header.family(batch.header[row]);
+    }
+    for (int shape = 0; shape < shapes.length; shape++) {
+      int at = STRIDE * shapes[shape][0];
+      hashAllAsV4(at, from, to);
+      rehashV6(at, v6);
+      int count = listBelow(slots[at + CUT], shape, from, to);
+      for (int slot : shapes[shape]) {
+        count = narrow(slot, count);
+      }
+    }
+  }
+
+  private void rehashV6(int at, int count) {
+    for (int i = 0; i < count; i++) {
+      shapeHashes[v6Items[i]] = hashOfV6(at, v6Items[i]);
+    }
+  }
+
+  private void hashAllAsV4(int at, int from, int to) {
+    long[] src = batch.srcLow;
+    long[] dst = batch.dstLow;
+    long[] headers = batch.header;
+    long mask = slots[at + V4];
+    long headerMask = slots[at + HEADER];
+    long high = secrets[2];
+    long low = secrets[3];
+    long last = secrets[10];
+    if (headerMask == Header.V6) {
+      for (int row = from; row < to; row++) {
+        long addresses = (src[row] << 32 | dst[row]) & mask;
+        shapeHashes[row] = Hashing.scramble(Hashing.term(addresses, high, low) + last);
+      }
+      return;
+    }
+    long headerHigh = secrets[0];
+    long headerLow = secrets[1];
+    for (int row = from; row < to; row++) {
+      long addresses = (src[row] << 32 | dst[row]) & mask;
+      long header = Hashing.term(headers[row] & headerMask, headerHigh, headerLow);
+      shapeHashes[row] = Hashing.scramble(header + Hashing.term(addresses, high, low) + last);
+    }
+  }
+
+  /** Lists the rows whose hash is below the cut, and notes every row's top. */
+  private int listBelow(long cut, int shape, int from, int to) {
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      long hash = shapeHashes[row];
+      tops[row] |= PairShapes.top(hash, shape);
+      v4Items[count] = row;
+      count += below(hash, cut);
+    }
+    return count;
+  }
+
+  /** Picks from the listed rows, and keeps those that a slot further down could want. */
+  private int narrow(int slot, int count) {
+    long cut = slots[STRIDE * slot + CUT];
+    selection.makeRoomForPairs(count);
+    int start = selection.pairCount;
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int row = v4Items[i];
+      long hash = shapeHashes[row];
+      selection.pairs[start + left] = slot << 8 | row;
+      selection.hashes[start + left] = hash;
+      v4Items[left] = row;
+      left += below(hash, cut);
+    }
+    selection.pairCount = start + left;
+    return left;
+  }
+
+  /** Offers records to the distinct counts of their classes. */
+  void offer(int[] hits, int count) {
+    if (candidateCount + count >= candidates.length) {
+      finish();
+    }
+    int[] starts = program.pairLists.starts();
+    PairShapes shapes = program.shapes;
+    int end = candidateCount;
+    for (int i = 0; i < count; i++) {
+      int row = hits[i] & 0xff;
+      candidates[end] = starts[hits[i] >>> 8] << 8 | row;
+      end += shapes.mayPick(hits[i] >>> 8, tops[row]);
+    }
+    candidateCount = end;
+  }
+
+  /** Walks the candidates' lists, all in step. */
+  void finish() {
+    int[] entries = program.pairLists.entries();
+    while (candidateCount > 0) {
+      int left = 0;
+      int v4 = 0;
+      int v6 = 0;
+      for (int i = 0; i < candidateCount; i++) {
+        int candidate = candidates[i];
+        int entry = entries[candidate >>> 8];
+        int item = entry >>> 1 << 8 | candidate & 0xff;
+        int isV6 = Header.family(batch.header[candidate & 0xff]);
+        v4Items[v4] = item;
+        v6Items[v6] = item;
+        v4 += 1 - isV6;
+        v6 += isV6;
+        candidates[left] = candidate + (1 << 8);
+        left += entry & 1;
+      }
+      candidateCount = left;
+      hashV4(v4);
+      hashV6(v6);
+    }
+  }
+
+  private void hashV4(int count) {
+    selection.makeRoomForPairs(count);
+    int end = selection.pairCount;
+    for (int i = 0; i < count; i++) {
+      int item = v4Items[i];
+      int row = item & 0xff;
+      int at = STRIDE * (item >>> 8);
+      long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & slots[at + V4];
+      long hash = hash(batch.header[row] & slots[at + HEADER], term(addresses, 1));
+      selection.pairs[end] = item;
+      selection.hashes[end] = hash;
+      end += below(hash, slots[at + CUT]);
+    }
+    selection.pairCount = end;
+  }
+
+  private void hashV6(int count) {
+    selection.makeRoomForPairs(count);
+    int end = selection.pairCount;
+    for (int i = 0; i < count; i++) {
+      int item = v6Items[i];
+      int at = STRIDE * (item >>> 8);
+      long hash = hashOfV6(at, item & 0xff);
+      selection.pairs[end] = item;
+      selection.hashes[end] = hash;
+      end += below(hash, slots[at + CUT]);
+    }
+    selection.pairCount = end;
+  }
+
+  /** A pair without addresses hashes as it does in an IPv4 record, as these are then all 0. */
+  private long hashOfV6(int at, int row) {
+    long addresses =
+        term(batch.srcHigh[row] & slots[at + V6], 1)
+            + term(batch.srcLow[row] & slots[at + V6 + 1], 2)
+            + term(batch.dstHigh[row] & slots[at + V6 + 2], 3)
+            + term(batch.dstLow[row] & slots[at + V6 + 3], 4);
+    return hash(batch.header[row] & slots[at + HEADER], addresses);
+  }
+
+  private static int below(long hash, long cut) {
+    return (int) ((hash >>> 2) - cut >>> 63);
+  }
+
+  private long hash(long header, long addressTerms) {
+    return Hashing.scramble(term(header, 0) + addressTerms + secrets[10]);
+  }
+
+  private long term(long word, int place) {
+    return Hashing.term(word, secrets[2 * place], secrets[2 * place + 1]);
+  }
+}

@@ -1,0 +1,56 @@
+package org.highwater.agent.select;
+
+import java.util.SplittableRandom;
+import org.highwater.agent.classify.Classifier;
+import org.highwater.core.flow.RecordBatch;
+
+/**
+ * The part of a record's way that needs no counter: its classes, the gates that it passes, and its
+ * pairs that are sampled. Each thread that selects has its own.
+ */
+public final class Selector {
+  private final Classifier.Scratch scratch = new Classifier.Scratch();
+  private final Classifier.Sink matches = this::matched;
+  private final SumPicker sums;
+  private final PairPicker pairs = new PairPicker();
+  private Selection selection;
+
+  /**
+   * @param random secret, and used by no other thread
+   */
+  public Selector(SplittableRandom random) {
+    sums = new SumPicker(random);
+  }
+
+  /**
+   * @param criteria null to select nothing
+   */
+  public void select(RecordBatch batch, int from, int to, Criteria criteria, Selection into) {
+    selection = into;
+    into.clear(criteria);
+    if (criteria == null) {
+      return;
+    }
+    sums.begin(batch, from, to, into);
+    if (!criteria.tallying) {
+      sums.offerAll(from, to);
+    }
+    pairs.begin(batch, from, to, into);
+    criteria.program.classifier.classify(batch, from, to, scratch, matches);
+    sums.finish();
+    pairs.finish();
+  }
+
+  /** Only for the sums without a filter. */
+  public void selectReleased(RecordBatch flows, Criteria criteria, Selection into) {
+    into.clear(criteria);
+    sums.begin(flows, 0, flows.size, into);
+    sums.offerAll(0, flows.size);
+  }
+
+  private void matched(int[] hits, int count) {
+    selection.addHits(hits, count);
+    sums.offer(hits, count);
+    pairs.offer(hits, count);
+  }
+}

@@ -1,0 +1,130 @@
+package org.highwater.agent.select;
+
+import static org.highwater.agent.select.Selection.SLOT_SHIFT;
+
+import java.util.SplittableRandom;
+import org.highwater.agent.plan.SlotLists;
+import org.highwater.core.flow.RecordBatch;
+
+/**
+ * Picks, for each sum measurement, the records that pass its {@link Gates gate}. One draw for a
+ * record serves all measurements, as each has a bound of its own.
+ *
+ * <p>Whether a record passes is as good as random to the branch predictor, so every step here
+ * appends to a list and then moves its end by 0 or 1.
+ */
+final class SumPicker {
+  private static final int ROWS = RecordBatch.CAPACITY;
+  private static final int WEIGHT_BITS = (1 << SLOT_SHIFT) - 1;
+
+  private final SplittableRandom random;
+
+  /** By {@code row << 1 | unit}: the highest gate that the record passes. */
+  private final long[] reach = new long[2 * ROWS];
+
+  /** Items whose slot is still a place in the program's lists. */
+  private final int[] candidates = new int[4 * ROWS];
+
+  private int candidateCount;
+  private Selection selection;
+  private Gates gates;
+  private SlotLists lists;
+
+  SumPicker(SplittableRandom random) {
+    this.random = random;
+  }
+
+  /** Draws each record's luck. */
+  void begin(RecordBatch batch, int from, int to, Selection into) {
+    selection = into;
+    gates = into.criteria.gates;
+    lists = into.criteria.program.sumLists;
+    for (int row = from; row < to; row++) {
+      double stretch = 0x1p53 / ((random.nextLong() >>> 11) + 1);
+      reach[2 * row] = Math.min((long) (batch.bytes[row] * stretch), Gates.CLOSED / 2);
+      reach[2 * row + 1] = Math.min((long) (batch.packets[row] * stretch), Gates.CLOSED / 2);
+    }
+  }
+
+  /** Offers records to the measurements without a filter: to each, those that passed the last. */
+  void offerAll(int from, int to) {
+    for (int unit = 0; unit < 2; unit++) {
+      int[] slots = gates.unfiltered[unit];
+      int count = slots.length == 0 ? 0 : listPassing(gates.of(slots[0]), unit, from, to);
+      for (int i = 0; i < slots.length && count > 0; i++) {
+        count = narrow(slots[i], count);
+      }
+    }
+  }
+
+  private int listPassing(long gate, int unit, int from, int to) {
+    int count = 0;
+    for (int at = 2 * from + unit; at < 2 * to; at += 2) {
+      candidates[count] = at;
+      count += passes(gate, reach[at]);
+    }
+    return count;
+  }
+
+  private int narrow(int slot, int count) {
+    int[] passed = selection.sumsWithRoom(count);
+    int start = selection.sumCount;
+    long gate = gates.of(slot);
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int at = candidates[i];
+      passed[start + left] = slot << SLOT_SHIFT | at;
+      candidates[left] = at;
+      left += passes(gate, reach[at]);
+    }
+    selection.sumCount = start + left;
+    return left;
+  }
+
+  /** Offers records to the measurements of their classes. */
+  void offer(int[] hits, int count) {
+    if (candidateCount + 2 * count >= candidates.length) {
+      finish();
+    }
+    int[] starts = lists.starts();
+    int end = candidateCount;
+    for (int i = 0; i < count; i++) {
+      int list = 2 * (hits[i] >>> 8);
+      int at = 2 * (hits[i] & 0xff);
+      candidates[end] = starts[list] << SLOT_SHIFT | at;
+      end += passes(gates.leastOf(list), reach[at]);
+      candidates[end] = starts[list + 1] << SLOT_SHIFT | at + 1;
+      end += passes(gates.leastOf(list + 1), reach[at + 1]);
+    }
+    candidateCount = end;
+  }
+
+  /** Walks the candidates' lists, all in step. */
+  void finish() {
+    while (candidateCount > 0) {
+      candidateCount = step(candidateCount);
+    }
+  }
+
+  private int step(int count) {
+    int[] entries = lists.entries();
+    int[] passed = selection.sumsWithRoom(count);
+    int end = selection.sumCount;
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int candidate = candidates[i];
+      int entry = entries[candidate >>> SLOT_SHIFT];
+      int at = candidate & WEIGHT_BITS;
+      passed[end] = entry >>> 1 << SLOT_SHIFT | at;
+      end += passes(gates.of(entry >>> 1), reach[at]);
+      candidates[left] = candidate + (1 << SLOT_SHIFT);
+      left += entry & 1;
+    }
+    selection.sumCount = end;
+    return left;
+  }
+
+  private static int passes(long gate, long reach) {
+    return (int) (~(reach - gate) >>> 63);
+  }
+}
