@@ -57,4 +57,4 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Traffic that is a function of its seed](generated-traffic.md)
 - [Checking answers without disturbing them](oracle.md)
 - [Cutting a lab's network](lab-network.md)
-- [A review of the structure, by someone who wrote none of it](structure-review.md)
+- [Reviews of the structure, by people who wrote none of it](structure-review.md)

@@ -1,4 +1,6 @@
-# A review of the structure, by someone who wrote none of it
+# Reviews of the structure, by people who wrote none of it
+
+There have been two. The first uses the names and sizes of its time; [the second](#the-second-review) has the present ones.
 
 The review began at `8f043f1`: 594 Java source files and 52,400 lines, without tests. It followed one
 packet and one query through the code, read the opening comment of every class in `agent`, `coordinator`
@@ -47,7 +49,7 @@ were checked by the compiler and some unit tests, not on real processes.
   `Findings` and `Saved`.
 - **Two words for a switch:** the API and `DeviceSet` say *device*, and the module is `agent`. The API's word is
   fixed, and `switch` cannot name a Java package.
-- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies. The second is now `lab study`.
+- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies. The second has since become `lab study`. The second is now `lab study`.
 - **Two transports between coordinators,** `wire.link` and `coordinator.log.link`, each put TLS and lengths on
   Netty. The second, with its own appender, [replaces Ratis's](log-transport.md), and is the largest piece of
   hand-written code that a library also offers.
@@ -60,3 +62,60 @@ were checked by the compiler and some unit tests, not on real processes.
   launcher names the command's main class in a string. So operators install the lab's jars too.
 - **`agent` has few tests of its own.** Its counting and its uplink are tested from `lab`, so
   `mvn test -pl agent` proves little.
+
+# The second review
+
+Five people then worked side by side on speed, cost and faults, and added about 11,000 lines to `1aeadbe`. Another
+reader who wrote none of it followed both ways again as far as they had changed, read the opening comment of
+each new class, and read about thirty classes whole, in `agent`, `merge`, `admit`, `publish` and `ingest`. The compiler's symbol tables were
+searched for members and parameters that nothing reads, and the documents for names that no longer exist. It
+was quick, and not a search for bugs.
+
+## Found
+
+The packet's way still has eight steps and the query's five, and there is still no circle. Almost nothing was
+dead: what had been replaced had been deleted. The faults were again those of parallel work. `agent.count` had
+grown to 31 classes and 4,100 lines, and five words had each been taken twice.
+
+## Mended
+
+| found | mended |
+| --- | --- |
+| `agent.count` selected, counted sums, sampled pairs, kept budgets and sampled traffic for admission | `agent.select` (6 classes), `count.sum` (9), `count.pair` (7), `count.account` (4) and `agent.census` (4), with `Meter` alone in `count` |
+| the pairs' filters held the whole `SumCounter` to read one number | they are given the number. `ArchitectureTest` now keeps sums and pairs apart, and `select` away from all counters |
+| a `Sieve` that *sifts* in the switch, and another in the merger | the merger's is a `Sketch` |
+| *tally*, `Search`, `AddressIndex` and `Timetable` each meant one thing in the switch and another in the coordinator | `merge.KeyCounts`, `classify.V6Search`, `admit.AddressOrder`, `admit.StudySchedule` |
+| `PairSampler` was opened in two calls and closed in two | one each |
+| how full a sweep leaves the table was written in the switch and in admission, and what makes a switch *busy* in three places | `Budgets.FULL_AFTER_SWEEP`, `SwitchCensus.BUSY_RECORDS` |
+| `Fit`, 318 lines, also worded refusals | `Shortage` |
+| an unread field, a dead assignment, a second `TCP`, a hand-made thread factory | gone |
+
+The split has a price: about 115 declarations became public, among them the arrays of `Selection`.
+
+**How we know that it changed nothing.** The commit, `c631305`, was compared with its parent, `7e32d04`. `./highwater lab sim --seeds 1-100`
+gave the same count of checks and no failure, and the `--trace` of seeds 1 to 10 was the same byte for byte. So were the tables
+of these two, which fill the counters and the uplink, apart from one line of timings:
+
+```
+./highwater lab study envelope --workload wide,seed=1,switches=8 --epochs 1 --unchecked
+./highwater lab study admission --workload wide,seed=1,switches=4 --epochs 1 --unchecked
+```
+
+Speed was not measured again; the loops that run for each record were moved and not changed.
+
+## Left
+
+- **Three classes are over 300 lines:** `Switch` (339), `SumTable` (330) and `SumCounter` (317). `Switch` would next
+  give its choice of when to read to `Timetable`, and `SumCounter` its staging of updates to `SumTable`.
+- **Three packages have 25 to 30 classes:** the coordinator's `api`, `admit` and `log`. `admit` is the next to
+  split, into surveying, costing and deciding.
+- **Nineteen class names occur twice.** All but `Reply` (client and API) involve the lab or the command line.
+- **Packed items are decoded by hand.** The shifts and masks of `Selection`'s lists recur in the loops that read them.
+  Those run for each record, so they were left until a change can be timed.
+- **`Meter` knows the order** in which a dozen parts must be opened. Only a comment on `Outlook.open` says that it matters.
+- **`Publisher` names its occasions in strings,** which are both a metric's tag and something that it compares.
+- **`lab.policy.VirtualSwitch` has its own copy of `Timetable`'s moments,** rounded to its steps, and lacks those of the
+  heaviest switches. Studies in virtual time therefore tune those less often than the product does.
+- **Hand-written on purpose:** `Crossing` searches whole numbers and must know on which side it ends, and `BitSink` has
+  no equal among the product's libraries. `Huffman` only wraps zlib.
+- **The two transports, the two words for a switch and the lab's jars in the command line** are as the first review left them.
