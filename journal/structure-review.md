@@ -49,7 +49,7 @@ were checked by the compiler and some unit tests, not on real processes.
   `Findings` and `Saved`.
 - **Two words for a switch:** the API and `DeviceSet` say *device*, and the module is `agent`. The API's word is
   fixed, and `switch` cannot name a Java package.
-- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies. The second has since become `lab study`. The second is now `lab study`.
+- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies. The second is now `lab study`.
 - **Two transports between coordinators,** `wire.link` and `coordinator.log.link`, each put TLS and lengths on
   Netty. The second, with its own appender, [replaces Ratis's](log-transport.md), and is the largest piece of
   hand-written code that a library also offers.
