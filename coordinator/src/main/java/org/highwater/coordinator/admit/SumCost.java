@@ -39,6 +39,17 @@ final class SumCost {
    */
   private static final double SPILL_FREELY_RECORDS = 200_000;
 
+  /**
+   * The parts above hold for a large fleet. A small one's survey mixes fewer switches' keys, and its
+   * early reports cost more, so its counters are taken up to twice.
+   */
+  private static final double SMALL_FLEET = 100;
+
+  private static final double LARGE_FLEET = 2_000;
+
+/** The part of that margin for a query that matches little, which is costed high already. */
+private static final double LEAST_MARGIN = 0.2;
+
   private static final double COUNT_BYTES = 1.3;
 
   private final SumAllowance allowance;
@@ -48,7 +59,7 @@ final class SumCost {
   private final double total;
   private final double price;
   private final double gate;
-  private final double localPart;
+  private final double localPart; private final double margin;
   private final Lending lending;
 
   /**
@@ -68,7 +79,10 @@ final class SumCost {
     gate = allowance.gate(threshold);
     double doubt = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - DOUBT_PART * doubt);
-    lending = allowance.takesLoans() ? matching.survey.lending(wholeGrowth) : Lending.NONE;
+    double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.survey.switches())); double small = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
+ double breadth = Math.sqrt(matching.total / Math.max(1, matching.wholeTotal));
+ margin = 1 + small * (LEAST_MARGIN + (1 - LEAST_MARGIN) * Math.min(1, breadth));
+ lending = allowance.takesLoans() ? matching.survey.lending(wholeGrowth) : Lending.NONE;
   }
 
   void addTo(Load load, int enrolled) {
@@ -103,8 +117,8 @@ final class SumCost {
       int bits = Math.min(16, Math.max(4, Math.getExponent(depth / usual)) + FINE_BITS);
       cells = CELLS_EACH * others * bits / Long.SIZE;
     }
-    double spilling = Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
-    load.counters[at] = Math.min(present, (entries + cells) / FULL_AFTER_SWEEP) * spilling;
+    entries = Math.min(present, margin * entries); double spilling = Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
+    load.counters[at] = Math.min(present, (entries + margin * cells) / FULL_AFTER_SWEEP) * spilling;
 
     // A light switch has most of its credit left for one coarse rounding at the close.
     double quantum = SumAllowance.randomQuantum(credit, price);
