@@ -35,20 +35,24 @@ final class SumCost {
 
   /**
    * A table that overflows is reported early. With fewer records an epoch than this that takes
-   * little of the uplink, so such a switch is charged counters in proportion.
+   * little of the uplink, so such a switch is charged counters in proportion. Not so for broad
+   * queries, of which a hundred can fill its uplink.
    */
   private static final double SPILL_FREELY_RECORDS = 200_000;
 
   /**
-   * The parts above hold for a large fleet. A small one's survey mixes fewer switches' keys, and its
-   * early reports cost more, so its counters are taken up to twice.
+   * The parts above hold for a large fleet. A small one's survey mixes fewer switches' keys, and
+   * its early reports cost more, so its counters are taken up to twice.
    */
   private static final double SMALL_FLEET = 100;
 
   private static final double LARGE_FLEET = 2_000;
 
-/** The part of that margin for a query that matches little, which is costed high already. */
-private static final double LEAST_MARGIN = 0.2;
+  /** The part of that margin for a query that matches little, which is costed high already. */
+  private static final double LEAST_MARGIN = 0.2;
+
+  /** What a broad query is charged at least, margin included. */
+  private static final double BROAD_PART = 1.25;
 
   private static final double COUNT_BYTES = 1.3;
 
@@ -59,7 +63,12 @@ private static final double LEAST_MARGIN = 0.2;
   private final double total;
   private final double price;
   private final double gate;
-  private final double localPart; private final double margin;
+  private final double localPart;
+  private final double margin;
+
+  /** 1 for a query that matches all the traffic. */
+  private final double breadth;
+
   private final Lending lending;
 
   /**
@@ -79,10 +88,11 @@ private static final double LEAST_MARGIN = 0.2;
     gate = allowance.gate(threshold);
     double doubt = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - DOUBT_PART * doubt);
-    double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.survey.switches())); double small = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
- double breadth = Math.sqrt(matching.total / Math.max(1, matching.wholeTotal));
- margin = 1 + small * (LEAST_MARGIN + (1 - LEAST_MARGIN) * Math.min(1, breadth));
- lending = allowance.takesLoans() ? matching.survey.lending(wholeGrowth) : Lending.NONE;
+    double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.survey.switches()));
+    double small = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
+    breadth = Math.min(1, Math.sqrt(matching.total / Math.max(1, matching.wholeTotal)));
+    margin = 1 + small * (LEAST_MARGIN + (1 - LEAST_MARGIN) * breadth);
+    lending = allowance.takesLoans() ? matching.survey.lending(wholeGrowth) : Lending.NONE;
   }
 
   void addTo(Load load, int enrolled) {
@@ -117,8 +127,11 @@ private static final double LEAST_MARGIN = 0.2;
       int bits = Math.min(16, Math.max(4, Math.getExponent(depth / usual)) + FINE_BITS);
       cells = CELLS_EACH * others * bits / Long.SIZE;
     }
-    entries = Math.min(present, margin * entries); double spilling = Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
-    load.counters[at] = Math.min(present, (entries + margin * cells) / FULL_AFTER_SWEEP) * spilling;
+    entries = Math.min(present, margin * entries);
+    double spilling = Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
+    load.counters[at] =
+        Math.min(present, (entries + margin * cells) / FULL_AFTER_SWEEP)
+            * Math.max(spilling, Math.min(1, BROAD_PART * breadth / margin));
 
     // A light switch has most of its credit left for one coarse rounding at the close.
     double quantum = SumAllowance.randomQuantum(credit, price);
