@@ -108,3 +108,22 @@ The oracle caught one under the fixed-threshold policy, in the product's own cod
 credit does not grow was doubled at every sweep, until its slack wrapped around and was reported as none.
 It now saturates. `highwater lab study policies --policy fixed --epochs 1` showed it, and
 `SumCreditTest` guards it.
+
+## Greedy queries overbooked a small fleet
+
+The new model for [sums](light-keys.md) was fitted to the mix on 4,000 switches. The small `churn` scenario, on one switch, then had 81% of
+its answers `ok`: admission took about 200 broad queries where half as many fit. I filled several fleets with such queries until they were
+refused, and ran them at 1.9 times the traffic. Answers not `ok` in the worse of two epochs, one run each, in virtual time:
+
+| sums' counters are costed | 1 switch | 16, after the mix | 100 | 500 | the mix admitted on `demo` |
+| --- | --- | --- | --- | --- | --- |
+| as fitted | 202 | 56 | | | 493 |
+| twice as high for 4 switches, falling to once at 1,000 | 0 | 0 | 35 | | 496 |
+| twice up to 100 switches, and mostly for broad queries | 0 | 0 | 0 | 92 | 496 |
+| and a light switch gets no discount on broad queries | 0 | 0 | 0 | 0 | 449 |
+| **and its discount only takes back the margin** | **0** | **0** | **0** | **0** | **496** |
+
+I took the fleet's size for the cause, and it was only half of it. The other half was the discount for a light switch, which "can spill
+freely": it cannot for a hundred unfiltered queries. Full `wide` admits as many as before, and was not overbooked by such queries. The
+margin is blunt: the 25-switch `wide` of the fault campaign now admits about 240 of the mix, where 383 had been `ok` at that traffic.
+A model of each switch's own keys, in place of these fitted parts, is the real mend.
