@@ -127,9 +127,9 @@ Then, at 906bbbc and with 8 faults each, seed 108 passed, and **seed 105 found a
 had an old log, and took that for a missed deadline. It said that it was strained, so when another was paused 4 s later, two switches waited too long to move
 and missed revision 0. Now a peer must see the same, and the node must have been serving since the close. With that fix (7e32d04) the same run passed, at a load average of 20.
 
-**Open: seed 15221,** the one failure of `lab sim --seeds 10001-20000` at that fix. After four overlapping faults, an answer took 7.9 s and a query's first answer was empty. Two
+**Seed 15221** was the one failure of `lab sim --seeds 10001-20000` at that fix. After four overlapping faults, an answer took 7.9 s and a query's first answer was empty. Two
 coordinators had a majority in the log for 8 s before they had one for reports, because one of them did not dial the other again. It seems to have been waiting out the 10 s that `Peer` allows
-a dial that has not opened. Redialling after 2.5 s when that peer is being heard should cure it; that is not tried.
+a dial that has not opened. It now redials after 2.5 s when that peer is being heard, and the seed passes.
 
 Earlier, seeds 104 and 106 were run together with a benchmark on the same 10 cores, at load averages of 130 to 150. Both missed many deadlines, by up to 4.5 s or more,
 and 104 also contributors and revisions. A starved machine still breaks those promises.

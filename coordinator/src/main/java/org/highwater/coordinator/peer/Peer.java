@@ -70,7 +70,9 @@ final class Peer implements Connection.Listener {
   }
 
   void keepConnected(Connection.Dialer dialer, long now) {
-    boolean silent = now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * (open ? patience : 4);
+    // A handshake can be slow, but hardly that of a peer whose own has got through.
+    int times = open || isHeard(now) ? patience : 4;
+    boolean silent = now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * times;
     if (silent || sentBytes - acknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
       hangUp();
     }
