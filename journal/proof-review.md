@@ -91,7 +91,7 @@ Again the reviewer wrote none of the code. Since the first, both estimators had 
 coupons and their cells, an estimated number of pairs in the union, packs, sieves, floors, the tally, classes, helper
 threads, and a merger that counts only candidates. The page was read line by line against `core.bound`, `agent.count`,
 `agent.plan`, `agent.classify`, `Lookahead`, `wire.frame` and `coordinator.merge` at `fe2010b`, and every later change to
-them was read up to `c425cea`.
+them was read up to `33dc930`.
 
 **No way to a wrong answer was found.** The mathematics of both bounds held.
 
@@ -112,7 +112,7 @@ None of these changed a bound.
 - A clash of 64-bit hashes was given its plain chance *after* all coupons had been fixed, though two equal coupons make
   it far likelier. Clashes are now settled first.
 - The empty answer at ε = 0 spent a chance that no part of δ paid for. The ladder of levels leaves enough.
-- Missing were: the merger's sieve, dropping a whole measurement, the cap on repacked cells, 2⁴¹ pairs as an assumption,
+- Missing were: the merger's sketch, dropping a whole measurement, the cap on repacked cells, 2⁴¹ pairs as an assumption,
   the gates of a late switch among what rests on a forecast, and how large a batch's lists can get.
 
 ### What was measured
@@ -133,16 +133,17 @@ are arbitrary, tuning lies by up to 64 times, uplinks jam, plans change and come
 
     mvn verify -pl lab -am -Dtest=HostileFleetTest -Dcases=25 -DskipITs -Dsurefire.failIfNoSpecifiedTests=false
 
-No answer was wrong. Answers hide small faults behind the union, so a throwaway variant also took every key's raw X, in
-114 fleets of 1 to 300 switches, most of them built with 9,000 counters to force sweeps:
+No answer was wrong in 99 such fleets, or in 592 cases of `DifferentialTest`, run on the commits as they came.
+Answers hide small faults behind the union, so a throwaway variant also took every key's raw X, in
+261 fleets of 1 to 300 switches, most of them built with 9,000 counters to force sweeps:
 
 | | δ = 10⁻⁶ | δ = 0.3 |
 | --- | --- | --- |
-| wrong sums | 0 of 1,355 | 0 of 1,450 |
-| wrong distinct counts | 0 of 483 | 4 of 460 |
+| wrong sums | 0 of 3,130 | 0 of 3,174 |
+| wrong distinct counts | 0 of 1,077 | 4 of 1,018 |
 
-In 2,125 merged sums no key passed inequality (1) even at L = ln(N/v) + 0.8, and no key appeared that was not in the
-traffic. Only 88 of them had a floor, so floors were run apart, with 20,000 to 100,000 keys on one switch. In the 20 runs
+In 4,722 merged sums no key passed inequality (1) even at L = ln(N/v) + 1, and no key appeared that was not in the
+traffic. Only 212 of them had a floor, so floors were run apart, with 20,000 to 100,000 keys on one switch. In the 20 runs
 without slack the mean error was within 2.3 standard errors of 0, and the variance at most 0.31 of that declared.
 
 **The hash.** A tight bound leans harder on the hash being random. For 256 addresses in four arithmetic patterns, at p = ¼
