@@ -25,19 +25,19 @@ final class Reasons {
   private static String ofDistinctCount(PlannedQuery planned, Declared declared) {
     PairSampling sampling = PairSampling.of(planned.measurement().exactPairs());
     int needed = new PairLevels().thrifty(planned.query(), planned.envelope());
-    double pairs = declared.mass() / sampling.probability(declared.level());
     if (declared.level() <= needed) {
+      double pairs = declared.mass() / sampling.probability(declared.level());
       return format(
           "the envelope was exceeded: about %.0f pairs against an envelope of %.0f",
           pairs, planned.envelope().total());
     }
     return format(
         "the uplink budget of switch %d was exceeded: it reported %.3g%% of pairs, not %.3g%%,"
-            + " with about %.0f pairs in all",
+            + " with %d pairs reported in all",
         declared.coarsestDevice(),
         100 * sampling.probability(declared.level()),
         100 * sampling.probability(needed),
-        pairs);
+        declared.mass());
   }
 
   private static String ofSum(PlannedQuery planned, Declared declared, int samplingRate) {

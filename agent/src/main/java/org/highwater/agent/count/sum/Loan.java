@@ -55,7 +55,8 @@ final class Loan {
 
   void hear(Tuning tuning) {
     settle();
-    terms = Lending.between(tuning.getLightBytes(), tuning.getShortBytes());
+    // Coordinators that have restarted know only part of what was told. This switch knows its own.
+    terms = Lending.between(tuning.getLightBytes(), Math.max(toldShort, tuning.getShortBytes()));
   }
 
   /** Adds how its forecast for the epoch has changed since it last told. */

@@ -3,6 +3,7 @@ package org.highwater.agent.count.sum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.highwater.agent.count.account.Totals;
+import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Test;
 
@@ -18,5 +19,20 @@ class LoanTest {
     assertThat(loan.factor()).isEqualTo(1);
     totals.bytes = 2_000;
     assertThat(loan.factor()).isBetween(0.64, 0.66);
+  }
+
+  /** As after coordinators have restarted, and lost some of what it told them. */
+  @Test
+  void aBorrowerTakesNoMoreThanIsLentThoughItWasUndercounted() {
+    Totals totals = new Totals();
+    Loan loan = new Loan(totals);
+    loan.open();
+    loan.noteShortOfCounters();
+    totals.records = 10_000;
+    totals.bytes = 10_000;
+    loan.tell(100, Progress.newBuilder());
+    loan.hear(Tuning.newBuilder().setLightBytes(100_000).setShortBytes(20_000).build());
+    totals.bytes = 500_000;
+    assertThat((loan.factor() - 1) * totals.bytes).isBetween(50_000.0, 70_000.0);
   }
 }
