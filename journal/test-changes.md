@@ -98,6 +98,26 @@ submissions, and an undelivered answer still counts as missing. The soak has not
 
 - `RecoveryIT` once timed out while forming its cluster: a node never answered the test's first request, though all three logs show a
   healthy cluster. The likely cause, not proven, is a JVM warning on the standard output, which carries the replies. Those warnings now go to
-  the error output. No limit, timing or assertion changed. Nobody else has checked this.
+  the error output. No limit, timing or assertion changed.
 - `StoreTest` asked that the newest dropped row be unreadable. The store now drops whole files, so it asks that of a row 59 epochs
   older, and its limit on the disk fell from 150 to 100 MB. `LedgerTest` still holds expiry to the epoch.
+
+## Every change from 1aeadbe to 26e776e
+
+A second reader, who wrote none of them, read each change to an existing test, and to the lab's checks and workloads. `lab.history`, `chaos`, `bench`,
+`mix` and `lab/campaign` have not changed, and neither has any generated record. Tests that are wholly new were not judged.
+
+| change | as strict as before? |
+| --- | --- |
+| `KeyTableTest` was deleted, and `ShardMergeTest` added | **No.** The new test covers more, but only the old one forced hashes to collide. The reader restored that for the new table, and it passes |
+| `StoreTest` | **Looser** on when a dropped row goes, stricter on the disk. That follows the store's new rule, and `AnswerBook` checks the epoch before it reads. `AuditBook` does not, so coordinators may differ in how far back their audit logs go |
+| `Profile.WIDE` has 1,000 switches to a process, not 250 | The records are the same, but **the machine's work is lighter**, with 4 JVMs for 16. Figures for all of `wide` on one machine are not like for like with older ones. `lab chaos` does not use it |
+| `BoundsTest` | Yes. It keeps its limits, names the 2^30 pairs that ample levels are planned for, and adds a thinly spread envelope |
+| `ClassifierTest` | Stricter: the same comparison, a limit on the classes, and whole batches |
+| `HealthySwitchesContribute` | Stricter: two failures of five are no longer excused |
+| `DifferentialTest`, `Pipeline`, `NaiveCount` | Yes. The assertions are the same, and half of the switches now select ahead as helpers do |
+| The oracle's `Projection`, and `QueryJsonTest` | Yes. An IPv4-mapped address ends in dots, as RFC 5952 recommends. The oracle changed with the product, but not by its code |
+| `LabIT` | Yes: another option that no JVM starts with |
+| `RecoveryIT`'s `Node` | Yes: only the JVM's warnings have moved |
+| `StillFleet`, `Victims`, `Network`, `ReportFuzzer`, `HostileSwitchTest`, `LoanTest`, `SumCreditTest`, `BloomPairFilterTest` | Yes: they follow new names, signatures and formats |
+| `ArchitectureTest`, `AssessorTest`, `SettlementTest`, `StudiesTest` | Only additions |
