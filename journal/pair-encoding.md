@@ -97,6 +97,10 @@ In a storm some count must be coarsened. Answers `ok` of 479 in the storm's epoc
 | and only where that saves 8 kB | 472 | left up to 130 kB at the close under an even overload, and could not tell a burst from a storm |
 | **only one that has used half its envelope and is a fair part of the excess** | **471** | `PairThrottleTest` passes unchanged |
 
+The fault campaign then found what virtual time had not: with a backlog left by a fault, a storm's first batches are judged before any count
+has used half its envelope, and 44 answers inside their envelope were coarsened to nothing. The counts furthest inside now keep 40% of the
+uplink whatever the backlog. `PairThrottleTest` has that case, and failed before. My first mend spared them all or none, and failed it too.
+
 ### Only reasoned about
 
 | idea | why not |

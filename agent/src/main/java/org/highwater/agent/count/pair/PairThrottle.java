@@ -1,6 +1,8 @@
 package org.highwater.agent.count.pair;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.stream.IntStream;
 import org.highwater.agent.count.account.Reporter;
 import org.highwater.core.time.Epochs;
 
@@ -26,6 +28,9 @@ final class PairThrottle {
 
   /** Pairs keep this part of the uplink however long the backlog, which the rest still drains. */
   private static final double LEAST_PART = 0.15;
+
+  /** Counts inside their envelope keep this much of the uplink, whatever the backlog. */
+  private static final double SPARED_PART = 0.4;
 
   /** At the last chance, the bytes of one inside its envelope count for one in so many. */
   private static final int INNOCENCE = 8;
@@ -99,9 +104,12 @@ final class PairThrottle {
     boolean lastChance = room < LAST_CHANCE * drained;
     boolean pressed = room < Math.max(FIRST_CHANCE * drained, reporter.claimedUntilClose());
     if (pressed && recentTotal > allowed) {
+      double elapsed = (double) nowMs / Epochs.LENGTH_MS;
+      double due = slots.comeEarly() ? 1 : Math.max(BURST_PART, Math.pow(elapsed, EARLY_BIAS));
+      allowed = Math.max(allowed / 4, allowed - spareInnocents(slots, due, windowMs));
       double tolerated =
           allowed + (room > 0 ? (double) TOLERATED_BYTES * windowMs / remainingMs : 0);
-      for (int slot; (slot = mostToBlame(slots, nowMs, lastChance)) >= 0; ) {
+      for (int slot; (slot = mostToBlame(slots, due, lastChance)) >= 0; ) {
         boolean futile = !lastChance && recentBytes[slot] < LEAST_CURE * (recentTotal - allowed);
         if (futile
             || recentTotal <= (slots.isCoarsened(slot) ? DEGRADED_FILL * allowed : tolerated)) {
@@ -122,12 +130,34 @@ final class PairThrottle {
   }
 
   /**
+   * Takes counts that are inside their envelope out of the reckoning, as many as the uplink can
+   * carry and still work off a backlog. Early in an epoch all are inside, so those furthest inside
+   * go first. Returns their recent bytes.
+   */
+  private int spareInnocents(Slots slots, double due, int windowMs) {
+    int[] innocents =
+        IntStream.range(0, recentBytes.length)
+            .filter(slot -> !slots.isCoarsened(slot) && slots.envelopeUsed(slot) <= due)
+            .boxed()
+            .sorted(Comparator.comparingDouble(slots::envelopeUsed))
+            .mapToInt(slot -> slot)
+            .toArray();
+    int bytes = 0;
+    for (int slot : innocents) {
+      if (bytes + recentBytes[slot] <= SPARED_PART * Reporter.DRAIN_RATE * windowMs) {
+        bytes += recentBytes[slot];
+        recentBytes[slot] = 0;
+      }
+    }
+    recentTotal -= bytes;
+    return bytes;
+  }
+
+  /**
    * Whichever is sending most; sooner if it is over its claim, or degraded already. One that is
    * inside its envelope is spared until the last chance. -1 if there is none.
    */
-  private int mostToBlame(Slots slots, int nowMs, boolean lastChance) {
-    double elapsed = (double) nowMs / Epochs.LENGTH_MS;
-    double due = slots.comeEarly() ? 1 : Math.max(BURST_PART, Math.pow(elapsed, EARLY_BIAS));
+  private int mostToBlame(Slots slots, double due, boolean lastChance) {
     int worst = -1;
     double most = 0;
     for (int slot = 0; slot < recentBytes.length; slot++) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleBiFunction;
 import org.highwater.agent.count.account.Reporter;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
@@ -34,6 +35,15 @@ class PairThrottleTest {
     backlogAtClose(ms -> ms < 1_000 ? 2.5 : 0.5);
 
     assertThat(halvings).containsOnly(0);
+  }
+
+  /** As in a storm, when an outage has left more than the epoch can send. */
+  @Test
+  void countsInsideTheirEnvelopeDoNotPayForOthersBacklog() {
+    backlogAtClose((ms, slot) -> slot < SLOTS / 2 ? 0.6 : 5, 1_000_000);
+
+    assertThat(Arrays.copyOf(halvings, SLOTS / 2)).containsOnly(0);
+    assertThat(halvings[SLOTS - 1]).isPositive();
   }
 
   /** Each has an envelope of an even part of the uplink. */
@@ -67,6 +77,10 @@ class PairThrottleTest {
 
   /** The load is in uplinks, and is spread evenly over the slots. */
   private double backlogAtClose(IntToDoubleFunction loadAtMs) {
+    return backlogAtClose((ms, slot) -> loadAtMs.applyAsDouble(ms), 0);
+  }
+
+  private double backlogAtClose(ToDoubleBiFunction<Integer, Integer> load, double backlog) {
     Reporter reporter = new Reporter(null);
     int[] allNew = new int[SLOTS];
     Arrays.fill(allNew, -1);
@@ -74,10 +88,12 @@ class PairThrottleTest {
     PairThrottle throttle = new PairThrottle(reporter);
     throttle.open(SLOTS, 0);
     double[] batch = new double[SLOTS];
-    double backlog = 0;
+
     for (int ms = 0; ms < Epochs.LENGTH_MS; ms++) {
-      double each = loadAtMs.applyAsDouble(ms) * Reporter.DRAIN_RATE / SLOTS;
-      Arrays.setAll(batch, slot -> batch[slot] + Math.scalb(each, -halvings[slot]));
+      for (int slot = 0; slot < SLOTS; slot++) {
+        double bytes = load.applyAsDouble(ms, slot) * Reporter.DRAIN_RATE / SLOTS;
+        batch[slot] += Math.scalb(bytes, -halvings[slot]);
+      }
       backlog = Math.max(0, backlog - Reporter.DRAIN_RATE);
       if (Arrays.stream(batch).sum() >= BATCH_BYTES) {
         for (int slot = 0; slot < SLOTS; slot++) {
