@@ -121,3 +121,15 @@ A second reader, who wrote none of them, read each change to an existing test, a
 | `RecoveryIT`'s `Node` | Yes: only the JVM's warnings have moved |
 | `StillFleet`, `Victims`, `Network`, `ReportFuzzer`, `HostileSwitchTest`, `LoanTest`, `SumCreditTest`, `BloomPairFilterTest` | Yes: they follow new names, signatures and formats |
 | `ArchitectureTest`, `AssessorTest`, `SettlementTest`, `StudiesTest` | Only additions |
+
+## The tests of 26e776e and bd583ce
+
+Another second reader, who wrote neither mend, read both.
+
+| change | as strict as before? |
+| --- | --- |
+| `LoanTest` | Yes. The old case is untouched, and one is added |
+| `PairThrottleTest` | Yes. The old cases keep their loads and limits. Their driver now takes a load for each slot and a first backlog, and they give it the same load for all and none, which is the same arithmetic |
+
+The new case of `PairThrottleTest` has a narrow reach. Its innocent counts use 30% of the uplink, under the 40% that is spared, and it does not ask
+that the backlog shrinks.
