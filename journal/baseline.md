@@ -49,4 +49,9 @@ all for their form and planted keys.
 than `f1eb625`, and these runs cannot say which mattered. In one of its runs a reply to a query took 8 s; we did not find why.
 
 Both of the baseline's overloads came in the first run on a fresh VM, which the later version never had. That order may
-favour the later version. [Performance](../docs/performance.md#against-the-baseline) has the medians.
+favour the later version.
+
+## With the order reversed, against `26e776e`
+
+The later version had the first run, and neither fell into an overload. So the baseline's overloads may owe as much to the
+fresh VM as to its code. It did pass the uplink's budget again, once. [The figures](../docs/performance/baseline.md) are in the docs.
