@@ -1,5 +1,51 @@
 # The promises, checked again after the last fix
 
+## The last round, at 3c2da1f
+
+Two mends followed [the round at e8e9127](#the-round-at-e8e9127): 26e776e in `Loan` and bd583ce in `PairThrottle`. So someone else, who wrote none of the system,
+ran `sudo lab/campaign DIR 9 101 9` once at **3c2da1f**, whose code is that of bd583ce. Seed 109 is new. No check was changed and no run repeated.
+The machine was the same 32-core VM, with the whole test suite beside the first part, at a load average of 29 (10 to 64).
+
+**In 351 faults nothing was lost, changed, counted twice, outside its bound or late. Seven of the nine runs passed.
+18 answers were degraded inside their own envelope, against 75 before.**
+
+| seed | voters | traffic | admitted | answers | longest wait, ms | `lab check` | degraded: inside, outside the envelope |
+| --- | --- | --- | --- | ---: | ---: | --- | ---: |
+| 101 | 3 | `wide`, load 0.25 | 596 of 1,250 | 35,285 | 2,285 | passed | 0, 113 |
+| 102 | 5 | `wide`, load 0.25 | 605 of 1,255 | 34,023 | 2,555 | passed | 6, 28 |
+| 103 | 3 | `demo` | 850 of 1,244 | 52,837 | 2,476 | **failed**: `CONTRIBUTORS` | 0, 61 |
+| 104 | 5 | `demo` | 856 of 1,241 | 54,811 | 2,340 | passed | 1, 100 |
+| 105 | 3 | `demo`, load 0.5 | 875 of 1,225 | 52,554 | 2,376 | passed | 0, 57 |
+| 106 | 5 | `demo`, load 0.5 | 878 of 1,210 | 54,757 | 2,416 | passed | 0, 117 |
+| 107 | 3 | `wide`, load 0.25 | 636 of 1,248 | 35,705 | 2,345 | passed | 8, 76 |
+| 108 | 5 | `wide`, load 0.25 | 565 of 1,222 | 32,139 | 2,430 | **failed**: `CONTRIBUTORS`, `LATE_REPORTS` | 3, 28 |
+| 109 | 3 | `demo` | 868 of 1,217 | 54,770 | 2,291 | passed | 0, 128 |
+
+The longest wait was 2,555 ms (`no-majority-minute`). Broken: `CONTRIBUTORS`, 2 of 1,086; `LATE_REPORTS`, 1 of 1,010. Every other check held, `BOUND` for all
+504,571 answers and revisions. The causes below are inferred from the records, the logs and the code. None was reproduced.
+
+**Both failures are one answer each, of a query saved just before an outage.** In both, the query got its 201 about 0.1 s before the majority was lost, and the
+first coordinator was caught up again 0.3 s before the epoch began, in a storm. So some switches probably began that epoch without the plan, and had nothing to report.
+This is the known failure of [seed 105 below](#1-seed-105-a-cut-just-after-an-outage-in-a-storm), which neither mend addressed.
+
+- Seed 103, after `empty-disk-while-away`: in epoch 359818662, the query's fourth, it lacked switch 20 for good. So did its three earlier answers, which the outage excuses.
+- Seed 108, after `kill-all`: in epoch 359818733, the query's first, it lacked switches 18 and 24 for good.
+
+**Degraded inside the envelope,** counted [as before](#2-degraded-inside-the-envelope), by the oracle and also in the epochs that `lab check` excuses:
+18 of 406,881 answers (none in the new seed), or 21 if only the contributors' traffic is counted. 17 were in storms, and 16 in epochs without a majority throughout.
+
+| answers | before | what | likely cause |
+| ---: | ---: | --- | --- |
+| 11 | 44 | Distinct counts, at up to **2,046 times** the epsilon asked. All were copies of one query of the mix, `spread-108`, on `wide`, in a storm and during or just after an outage | `PairThrottle` under a backlog, so bd583ce is **not a whole cure**. It spares only what fits 40% of the uplink, and nothing that it has halved once |
+| 7 | 31 | Sums, at up to 5.1 times | Six in a storm and an outage, where a switch probably ran short of its budget. One, 1% over, lacked the switches that had half of its traffic |
+
+The fall from 75 does not measure the mends. The machine was less busy (the load had been 58), and a seed fixes the order of the faults, not how they fall among
+storms and queries. The mends' tests had [their second reading](test-changes.md#the-tests-of-26e776e-and-bd583ce).
+
+## The round at e8e9127
+
+All that follows describes that round, and an earlier one. Its lists of what is promised and what is not checked still apply.
+
 Someone who wrote neither the system nor its checker listed the promises afresh, from the contract, the README
 and `docs/`, held that list against `lab check`, and repeated [the fault campaign](fault-tests.md) in full.
 
@@ -18,7 +64,7 @@ Two promises did not hold everywhere:
 - `wide` is the campaign's scaled one: 25 switches at a quarter of the load, not 4,000.
 - The machine was a 32-core AMD EPYC VM shared with other work, at a load average of 58 (24 to 95). It was
   about 95% busy for the first four minutes.
-- One later change to the system is **not covered**: 26e776e, a mend for seed 107 below.
+- Two later mends, 26e776e and bd583ce, are covered only by [the last round](#the-last-round-at-3c2da1f).
 
 | seed | voters | traffic | admitted | answers | longest wait, ms | `lab check` | degraded: inside, outside the envelope |
 | --- | --- | --- | --- | ---: | ---: | --- | ---: |
