@@ -37,21 +37,23 @@ that it would save 1 to 3%: a busy switch has 60,000 to 70,000 sources, and hard
 
 ## The second problem: twice the traffic
 
-Admission reserves twice the traffic. At that, the mix's 80 distinct counts sampled 365,000 pairs an epoch at the
-busiest switch of `wide,seed=1`: about 2.3 MB and 61,000 counters of duplicate filter. All figures below are for that
+Admission reserves twice the traffic. At that, the mix's 80 distinct counts sampled 327,000 pairs an epoch at the
+busiest switch of `wide,seed=1`: by arithmetic, 2.0 MB and 55,000 counters of duplicate filter. (An earlier version of this
+page said 365,000, having counted a shared measurement once for each query.) The traffic was generated, the machine a 32-core AMD EPYC VM, and the
+counting programs are not in the repository. All figures below are for that
 switch at twice its load, one run each, counted and not timed.
 
 | step | pairs sampled | bits a pair | pairs a counter |
 | --- | --- | --- | --- |
-| before | 365,000 | about 50 | 6 |
+| before | 327,000 | about 50 (estimated) | 6 |
 | a tighter bound: the union over the pairs there are, not 2³¹ records; a binomial's real tail, not Chernoff's | 246,000 | | |
 | one sorted pack for all measurements, bit by bit, with Huffman codes; the home coordinator unpacks it | | 40.4 | |
 | floating-point coupons of about 16 bits, with a bound that counts collisions | 247,000 | 35.2 | |
 | Bloom blocks of 512 bits, not 64 | | | 7.2 |
 | **now** | **247,000** | **35.2** (1.08 MB) | **7.2** (34,000 counters) |
 
-So the cost has halved, and it still does not fit: the sums need their part too. I had estimated 31 bits for the pack
-before coupons were shortened. Counting its parts showed why not: 17.5 bits of coupon, 7.2 for the IPv6 keys of one flow
+So the bytes are down by about 45%, and it still does not fit: the sums need their part too. I had estimated 31 bits for the pack
+before coupons were shortened. Counting its parts, with each query taken as a measurement, showed why not: 17.5 bits of coupon, 7.2 for the IPv6 keys of one flow
 in seven, 7.1 for the other keys, 5.1 to name the measurement. Each doubling of the pack saves only 1.5 bits.
 
 Short coupons looked worthless at first. With the old bound, each bit saved was paid back in a higher probability, since it
@@ -81,8 +83,8 @@ was left out for what it would cost each record.
 ### Who gets the counters, and who gives way
 
 The sums need 42,000 of a busy switch's counters, and each one that they lack costs 35 to 75 bytes. One that the filter lacks costs
-about 26. I first gave the filter 42% of the pool: on real processes the sums then sent 430 kB early, and 15 to 20 of them were degraded
-in every epoch. It now gets 30%, and admission books the resends.
+about 26, by arithmetic on the table above. I first gave the filter 42% of the pool. On real processes a busy switch then sent some 430 kB beside its pairs,
+and 15 to 20 sums were degraded in each of the last epochs; the filter is the likely cause, but the sums changed at the same time. It now gets 30%, and admission books the resends.
 
 Admission's estimates lost more than any encoding had gained. It put the 80 counts at 2.3 MB for about 1.1: it took keys to repeat as
 seldom within one switch as across the network (47 bits a pair), and counted each flow as a pair. It now says 1.4 MB before resends.
