@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Body;
@@ -168,6 +169,9 @@ final class History {
               id,
               first.subject(),
               QueryJson.parse(first.request()),
+              new Envelope(
+                  saved.reply().at("/envelope/total").asDouble(),
+                  saved.reply().at("/envelope/busiest_switch").asDouble()),
               saved.reply().path("first_epoch").asLong(),
               cancel.map(call -> call.reply().path("last_epoch").asLong()).orElse(lastEpoch()),
               first.sentMs(),

@@ -28,6 +28,7 @@ public enum Promise {
   IDEMPOTENT(4, "a retried submission gets the same 201, and makes one query"),
   OK(5, "outside storms and through a single failure, an admitted query's answers are ok"),
   OK_TWO_DOWN(5, "so are they through two failures of five"),
+  ENVELOPE(5, "in storms and outages too, no answer is degraded inside its own envelope"),
   EXPLAINED(
       5, "a 201 states its envelope, a 422 its budget, and degraded a wider bound and figure"),
   REFUSAL(5, "a refused query is never saved"),

@@ -1,5 +1,6 @@
 package org.highwater.lab.history;
 
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Query;
 
 /**
@@ -14,6 +15,7 @@ record Saved(
     String id,
     String name,
     Query query,
+    Envelope envelope,
     long firstEpoch,
     long lastEpoch,
     long requestedMs,

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
@@ -16,12 +17,19 @@ import org.highwater.core.query.Query;
 public record Demand(long total, long busiestSwitch) {
   public static List<Demand> of(
       Replay traffic, long epoch, DeviceSet devices, List<Query> queries) {
+    if (queries.isEmpty()) {
+      return List.of();
+    }
     List<long[]> byDevice =
         devices.stream().parallel().mapToObj(id -> at(traffic, id, epoch, queries)).toList();
     return IntStream.range(0, queries.size())
         .mapToObj(i -> byDevice.stream().mapToLong(amounts -> amounts[i]).summaryStatistics())
         .map(amounts -> new Demand(amounts.getSum(), Math.max(0, amounts.getMax())))
         .toList();
+  }
+
+  public boolean isInside(Envelope envelope) {
+    return total <= envelope.total() && busiestSwitch <= envelope.busiestSwitch();
   }
 
   /** Each query's traffic at one switch. */

@@ -138,6 +138,20 @@ class CheckerTest {
   }
 
   @Test
+  void noOutageExcusesAnAnswerThatIsDegradedInsideItsEnvelope() throws IOException {
+    faults.add(
+        new Fault(1, "kill-all", CLOSE_MS - 4_000, CLOSE_MS + 1_000, COORDINATORS, null, null));
+    String degraded = "'degraded', 'reason': 'switch 1 was short'";
+    publish(
+        1,
+        ANSWER.replace("'ok'", degraded).replace("'epsilon': 0,", "'epsilon': 0.2,"),
+        2_000,
+        2_000,
+        2_000);
+    assertThat(check().broken()).containsOnlyKeys(Promise.ENVELOPE);
+  }
+
+  @Test
   void aGapInAStream() throws IOException {
     publish(1, ANSWER, 100, 100, 100);
     call(Ask.FOLLOW, "a", "roaming", CLOSE_MS, 200, "{}");
