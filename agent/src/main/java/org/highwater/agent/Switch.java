@@ -9,7 +9,6 @@ import org.highwater.agent.report.Backlog;
 import org.highwater.agent.report.Events;
 import org.highwater.agent.report.Uplink;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -29,11 +28,7 @@ import org.highwater.wire.message.Upstream;
  * fed. It has no thread or socket of its own; whoever owns it calls {@link #poll} from one thread.
  */
 public final class Switch implements Uplink.Owner, AutoCloseable {
-  private static final int SLOWEST_POLL_MS = 200;
-  private static final int FASTEST_POLL_MS = 10;
-
-  /** The next epoch can wait this long, which leaves the processor to the close. */
-  private static final int OPEN_AFTER_MS = 60;
+  private static final int WAITING_POLL_MS = 50;
 
   /** A switch that is further behind than this skips ahead: nobody would take its reports. */
   private static final int HOPELESS_MS = Epochs.LATE_REPORT_MS + 2 * Epochs.LENGTH_MS;
@@ -47,11 +42,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** A switch that opens an epoch this late will read much of it before any tuning comes. */
   private static final int BEHIND_MS = 1_000;
 
-  private static final int RECORDS_A_REST = 3_000;
-  private static final int LONGEST_REST_MS = 900;
-
-  private static final int WAIT_FOR_PLAN_MS = 1_500;
-
   /** Bytes that have really left through this switch's sockets. */
   public interface SocketMeter {
     long totalBytes();
@@ -62,7 +52,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final Lookahead source;
   private final SplittableRandom random;
   private final Clock clock;
-  private final PlanCompiler compiler;
+  private final HeldPlan plan;
+  private final Cadence cadence;
   private final SocketMeter sockets;
   private final Events events = new Events();
   private final Backlog backlog = new Backlog();
@@ -73,18 +64,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final CensusTaker census;
   private final long incarnation;
 
-  /** Spreads the fleet's periodic work over time. */
-  private final int jitterMs;
-
-  private Plan plan = Plan.NONE;
   private Tuning tuning;
   private int helpers;
   private long epoch;
   private boolean open;
   private long observedMs;
   private long restUntilMs;
-  private long waitingSinceMs = Long.MAX_VALUE;
-  private long recordsLastEpoch;
+
+  /** When it could have opened the epoch, had it not waited for the plan. */
+  private long readyMs = Long.MAX_VALUE;
 
   /**
    * @param random secret
@@ -101,14 +89,14 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     this.source = new Lookahead(source);
     this.random = random;
     this.clock = clock;
-    this.compiler = compiler;
+    plan = new HeldPlan(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
-    jitterMs = random.nextInt(200);
+    cadence = new Cadence(random.nextInt(200));
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, events);
     meter = new Meter(this::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
-    census = new CensusTaker(source, uplink, random.split(), startedMs, 700 + 3 * jitterMs);
+    census = new CensusTaker(source, uplink, random.split(), startedMs, 700 + 3 * cadence.jitterMs);
     feed = new Feed(this.source, this::measure, this::drop);
     skipTo(Epochs.at(startedMs) + 1);
     source.skipTo(startedMs);
@@ -122,17 +110,18 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** Does what is due, and returns the milliseconds until it should be called again. */
   public long poll() {
+    plan.notePoll();
     long pause = measure(clock.unixMs());
     census.sendDue(clock.unixMs(), this::addCounters);
-    return uplink.poll() ? Math.min(pause, FASTEST_POLL_MS) : pause;
+    return uplink.poll() ? Math.min(pause, Cadence.FASTEST_POLL_MS) : pause;
   }
 
   private long measure(long now) {
     if (!open && !tryToOpen(now)) {
-      if (plan != Plan.NONE) {
-        census.glanceAhead(epoch, feed, plan.switches(), now);
+      if (plan.get() != Plan.NONE) {
+        census.glanceAhead(epoch, feed, plan.get().switches(), now);
       }
-      return Math.max(FASTEST_POLL_MS, Math.min(SLOWEST_POLL_MS, opensAtMs() - now));
+      return readyMs <= now ? WAITING_POLL_MS : Cadence.toPoll(opensAtMs() - now);
     }
     long closeMs = Epochs.closeMs(epoch);
     if (tuning != null && tuning.getEpoch() <= epoch) {
@@ -144,8 +133,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       }
       tuning = null;
     }
-    if (now < restUntilMs && restUntilMs - now <= LONGEST_REST_MS) {
-      return Math.min(SLOWEST_POLL_MS, restUntilMs - now);
+    if (now < restUntilMs && restUntilMs - now <= Cadence.LONGEST_REST_MS) {
+      return Math.min(Cadence.SLOWEST_POLL_MS, restUntilMs - now);
     }
     boolean caughtUp = feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
     observe();
@@ -159,8 +148,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return Math.max(0, opensAtMs() - now);
     }
     census.measuredUntil(feed.readUntilMs(), meter::census);
-    restUntilMs = restAfter(now);
-    return pauseUntilNextRead(closeMs - now);
+    boolean waiting = feed.isWaitingForLive(now);
+    long restMs = waiting ? 0 : cadence.restMs(meter.records(), elapsedMs());
+    long dueMs = Epochs.startMs(epoch) + timetable.nextDueWhenLightMs() + cadence.jitterMs;
+    restUntilMs = restMs == 0 ? 0 : Math.min(now + restMs, dueMs);
+    return waiting ? Cadence.FASTEST_POLL_MS : cadence.pauseMs(meter.records(), closeMs - now);
   }
 
   private void measure(RecordBatch batch, int from, int to) {
@@ -195,41 +187,38 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private long opensAtMs() {
-    return Epochs.startMs(epoch) + OPEN_AFTER_MS + (isBusy() ? 0 : jitterMs);
+    return Epochs.startMs(epoch) + cadence.opensAfterMs(meter.records());
   }
 
   private boolean tryToOpen(long now) {
-    if (now < Epochs.startMs(epoch) || plan == Plan.NONE) {
+    if (now < Epochs.startMs(epoch) || plan.get() == Plan.NONE) {
       return false;
     }
-    long earliest = Math.max(plan.validFromEpoch(), Epochs.at(now - HOPELESS_MS));
+    long earliest = Math.max(plan.get().validFromEpoch(), Epochs.at(now - HOPELESS_MS));
     if (epoch < earliest) {
       events.count("epochs_skipped", earliest - epoch);
       skipTo(earliest);
       source.skipTo(feed.readUntilMs());
       return false;
     }
-    // After a pause its plan may lack queries of the epochs that it slept through.
-    if (now > Epochs.closeMs(epoch) && !uplink.heardLately()) {
-      waitingSinceMs = Math.min(waitingSinceMs, clock.monotonicMs());
-      if (clock.monotonicMs() - waitingSinceMs < WAIT_FOR_PLAN_MS) {
-        return false;
-      }
-    } else {
-      waitingSinceMs = Long.MAX_VALUE;
+    readyMs = Math.min(readyMs, now);
+    if (plan.isWorthWaitingFor(epoch)) {
+      return false;
     }
+    events.count("epochs_by_unconfirmed_plan", plan.isWholeFor(epoch) ? 0 : 1);
     if (!census.hasSealedAny()) {
       source.skipTo(feed.readUntilMs());
     }
     census.open(epoch);
-    meter.open(epoch, plan, compiler.compile(plan, epoch));
-    if (now - Epochs.startMs(epoch) > BEHIND_MS) {
+    meter.open(epoch, plan.get(), plan.compile(epoch));
+    if (readyMs - Epochs.startMs(epoch) > BEHIND_MS) {
       meter.hurry();
     }
-    backlog.open(plan);
+    backlog.open(plan.get());
     open = true;
     restUntilMs = 0;
-    timetable.open(recordsLastEpoch);
+    readyMs = Long.MAX_VALUE;
+    timetable.open(cadence.recordsLastEpoch());
     return true;
   }
 
@@ -243,13 +232,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     return (int) (feed.readUntilMs() - Epochs.startMs(epoch));
   }
 
-  private boolean isBusy() {
-    return Math.max(recordsLastEpoch, meter.records()) >= SwitchCensus.BUSY_RECORDS;
-  }
-
   private void reportProgress() {
     int elapsed = elapsedMs();
-    if (timetable.isProgressDue(isBusy(), elapsed)) {
+    if (timetable.isProgressDue(cadence.isBusy(meter.records()), elapsed)) {
       Progress progress = meter.progress(elapsed);
       if (progress != null && !uplink.offer(Upstream.newBuilder().setProgress(progress).build())) {
         events.count("progress_not_sent");
@@ -260,41 +245,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
   }
 
-  /**
-   * Until when a light switch leaves its source alone. A few hundred records do not repay bringing
-   * its tables into the cache, where many switches share a core.
-   */
-  private long restAfter(long now) {
-    long restMs = RECORDS_A_REST * (elapsedMs() + 1L) / Math.max(1, meter.records());
-    if (restMs <= SLOWEST_POLL_MS
-        || isBusy()
-        || recordsLastEpoch == 0
-        || feed.isWaitingForLive(now)) {
-      return 0;
-    }
-    long dueMs = Epochs.startMs(epoch) + timetable.nextDueWhenLightMs() + jitterMs;
-    return Math.min(now + Math.min(restMs, LONGEST_REST_MS), dueMs);
-  }
-
-  /** Reads in large steps, which is cheaper, but leaves little for after the close. */
-  private long pauseUntilNextRead(long untilCloseMs) {
-    if (feed.isWaitingForLive(clock.unixMs()) || untilCloseMs <= 0) {
-      return FASTEST_POLL_MS;
-    }
-    long records = Math.max(1, Math.max(recordsLastEpoch, meter.records()));
-    long step = Math.max(FASTEST_POLL_MS, Math.min(SLOWEST_POLL_MS, 25_000_000 / records));
-    long lastReadMs = 20 + jitterMs / 4;
-    return untilCloseMs <= lastReadMs + FASTEST_POLL_MS
-        ? Math.min(step, untilCloseMs)
-        : Math.min(step, untilCloseMs - lastReadMs);
-  }
-
   private void seal() {
     Fidelity fidelity = source.fidelity(epoch);
     meter.seal(fidelity);
     events.count("epochs_incomplete", fidelity.complete() ? 0 : 1);
     census.sealed(meter.census().setSamplingRate(fidelity.samplingRate()));
-    recordsLastEpoch = meter.records();
+    cadence.sealed(meter.records());
     open = false;
     epoch++;
   }
@@ -311,17 +267,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     long now = clock.unixMs();
     return SwitchStatus.newBuilder()
         .setIncarnation(incarnation)
-        .setPlanVersion(plan.version())
-        .setPlanBaseVersion(plan.baseVersion())
+        .setPlanVersion(plan.get().version())
+        .setPlanBaseVersion(plan.get().baseVersion())
         .setUnixMs(now)
         .setBehindMs(Math.max(0, now - Math.max(feed.readUntilMs(), restUntilMs)));
   }
 
   @Override
   public void hear(Downstream news) {
-    if (news.hasPlan()) {
-      plan = compiler.apply(plan, news.getPlan());
-    }
+    plan.hear(news);
     if (!news.getTuning().isEmpty()) {
       try {
         tuning = Tuning.parseFrom(news.getTuning());

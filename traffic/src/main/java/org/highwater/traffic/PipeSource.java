@@ -70,6 +70,11 @@ final class PipeSource implements RecordSource {
   }
 
   @Override
+  public boolean isLive() {
+    return true;
+  }
+
+  @Override
   public synchronized long completeUntilMs(long nowMs) {
     if (queue.lowestLane() == Long.MAX_VALUE) {
       boolean capturing = input != null && lastEpoch == Long.MAX_VALUE;

@@ -21,6 +21,11 @@ public interface RecordSource extends AutoCloseable {
     return Long.MAX_VALUE;
   }
 
+  /** Whether records come as they happen, and are lost unless they are read soon. */
+  default boolean isLive() {
+    return false;
+  }
+
   /** A hint that records stamped before this are of no use and may be skipped. */
   default void skipTo(long unixMs) {}
 

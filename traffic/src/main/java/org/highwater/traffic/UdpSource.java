@@ -68,6 +68,11 @@ final class UdpSource implements RecordSource {
   }
 
   @Override
+  public boolean isLive() {
+    return true;
+  }
+
+  @Override
   public long completeUntilMs(long nowMs) {
     return collector.completeUntilMs();
   }

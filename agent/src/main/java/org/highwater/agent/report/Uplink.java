@@ -45,7 +45,7 @@ public final class Uplink implements Connection.Listener {
   public interface Owner {
     SwitchStatus.Builder status();
 
-    /** From the home coordinator, while it is serving. */
+    /** From any coordinator: even one without a majority may know a newer plan. */
     void hear(Downstream news);
   }
 
@@ -99,11 +99,6 @@ public final class Uplink implements Connection.Listener {
 
   public long lateBytes() {
     return sender.lateBytes();
-  }
-
-  /** Whether the plan is known to be recent. */
-  public boolean heardLately() {
-    return home != null && clock.monotonicMs() - homeHeardMs < STALL_MS;
   }
 
   /** Sends a message that may be lost, if there is a home and room. */
@@ -257,9 +252,7 @@ public final class Uplink implements Connection.Listener {
     if (news.getCoordinatorsCount() > 0) {
       routes.setCoordinators(news.getCoordinatorsList());
     }
-    if (route.serving) {
-      owner.hear(news);
-    }
+    owner.hear(news);
     if (home == null || !home.heard || !home.serving) {
       chooseHome(now);
     }

@@ -1,8 +1,10 @@
 package org.highwater.cli.lab;
 
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.highwater.lab.simulation.Simulation;
 import org.highwater.lab.simulation.Sweep;
+import org.highwater.lab.simulation.fault.FaultKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -23,6 +25,13 @@ final class SimCommand implements Callable<Integer> {
       description = "One seed or a range (default: ${DEFAULT-VALUE}).")
   String seeds;
 
+  @Option(
+      names = "--kinds",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Draw faults only from these, such as NO_MAJORITY (default: all).")
+  List<FaultKind> kinds = FaultKind.ALL;
+
   @Option(names = "--trace", description = "Tell what happens in the first seed's run, and stop.")
   boolean trace;
 
@@ -42,13 +51,13 @@ final class SimCommand implements Callable<Integer> {
     // Each simulated coordinator would log every peer that it loses.
     System.setProperty("org.slf4j.simpleLogger.log.org.highwater.coordinator.peer.Mesh", "warn");
     if (trace) {
-      Simulation.Result result = Simulation.run(first, System.out::println);
+      Simulation.Result result = Simulation.run(first, kinds, System.out::println);
       System.out.printf("trace hash %016x%n", result.traceHash());
       System.out.println(result.violations().isEmpty() ? "passed" : Sweep.describe(result));
       return result.violations().isEmpty() ? 0 : 1;
     }
     long last = Long.parseLong(ends[ends.length - 1]);
-    Sweep sweep = Sweep.run(first, last, threads, System.out::println);
+    Sweep sweep = Sweep.run(first, last, kinds, threads, System.out::println);
     System.out.println(sweep);
     return sweep.failures().isEmpty() ? 0 : 1;
   }

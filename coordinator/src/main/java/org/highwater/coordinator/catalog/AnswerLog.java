@@ -15,6 +15,9 @@ public interface AnswerLog {
   /** Whether this node has caught up since it started, so that the reads here are recent. */
   boolean caughtUp();
 
+  /** Whether it is in touch with the log's majority now, so that it has missed no change. */
+  boolean inTouch();
+
   /** For a query of the plan: the first of its epochs that has no answer yet. */
   long firstUnpublishedEpoch(long query);
 

@@ -9,12 +9,9 @@ import org.highwater.coordinator.catalog.Member;
 import org.highwater.coordinator.peer.Mesh;
 import org.highwater.coordinator.publish.Settlement;
 import org.highwater.coordinator.tune.Tuner;
-import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.Messages;
-import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.message.Downstream;
-import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.Tuning;
 
 /** What a coordinator tells its switches: plans, tuning, acknowledgements and what is settled. */
@@ -36,12 +33,8 @@ final class Briefing {
   private final Tuner tuner;
   private final Lag lag;
   private final LateCredit lateCredit;
-
-  /** For the current plan, by the version that a switch holds. */
-  private final Map<Long, PlanUpdate> updates = new HashMap<>();
-
+  private final PlanHandout plan = new PlanHandout();
   private final Map<Long, ByteString> lateTunings = new HashMap<>();
-  private Plan plan = Catalog.EMPTY.plan();
   private List<String> coordinators = List.of();
   private ByteString tuning = ByteString.EMPTY;
 
@@ -54,8 +47,7 @@ final class Briefing {
   }
 
   void setCatalog(Catalog next) {
-    plan = next.plan();
-    updates.clear();
+    plan.set(next.plan());
     List<String> addresses = next.members().stream().map(Member::switchAddress).toList();
     coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
@@ -65,20 +57,35 @@ final class Briefing {
     lateTunings.clear();
   }
 
+  /** Tells that the plan is the log's latest. */
+  void vouchForPlan() {
+    plan.vouch(mesh.clusterTimeMs());
+  }
+
+  boolean isDue(Session session, long now) {
+    return session.status != null && (now >= session.dueMs || isOutOfTurn(session, now));
+  }
+
+  private boolean isOutOfTurn(Session session, long now) {
+    return now < session.dueMs && plan.isUrgent(session, now);
+  }
+
   void speak(Session session, long meshAcknowledged, long now) {
     boolean home = session.isHome();
     int interval = home ? HOME_INTERVAL_MS : STANDBY_INTERVAL_MS;
-    session.dueMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
+    // A word out of turn leaves the turn alone, or a new query would put the whole fleet in step.
+    long nextMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
+    session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
     boolean serving = mesh.hasMajority() && (!home || lag.silenceMs(session, now) < UNHEARD_MS);
     Downstream.Builder news =
         Downstream.newBuilder().setServing(serving).setStrained(lag.isStrained(now));
+    plan.addTo(session, serving, now, news);
     if (serving) {
       while (!session.unacknowledged.isEmpty()
           && session.unacknowledged.peek() <= meshAcknowledged) {
         session.unacknowledged.poll();
         session.acknowledged++;
       }
-      addPlan(session, news);
       if (session.toldCoordinators != coordinators) {
         session.toldCoordinators = coordinators;
         news.addAllCoordinators(coordinators);
@@ -114,18 +121,5 @@ final class Briefing {
   /** The last tuning before the close sets the quanta of most reports. */
   private boolean closeIsNear() {
     return Math.floorMod(mesh.clusterTimeMs(), Epochs.LENGTH_MS) > Epochs.LENGTH_MS - 400;
-  }
-
-  /** A standby sends the changes too, as the home may be cut off from the log's leader. */
-  private void addPlan(Session session, Downstream.Builder news) {
-    boolean sameCluster = session.planBaseVersion == plan.baseVersion();
-    long held = sameCluster ? session.planVersion : 0;
-    if (held < plan.version() && (session.isHome() || held > 0)) {
-      news.setPlan(
-          updates.computeIfAbsent(
-              held, since -> PlanCodec.update(plan, plan.baseVersion(), since)));
-      session.planVersion = plan.version();
-      session.planBaseVersion = plan.baseVersion();
-    }
   }
 }

@@ -86,6 +86,11 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
+  /** Tells that the catalog is the log's latest. */
+  public void vouchForPlan() {
+    briefing.vouchForPlan();
+  }
+
   public void setTuning(Tuning next) {
     briefing.setTuning(next);
   }
@@ -106,7 +111,7 @@ public final class Ingest implements Connection.Listener {
     for (Session session : sessions.values()) {
       if (lag.silenceMs(session, now) > DROP_SILENT_MS && mesh.steadyForMs() > DROP_SILENT_MS) {
         session.connection.close();
-      } else if (now >= session.dueMs && session.status != null) {
+      } else if (briefing.isDue(session, now)) {
         briefing.speak(session, acknowledged, now);
       }
     }

@@ -21,6 +21,8 @@ final class Session {
   long dueMs;
   long planVersion;
   long planBaseVersion;
+  long planWholeThroughEpoch;
+  long newQueryMs = Long.MIN_VALUE / 2;
   List<String> toldCoordinators = List.of();
   long tunedMs = Long.MIN_VALUE / 2;
   long answeredMs = Long.MIN_VALUE / 2;

@@ -97,6 +97,11 @@ public final class Proposals implements AnswerLog {
   }
 
   @Override
+  public boolean inTouch() {
+    return log.inTouch();
+  }
+
+  @Override
   public long firstUnpublishedEpoch(long query) {
     return ledger.firstUnpublishedEpoch(query);
   }

@@ -28,6 +28,7 @@ final class FleetMeters {
       List.of(
           "epochs_dropped_from_send_buffer",
           "epochs_incomplete",
+          "epochs_by_unconfirmed_plan",
           "epochs_skipped",
           "records_out_of_order");
 

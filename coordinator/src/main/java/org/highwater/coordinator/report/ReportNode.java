@@ -134,6 +134,8 @@ public final class ReportNode {
   }
 
   private void followCatalog() {
+    // In this order, so that the catalog is no older than the proof.
+    boolean inTouch = log.inTouch();
     Catalog latest = log.catalog();
     if (latest != catalog) {
       boolean first = catalog == Catalog.EMPTY;
@@ -144,6 +146,9 @@ public final class ReportNode {
       if (first) {
         settle();
       }
+    }
+    if (inTouch) {
+      ingest.vouchForPlan();
     }
   }
 

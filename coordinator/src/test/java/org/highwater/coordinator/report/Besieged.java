@@ -158,6 +158,11 @@ final class Besieged implements AnswerLog, Clock {
   }
 
   @Override
+  public boolean inTouch() {
+    return true;
+  }
+
+  @Override
   public boolean caughtUp() {
     return true;
   }

@@ -65,6 +65,11 @@ class SettlementTest implements AnswerLog {
   }
 
   @Override
+  public boolean inTouch() {
+    return true;
+  }
+
+  @Override
   public boolean caughtUp() {
     return true;
   }

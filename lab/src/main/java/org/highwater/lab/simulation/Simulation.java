@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.fault.Fault;
+import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
 import org.highwater.lab.simulation.invariant.Findings;
@@ -31,6 +32,7 @@ public final class Simulation {
    */
   public record Result(
       long seed,
+      List<FaultKind> kinds,
       long traceHash,
       long virtualMs,
       List<Fault> faults,
@@ -40,14 +42,17 @@ public final class Simulation {
   private Simulation() {}
 
   /**
+   * @param kinds those that the faults are drawn from
    * @param narrator is told what happens, a line at a time; null for nobody
    */
-  public static Result run(long seed, Consumer<String> narrator) {
+  public static Result run(long seed, List<FaultKind> kinds, Consumer<String> narrator) {
     SplittableRandom random = new SplittableRandom(seed);
     Timeline timeline = new Timeline(narrator);
     SimulatedCluster cluster = new SimulatedCluster(timeline, random.split());
-    Faults faults = new Faults(cluster, random.split());
-    new Operator(cluster, random.split()).workUntil(faults.endMs());
+    Faults faults = new Faults(cluster, kinds, random.split());
+    Operator operator = new Operator(cluster, random.split());
+    operator.workUntil(faults.endMs());
+    operator.aimAt(faults.turnsMs());
     Map<String, Long> checks = new LinkedHashMap<>();
     List<String> violations = new ArrayList<>();
     try {
@@ -63,7 +68,7 @@ public final class Simulation {
               + Arrays.stream(e.getStackTrace()).limit(4).toList());
     }
     long virtualMs = timeline.nowMs() - Timeline.START_MS;
-    return new Result(seed, timeline.hash(), virtualMs, faults.all(), checks, violations);
+    return new Result(seed, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
   }
 
   private static void check(Evidence evidence, Map<String, Long> checks, List<String> violations) {

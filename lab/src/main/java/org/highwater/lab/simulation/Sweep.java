@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.lab.simulation.fault.FaultKind;
 
@@ -21,13 +22,14 @@ public final class Sweep {
   private long virtualMs;
 
   /** Runs the seeds from first to last, and shows each failure as it is found. */
-  public static Sweep run(long first, long last, int threads, Consumer<String> onFailure) {
+  public static Sweep run(
+      long first, long last, List<FaultKind> kinds, int threads, Consumer<String> onFailure) {
     Sweep sweep = new Sweep();
     AtomicLong next = new AtomicLong(first);
     Runnable work =
         () -> {
           for (long seed; (seed = next.getAndIncrement()) <= last; ) {
-            sweep.add(Simulation.run(seed, null), onFailure);
+            sweep.add(Simulation.run(seed, kinds, null), onFailure);
           }
         };
     CompletableFuture.allOf(
@@ -40,10 +42,16 @@ public final class Sweep {
 
   /** A failed run, with how to see it again. */
   public static String describe(Simulation.Result result) {
+    String kinds =
+        result.kinds().equals(FaultKind.ALL)
+            ? ""
+            : result.kinds().stream()
+                .map(Enum::name)
+                .collect(Collectors.joining(",", " --kinds ", ""));
     StringBuilder text =
         new StringBuilder(
-            "seed %d failed; replay it with: highwater lab sim --seeds %1$d --trace"
-                .formatted(result.seed()));
+            "seed %d failed; replay it with: highwater lab sim --seeds %1$d%2$s --trace"
+                .formatted(result.seed(), kinds));
     result.violations().forEach(violation -> text.append("\n  ").append(violation));
     result.faults().forEach(fault -> text.append("\n    ").append(fault));
     return text.toString();

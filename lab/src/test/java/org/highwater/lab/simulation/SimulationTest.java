@@ -18,7 +18,7 @@ class SimulationTest {
     boolean ci = Boolean.parseBoolean(System.getenv("CI"));
     int seeds = ci ? SEEDS : Math.min(SEEDS, SEEDS_PER_CORE * cores);
 
-    Sweep sweep = Sweep.run(1, seeds, Math.min(12, cores), failure -> {});
+    Sweep sweep = Sweep.run(1, seeds, FaultKind.ALL, Math.min(12, cores), failure -> {});
 
     assertThat(sweep.failures()).isEmpty();
     assertThat(sweep.faults()).containsOnlyKeys(FaultKind.values());
@@ -27,17 +27,30 @@ class SimulationTest {
         .allSatisfy((name, checks) -> assertThat(checks).as(name).isGreaterThan(seeds));
   }
 
+  /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */
+  @Test
+  void newQueriesReachTheSwitchesAroundOutages() {
+    int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
+    List<FaultKind> outages = List.of(FaultKind.KILL_ALL_COORDINATORS, FaultKind.NO_MAJORITY);
+
+    assertThat(Sweep.run(1, 60, outages, threads, failure -> {}).failures()).isEmpty();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 5; seed++) {
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
-      long hash = Simulation.run(seed, first::add).traceHash();
+      long hash = Simulation.run(seed, FaultKind.ALL, first::add).traceHash();
 
-      assertThat(Simulation.run(seed, second::add).traceHash()).isEqualTo(hash);
+      assertThat(Simulation.run(seed, FaultKind.ALL, second::add).traceHash()).isEqualTo(hash);
       assertThat(second).isNotEmpty().isEqualTo(first);
-      assertThat(Simulation.run(seed, null).traceHash()).as("untold").isEqualTo(hash);
-      assertThat(Simulation.run(-seed, null).traceHash()).as("another seed").isNotEqualTo(hash);
+      assertThat(Simulation.run(seed, FaultKind.ALL, null).traceHash())
+          .as("untold")
+          .isEqualTo(hash);
+      assertThat(Simulation.run(-seed, FaultKind.ALL, null).traceHash())
+          .as("another seed")
+          .isNotEqualTo(hash);
     }
   }
 }

@@ -41,6 +41,11 @@ public final class Operator {
     }
   }
 
+  /** Makes one more change close to each of these moments, when a plan is most easily lost. */
+  public void aimAt(List<Long> momentsMs) {
+    momentsMs.forEach(atMs -> cluster.timeline.at(atMs + random.nextInt(-400, 100), this::change));
+  }
+
   private void change() {
     if (cancellable.size() > random.nextInt(3)) {
       long number = cancellable.remove(random.nextInt(cancellable.size()));

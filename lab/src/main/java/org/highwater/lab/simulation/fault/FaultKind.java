@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.fault;
 
+import java.util.List;
+
 /** What can go wrong. */
 public enum FaultKind {
   KILL_COORDINATOR(true),
@@ -38,6 +40,8 @@ public enum FaultKind {
   /** By 10 s. */
   SKEW_COORDINATOR(true),
   SKEW_SWITCH(true);
+
+  public static final List<FaultKind> ALL = List.of(values());
 
   private final boolean single;
 

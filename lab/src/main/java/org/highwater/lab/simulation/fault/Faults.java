@@ -16,14 +16,15 @@ public final class Faults {
   private static final int FIRST_FAULT_MS = 12_000;
 
   private final List<Fault> caused = new ArrayList<>();
+  private final List<Long> turnsMs = new ArrayList<>();
   private long endMs;
 
   /** Half of the runs have faults one at a time; in the others they pile up. */
-  public Faults(SimulatedCluster cluster, SplittableRandom random) {
+  public Faults(SimulatedCluster cluster, List<FaultKind> kinds, SplittableRandom random) {
     boolean overlapping = random.nextBoolean();
     long atMs = Timeline.START_MS + FIRST_FAULT_MS;
     for (int left = overlapping ? random.nextInt(2, 7) : 2; left > 0; left--) {
-      FaultKind kind = FaultKind.values()[random.nextInt(FaultKind.values().length)];
+      FaultKind kind = kinds.get(random.nextInt(kinds.size()));
       long startMs = aim(atMs, random);
       long lastingMs = duration(random);
       SplittableRandom own = random.split();
@@ -34,6 +35,7 @@ public final class Faults {
             caused.add(fault);
             cluster.timeline.tell(fault::toString);
           });
+      turnsMs.addAll(List.of(startMs, startMs + lastingMs));
       endMs = Math.max(endMs, startMs + lastingMs);
       atMs = overlapping ? atMs + random.nextInt(5_000) : endMs + 3 * Epochs.LENGTH_MS;
     }
@@ -63,6 +65,11 @@ public final class Faults {
   /** When the last one ends. */
   public long endMs() {
     return endMs;
+  }
+
+  /** When each will begin, and when it will end. */
+  public List<Long> turnsMs() {
+    return turnsMs;
   }
 
   public List<Fault> all() {

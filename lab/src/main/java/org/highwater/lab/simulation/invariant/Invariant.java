@@ -15,6 +15,7 @@ public interface Invariant {
         new CountedOnce(),
         new OkInsideEnvelope(),
         new WithinBudgets(),
+        new PlanArrives(),
         new HealthySwitchesContribute(),
         new LateReportsRevised(),
         new LateNotLost(),
