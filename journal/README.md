@@ -36,6 +36,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The promises, checked again after the last fix](final-check.md)
 - [What the final check found, traced and mended](storms-and-double-failures.md)
+- [A query saved at the last moment](plan-delivery.md)
 - [Tests that were changed after they failed](test-changes.md)
 - [How a client notices a silent coordinator](client-failover.md)
 

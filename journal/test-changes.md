@@ -133,3 +133,14 @@ Another second reader, who wrote neither mend, read both.
 
 The new case of `PairThrottleTest` has a narrow reach. Its innocent counts use 30% of the uplink, under the 40% that is spared, and it does not ask
 that the backlog shrinks.
+
+## `ScenariosIT` on slow machines, and the simulation's plans
+
+These have not had their second reading.
+
+| change | why, and how strict it is |
+| --- | --- |
+| `ScenariosIT` | It failed on two busy cores, as it guessed beforehand when its queries would stand, from the time that two clusters took to start. Now two clusters play a script that stays idle until every query is admitted, and their traffic starts three epochs later. Workloads, queries, events, their distances and all criteria are the same. The guess also failed a run that took over about 20 s to admit; that is no longer checked here, and `lab bench` reports the time |
+| `Bench.drive`, `ScriptedSource` | For that: the workload can be named after the admissions, and an idle script is read no further than the next epoch |
+| The simulation's `Operator` | Stricter: one more query or cancel close to each fault's start and end. So every seed is a different run than before |
+| `PlanArrives` | New. It checks much of what `LateNotLost` excuses |

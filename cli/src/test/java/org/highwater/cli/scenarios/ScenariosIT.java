@@ -2,6 +2,7 @@ package org.highwater.cli.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,14 +11,17 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.Bench;
 import org.highwater.lab.bench.drive.Gauges;
+import org.highwater.lab.bench.drive.Pace;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Figures;
@@ -25,16 +29,20 @@ import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.launch.SwitchTraffic.Generated;
+import org.highwater.lab.launch.SwitchTraffic.Scripted;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Small forms of the benchmark's scenarios, on real processes, held to their own criteria. They
- * mostly wait for the clock, so all run at once, on four small clusters.
+ * mostly wait for the clock, so all run at once, on four small clusters. Two of those are idle
+ * until every query of theirs has been admitted, however long this machine takes over that.
  */
 class ScenariosIT {
   /** One full link in small: 200,000 address pairs an epoch. */
@@ -47,55 +55,61 @@ class ScenariosIT {
   /** Equal switches and single packets, so that an attack's share of the total is as planned. */
   private static final Workload EQUAL = Workload.parse("dense,seed=1,load=0.0004,markers");
 
+  private static final long NOT_YET = Pace.epoch() + 1_000;
+
   @TempDir static Path directory;
 
   private static final Map<String, Scorecard> REPORTS = new HashMap<>();
+  private static final ExecutorService THREADS = Executors.newCachedThreadPool();
   private static UplinkCapture capture;
 
   @BeforeAll
   static void runAll() throws Exception {
     Map<String, Bench> benches = new HashMap<>();
-    List<Future<?>> running = new ArrayList<>();
-    ExecutorService threads = Executors.newCachedThreadPool();
-    long startMs = System.currentTimeMillis();
-    try (Cluster lone = Cluster.up(spec("lone", LONE));
-        Cluster busy = Cluster.up(spec("busy", BUSY).coordinators(1).headroom(1.25))) {
-      // The other two are allowed as long to start as these two took.
-      long start = Epochs.at(2 * System.currentTimeMillis() - startMs) + 6;
-      Workload eventful = Scenario.named("before-traffic").plant(EVENTFUL, start);
-      eventful = Scenario.named("spread-even").plant(eventful, start);
-      eventful = Scenario.named("spread-scan").plant(eventful, start + 1);
-      eventful = Scenario.named("storm-down").plant(eventful, start + 3);
-      eventful = Scenario.named("storm-up").plant(eventful, start + 4);
-      Workload equal = Scenario.named("before-traffic").plant(EQUAL, start);
-      equal = Scenario.named("spread").plant(equal, start);
-      try (Cluster third = Cluster.up(spec("eventful", eventful).coordinators(1));
-          Cluster fourth = Cluster.up(spec("equal", equal).coordinators(1));
-          UplinkCapture started = new UplinkCapture(lone.switchProcesses().get(0), directory)) {
-        capture = started;
-        for (String name : scenarios()) {
-          Cluster cluster =
-              switch (name) {
-                case "churn" -> lone;
-                case "dense" -> busy;
-                case "spread" -> fourth;
-                default -> third;
-              };
-          Bench bench = bench(name, cluster.workload().orElseThrow());
-          benches.put(name, bench);
-          running.add(
-              threads.submit(
-                  () -> {
-                    bench.drive(cluster);
-                    return null;
-                  }));
-        }
-        for (Future<?> run : running) {
-          run.get();
-        }
+    List<CompletableFuture<?>> seated = new ArrayList<>();
+    List<CompletableFuture<?>> running = new ArrayList<>();
+    CompletableFuture<Long> start = new CompletableFuture<>();
+    Scripted eventful = Scripted.create(directory.resolve("eventful.txt"), eventful(NOT_YET));
+    Scripted equal = Scripted.create(directory.resolve("equal.txt"), equal(NOT_YET));
+    try (Cluster lone = Cluster.up(spec("lone", new Generated(LONE)));
+        Cluster busy =
+            Cluster.up(spec("busy", new Generated(BUSY)).coordinators(1).headroom(1.25));
+        Cluster third = Cluster.up(spec("eventful", eventful).coordinators(1));
+        Cluster fourth = Cluster.up(spec("equal", equal).coordinators(1));
+        UplinkCapture started = new UplinkCapture(lone.switchProcesses().get(0), directory)) {
+      capture = started;
+      for (String name : List.of("churn", "dense")) {
+        Cluster cluster = name.equals("churn") ? lone : busy;
+        Bench bench = bench(name, cluster.workload().orElseThrow());
+        benches.put(name, bench);
+        running.add(inThread(() -> bench.drive(cluster)));
       }
+      for (String name : scenarios().stream().filter(each -> !benches.containsKey(each)).toList()) {
+        Cluster cluster = name.equals("spread") ? fourth : third;
+        LongFunction<Workload> from =
+            cluster == fourth ? ScenariosIT::equal : ScenariosIT::eventful;
+        Bench bench = bench(name, from.apply(NOT_YET));
+        CompletableFuture<Void> waiting = new CompletableFuture<>();
+        Supplier<Workload> onceSeated =
+            () -> {
+              waiting.complete(null);
+              return from.apply(start.join());
+            };
+        CompletableFuture<Void> run = inThread(() -> bench.drive(cluster, onceSeated));
+        benches.put(name, bench);
+        running.add(run);
+        seated.add(CompletableFuture.anyOf(waiting, run));
+      }
+      seated.forEach(CompletableFuture::join);
+      // One more, as this epoch may be about to end.
+      long epoch = Pace.epoch() + Scripted.NOTICE_EPOCHS + 1;
+      eventful.change(eventful(epoch));
+      equal.change(equal(epoch));
+      start.complete(epoch);
+      running.forEach(CompletableFuture::join);
     } finally {
-      threads.shutdownNow();
+      THREADS.shutdownNow();
+      start.cancel(false);
     }
     benches.forEach((name, bench) -> REPORTS.put(name, bench.score()));
   }
@@ -140,9 +154,26 @@ class ScenariosIT {
         "storm-up");
   }
 
-  private static LabSpec spec(String name, Workload workload) {
-    return new LabSpec(directory.resolve(name), new SwitchTraffic.Generated(workload))
-        .switchesPerProcess(workload.switches());
+  private static Workload eventful(long start) {
+    Workload workload = Scenario.named("before-traffic").plant(EVENTFUL, start);
+    workload = Scenario.named("spread-even").plant(workload, start);
+    workload = Scenario.named("spread-scan").plant(workload, start + 1);
+    workload = Scenario.named("storm-down").plant(workload, start + 3);
+    return Scenario.named("storm-up").plant(workload, start + 4);
+  }
+
+  private static Workload equal(long start) {
+    Workload workload = Scenario.named("before-traffic").plant(EQUAL, start);
+    return Scenario.named("spread").plant(workload, start);
+  }
+
+  private static CompletableFuture<Void> inThread(Executable task) {
+    return CompletableFuture.runAsync(() -> assertDoesNotThrow(task), THREADS);
+  }
+
+  private static LabSpec spec(String name, SwitchTraffic traffic) throws IOException {
+    return new LabSpec(directory.resolve(name), traffic)
+        .switchesPerProcess(traffic.switchIds().size());
   }
 
   private static Bench bench(String name, Workload workload) {

@@ -3,6 +3,7 @@ package org.highwater.lab.bench;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Churn;
@@ -35,9 +36,9 @@ public final class Bench {
 
   private final Settings settings;
   private final Scenario scenario;
-  private final Workload workload;
   private final Transcript transcript = new Transcript();
 
+  private Workload workload;
   private int coordinators;
   private double admitMs;
   private long firstEpoch;
@@ -81,15 +82,24 @@ public final class Bench {
   }
 
   public void drive(Cluster cluster) throws InterruptedException {
-    long lastEpochNeeded = scenario.lastEpochNeeded(workload);
+    drive(cluster, () -> workload);
+  }
+
+  /**
+   * @param onceSeated asked when the mix has been admitted, for the workload as it is from then on:
+   *     the same traffic, with its start and its events at other times
+   */
+  public void drive(Cluster cluster, Supplier<Workload> onceSeated) throws InterruptedException {
+    // Fails now, not after the admissions, if the workload lacks the scenario's events.
+    scenario.lastEpochNeeded(workload);
     coordinators = cluster.coordinators().size();
     try (Operators operators = new Operators(cluster.apis(), cluster.token());
         Gauges gauges = new Gauges(cluster, workload.switches())) {
       Pace.until(Epochs.startMs(Pace.epoch() + EPOCHS_TO_SETTLE) + Epochs.DEADLINE_MS / 2);
       scenario.beforeMix(operators, workload);
       StandardMix mix = new StandardMix(workload, settings.queries());
-      Churn churn = new Churn(operators, mix, seat(operators, mix));
-      lastEpoch = Math.max(firstEpoch + settings.epochs() - 1, lastEpochNeeded);
+      Churn churn = new Churn(operators, mix, seat(operators, mix, onceSeated));
+      lastEpoch = Math.max(firstEpoch + settings.epochs() - 1, scenario.lastEpochNeeded(workload));
       try {
         if (settings.churn() && scenario.wantsWholeMix() && mix.canChurn()) {
           churn.start();
@@ -138,13 +148,15 @@ public final class Bench {
   }
 
   /** Submits the mix, and decides when measuring begins. */
-  private List<Submission> seat(Operators operators, StandardMix mix) {
+  private List<Submission> seat(
+      Operators operators, StandardMix mix, Supplier<Workload> onceSeated) {
     List<StandardMix.Entry> entries =
         mix.initial().stream().filter(e -> scenario.wantsWholeMix() || !e.isExample()).toList();
     long startNanos = System.nanoTime();
     List<Submission> seated = operators.submitAll(Submission.Purpose.MIX, entries);
     admitMs = (System.nanoTime() - startNanos) / 1e6;
     operators.follow(seated);
+    workload = onceSeated.get();
     List<Submission> admitted = seated.stream().filter(Submission::isAdmitted).toList();
     long allStand =
         admitted.stream().mapToLong(one -> one.saved().firstEpoch()).max().orElse(Pace.epoch() + 1);

@@ -25,7 +25,8 @@ final class ScriptedSource implements RecordSource {
   @Override
   public void read(RecordBatch batch) {
     current.read(batch);
-    if (batch.size == 0) {
+    // On an idle network nothing else would keep it from reading far ahead of the script.
+    if (batch.size == 0 && epoch <= Epochs.at(System.currentTimeMillis())) {
       moveTo(epoch + 1);
       current.read(batch);
     }

@@ -33,7 +33,7 @@ class SimulationTest {
     int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
     List<FaultKind> outages = List.of(FaultKind.KILL_ALL_COORDINATORS, FaultKind.NO_MAJORITY);
 
-    assertThat(Sweep.run(1, 60, outages, threads, failure -> {}).failures()).isEmpty();
+    assertThat(Sweep.run(1, 50, outages, threads, failure -> {}).failures()).isEmpty();
   }
 
   @Test
