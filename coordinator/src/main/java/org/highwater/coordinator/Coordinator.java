@@ -10,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,6 +30,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.ledger.Clerk;
 import org.highwater.coordinator.ledger.Ledger;
 import org.highwater.coordinator.ledger.Proposals;
+import org.highwater.coordinator.ledger.Retention;
 import org.highwater.coordinator.ledger.Upkeep;
 import org.highwater.coordinator.log.LogSettings;
 import org.highwater.coordinator.log.RatisLog;
@@ -128,7 +130,13 @@ public final class Coordinator implements AutoCloseable {
 
     owned(new HeapSweeper());
 
-    Upkeep upkeep = new Upkeep(config, ledger, log, this::clusterTimeMs);
+    long mostBytes =
+        config.retentionMegabytes() > 0
+            ? (long) config.retentionMegabytes() << 20
+            : Files.getFileStore(config.dataDir()).getTotalSpace() / 2;
+    Retention retention =
+        new Retention(config.retentionSeconds() * 1000L, mostBytes, store::sizeOnDisk);
+    Upkeep upkeep = new Upkeep(config, ledger, log, retention, this::clusterTimeMs);
     var repeating =
         timer.scheduleWithFixedDelay(
             () -> keepUp(upkeep, ledger, log), 0, UPKEEP_MS, TimeUnit.MILLISECONDS);

@@ -23,7 +23,6 @@ import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.Examples;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.FrameBuilder;
@@ -197,9 +196,7 @@ class SwitchPortIT {
       FrameBuilder builder = new FrameBuilder((at, message, isSealed) -> sealed[0] = message);
       builder.open(epoch);
       builder.seal(new Seal(1, 0, 1_000, 1, 1));
-      send(
-          Frame.fromSwitch(sealed[0], device, INCARNATION)
-              .forward(Frame.ALL_SHARDS, 1, new ByteSink()));
+      send(Frame.fromSwitch(sealed[0], device, INCARNATION).forward(Frame.ALL_SHARDS, 1));
     }
 
     void send(byte[] message) throws IOException {

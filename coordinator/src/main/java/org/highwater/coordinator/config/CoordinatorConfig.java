@@ -21,6 +21,7 @@ import org.highwater.wire.tls.Credentials;
  * @param switches enrolled when the cluster is formed
  * @param adminTokenSha256 in hex: the token installed when the cluster is formed; may be null on a
  *     coordinator that only joins
+ * @param retentionMegabytes 0 for half of the disk
  */
 public record CoordinatorConfig(
     String name,
@@ -32,6 +33,7 @@ public record CoordinatorConfig(
     String adminTokenSha256,
     ApiConfig api,
     int retentionSeconds,
+    int retentionMegabytes,
     AdmissionSettings admission) {
 
   /** Answers must outlive the minute in which they can still be revised. */
@@ -53,6 +55,7 @@ public record CoordinatorConfig(
                 "admin_token_sha256",
                 "api",
                 "retention_seconds",
+                "retention_megabytes",
                 "admission");
     String name = name(root.get("name"));
     List<Member> members = members(root.get("coordinators"));
@@ -74,6 +77,7 @@ public record CoordinatorConfig(
         root.get("admin_token_sha256").or(null, CoordinatorConfig::sha256),
         ApiConfig.read(root.get("api")),
         root.get("retention_seconds").integer(3600, LEAST_RETENTION_SECONDS),
+        root.get("retention_megabytes").integer(0, 0),
         admission(root.get("admission")));
   }
 

@@ -70,19 +70,20 @@ final class Briefing {
     return now < session.dueMs && plan.isUrgent(session, now);
   }
 
-  void speak(Session session, long meshAcknowledged, long now) {
+  void speak(Session session, long now) {
     boolean home = session.isHome();
     int interval = home ? HOME_INTERVAL_MS : STANDBY_INTERVAL_MS;
     // A word out of turn leaves the turn alone, or a new query would put the whole fleet in step.
     long nextMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
     session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
     boolean serving = mesh.hasMajority() && (!home || lag.silenceMs(session, now) < UNHEARD_MS);
+    boolean congested = mesh.forwarder().isCongested();
     Downstream.Builder news =
-        Downstream.newBuilder().setServing(serving).setStrained(lag.isStrained(now));
+        Downstream.newBuilder().setServing(serving).setStrained(congested || lag.isStrained(now));
     plan.addTo(session, serving, now, news);
     if (serving) {
       while (!session.unacknowledged.isEmpty()
-          && session.unacknowledged.peek() <= meshAcknowledged) {
+          && mesh.forwarder().isHeld(session.unacknowledged.peek())) {
         session.unacknowledged.poll();
         session.acknowledged++;
       }
@@ -96,7 +97,7 @@ final class Briefing {
       long majorityForMs = mesh.majorityForMs();
       news.setMajorityForMs(majorityForMs < LONG_MAJORITY_MS ? 1 + (int) majorityForMs : 0);
       news.setLateCredit(
-          mesh.isCongested() ? 0 : lateCredit.grant(session.lateBytes, lag.isBehind(now), now));
+          congested ? 0 : lateCredit.grant(session.lateBytes, lag.isBehind(now), now));
       session.lateBytes -= news.getLateCredit();
       if (session.busy || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS || closeIsNear()) {
         session.tunedMs = now;

@@ -42,7 +42,6 @@ public final class Ingest implements Connection.Listener {
   private static final int FLOOD_BYTES_PER_SECOND = 20 * Budgets.UPLINK_BYTES_PER_SECOND;
 
   private final Mesh mesh;
-  private final Settlement settlement;
   private final Tuner tuner;
   private final Consumer<Census> censuses;
   private final Clock clock;
@@ -63,7 +62,6 @@ public final class Ingest implements Connection.Listener {
       Clock clock,
       MeterRegistry metrics) {
     this.mesh = mesh;
-    this.settlement = settlement;
     this.tuner = tuner;
     this.censuses = censuses;
     this.clock = clock;
@@ -107,12 +105,11 @@ public final class Ingest implements Connection.Listener {
   /** Sends what is due. */
   public void tick() {
     long now = clock.monotonicMs();
-    long acknowledged = mesh.forwarder().acknowledged();
     for (Session session : sessions.values()) {
       if (lag.silenceMs(session, now) > DROP_SILENT_MS && mesh.steadyForMs() > DROP_SILENT_MS) {
         session.connection.close();
       } else if (briefing.isDue(session, now)) {
-        briefing.speak(session, acknowledged, now);
+        briefing.speak(session, now);
       }
     }
   }
@@ -165,11 +162,15 @@ public final class Ingest implements Connection.Listener {
     return reason != null;
   }
 
+  /** Unpacking is most of the work of reading a frame, and needs nothing of the session. */
   @Override
   public Runnable prepare(Connection connection, byte[] message) {
     try {
-      byte[] unpacked = Messages.isFrame(message) ? Frame.unpacked(message) : message;
-      return () -> take(connection, unpacked, message.length);
+      Frame frame = Messages.isFrame(message) ? Frame.fromSwitch(message, 0, 0) : null;
+      int sentBytes = message.length;
+      return frame == null
+          ? () -> received(connection, message)
+          : () -> take(connection, sentBytes, frame.size(), session -> takeFrame(session, frame));
     } catch (BadFrameException e) {
       // Fails again, where that is counted.
       return () -> received(connection, message);
@@ -178,25 +179,29 @@ public final class Ingest implements Connection.Listener {
 
   @Override
   public void received(Connection connection, byte[] message) {
-    take(connection, message, message.length);
+    take(connection, message.length, message.length, session -> read(session, message));
   }
 
-  private void take(Connection connection, byte[] message, int sentBytes) {
+  private void take(Connection connection, int sentBytes, int bytes, Consumer<Session> reading) {
     Session session = sessions.get(connection);
     if (session == null) {
       return;
     }
     try {
       receivedBytes.increment(sentBytes);
-      admit(session, message.length);
-      if (Messages.isFrame(message)) {
-        takeFrame(session, message);
-      } else {
-        takeControl(session, Messages.parseControl(message, Upstream.parser()));
-      }
+      admit(session, bytes);
+      reading.accept(session);
     } catch (BadFrameException e) {
       refusals(metrics, "bad_frame").increment();
       throw e;
+    }
+  }
+
+  private void read(Session session, byte[] message) {
+    if (Messages.isFrame(message)) {
+      takeFrame(session, Frame.fromSwitch(message, 0, 0));
+    } else {
+      takeControl(session, Messages.parseControl(message, Upstream.parser()));
     }
   }
 
@@ -214,13 +219,12 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private void takeFrame(Session session, byte[] message) {
+  private void takeFrame(Session session, Frame frame) {
     if (session.status == null) {
       throw new BadFrameException("a frame before any status");
     }
-    Frame frame = Frame.fromSwitch(message, session.device, session.status.getIncarnation());
     session.unacknowledged.add(
-        mesh.forwarder().forward(frame, frame.epoch() < settlement.firstOpenEpoch()));
+        mesh.forwarder().forward(frame.from(session.device, session.status.getIncarnation())));
   }
 
   private void takeControl(Session session, Upstream message) {
@@ -256,7 +260,7 @@ public final class Ingest implements Connection.Listener {
     // An answer may carry the whole plan, so a switch cannot have one for every status it sends.
     if (news && session.heardMs - session.answeredMs >= Briefing.HOME_INTERVAL_MS / 2) {
       session.answeredMs = session.heardMs;
-      briefing.speak(session, mesh.forwarder().acknowledged(), session.heardMs);
+      briefing.speak(session, session.heardMs);
     } else if (news) {
       session.dueMs = Math.min(session.dueMs, session.answeredMs + Briefing.HOME_INTERVAL_MS / 2);
     }

@@ -3,6 +3,7 @@ package org.highwater.coordinator.ingest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import org.highwater.coordinator.peer.Receipt;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
@@ -28,8 +29,8 @@ final class Session {
   long answeredMs = Long.MIN_VALUE / 2;
   boolean busy;
 
-  /** The mesh's numbers for its frames that are not acknowledged yet. */
-  final Deque<Long> unacknowledged = new ArrayDeque<>();
+  /** For its frames that are not acknowledged yet. */
+  final Deque<Receipt> unacknowledged = new ArrayDeque<>();
 
   long acknowledged;
 

@@ -25,12 +25,18 @@ public final class Upkeep implements Runnable {
   private final CoordinatorConfig config;
   private final Ledger ledger;
   private final ReplicatedLog log;
+  private final Retention retention;
   private final LongSupplier clusterTimeMs;
   private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
   private long tickedEpoch;
 
   public Upkeep(
-      CoordinatorConfig config, Ledger ledger, ReplicatedLog log, LongSupplier clusterTimeMs) {
+      CoordinatorConfig config,
+      Ledger ledger,
+      ReplicatedLog log,
+      Retention retention,
+      LongSupplier clusterTimeMs) {
+    this.retention = retention;
     this.config = config;
     this.ledger = ledger;
     this.log = log;
@@ -49,7 +55,8 @@ public final class Upkeep implements Runnable {
       command.setForm(form());
     } else if (epoch != tickedEpoch && log.leader().filter(config.name()::equals).isPresent()) {
       tickedEpoch = epoch;
-      command.setTick(Tick.newBuilder().setRetentionMs(config.retentionSeconds() * 1000L));
+      command.setTick(
+          Tick.newBuilder().setRetentionMs(retention.ms(ledger.answers().oldestEpoch(), nowMs)));
     } else {
       return;
     }

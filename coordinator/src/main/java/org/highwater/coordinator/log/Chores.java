@@ -29,6 +29,7 @@ final class Chores {
   private CompletableFuture<?> snapshot = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
   private long snapshotEpoch;
+  private long purgedEpoch;
   private long nextChangeNanos = System.nanoTime();
   private long keptUpNanos = System.nanoTime();
   private long lastApplied;
@@ -41,6 +42,7 @@ final class Chores {
 
   void run(RaftMembers wanted, Callable<Poll> polling) throws Exception {
     snapshotIfDue();
+    purge();
     if (node.info().isLeaderReady()) {
       handOverIfSlow();
       changeMembers(wanted, polling);
@@ -66,6 +68,15 @@ final class Chores {
             || node.machine().bytesSinceSnapshot() >= SNAPSHOT_BYTES)) {
       snapshotEpoch = epoch;
       snapshot = node.takeSnapshot();
+    }
+  }
+
+  /** Once after each snapshot. */
+  private void purge() {
+    long index = node.machine().purgeableIndex();
+    if (index > 0 && snapshotEpoch != purgedEpoch && snapshot.isDone()) {
+      purgedEpoch = snapshotEpoch;
+      snapshot = node.log().purge(index);
     }
   }
 

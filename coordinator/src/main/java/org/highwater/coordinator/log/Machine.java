@@ -30,6 +30,7 @@ final class Machine extends BaseStateMachine {
   private final Snapshots snapshots;
   private final LongConsumer beforeApplying;
   private final Consumer<Throwable> onFailure;
+  private final Kept kept = new Kept();
   private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
   private volatile Snapshot latest;
   private volatile SnapshotInfo latestInfo;
@@ -60,6 +61,7 @@ final class Machine extends BaseStateMachine {
       beforeApplying.accept(entry.getIndex());
       byte[] result = replica.apply(entry);
       bytesSinceSnapshot += entry.getSerializedSize();
+      kept.add(entry.getIndex(), entry.getSerializedSize());
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
@@ -79,6 +81,12 @@ final class Machine extends BaseStateMachine {
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
     onFailure.accept(cause);
+  }
+
+  /** The last entry that is in a snapshot, and too old to be kept for a node that is away. */
+  long purgeableIndex() {
+    Snapshot last = latest;
+    return last == null ? 0 : Math.min(last.position().index(), kept.neededAfter());
   }
 
   long bytesSinceSnapshot() {

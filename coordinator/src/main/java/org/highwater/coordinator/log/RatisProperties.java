@@ -53,9 +53,7 @@ final class RatisProperties {
     // Retries are never recognised as such: commands may be applied twice.
     RaftServerConfigKeys.RetryCache.setExpiryTime(p, TimeDuration.valueOf(5, SECONDS));
 
-    // A dead node must not keep the log from being purged, nor a quick restart cost a snapshot.
-    Log.setPurgeUptoSnapshotIndex(p, true);
-    Log.setPurgePreservationLogNum(p, 2_048);
+    // By itself Ratis purges only what every node has. Chores bounds what a dead one holds up.
     Log.setPurgeGap(p, 1);
     return p;
   }

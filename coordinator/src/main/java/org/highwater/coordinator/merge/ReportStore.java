@@ -11,6 +11,13 @@ import org.highwater.wire.frame.Frame;
 
 /** The frames that a coordinator holds, in memory only, and within a limit. */
 public final class ReportStore {
+  /** What became of a frame. */
+  public enum Outcome {
+    KEPT,
+    REPEATED,
+    OUT_OF_WINDOW
+  }
+
   private final NavigableMap<Long, EpochReports> epochs = new TreeMap<>();
   private final long byteLimit;
   private final Counter kept;
@@ -54,11 +61,10 @@ public final class ReportStore {
     bytes -= gone == null ? 0 : gone.bytes();
   }
 
-  /** Whether the frame is of an epoch that can still use it. */
-  public boolean add(Frame frame, boolean own) {
+  public Outcome add(Frame frame, boolean own) {
     if (frame.epoch() < firstEpoch || frame.epoch() > lastEpoch.getAsLong()) {
       outOfWindow.increment();
-      return false;
+      return Outcome.OUT_OF_WINDOW;
     }
     while (bytes > byteLimit) {
       // The oldest have their answers, and were only kept for revisions.
@@ -67,9 +73,10 @@ public final class ReportStore {
     }
     EpochReports reports = of(frame.epoch());
     long before = reports.bytes();
-    (reports.add(frame, own) ? kept : repeated).increment();
+    boolean news = reports.add(frame, own);
+    (news ? kept : repeated).increment();
     bytes += reports.bytes() - before;
-    return true;
+    return news ? Outcome.KEPT : Outcome.REPEATED;
   }
 
   public EpochReports of(long epoch) {

@@ -15,7 +15,6 @@ import org.highwater.coordinator.merge.ReportStore;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.message.Wanted;
 
@@ -27,18 +26,22 @@ public final class Forwarder {
   /** Into an epoch: the last one has its answers, and a new merger has time to work ahead. */
   private static final int BALANCE_AT_MS = 3_000;
 
+  /** Before a close, from when a backlog for revisions gives way. */
+  private static final int CLOSING_MS = 500;
+
+  private static final int CONGESTION_LASTS_MS = 1_000;
+
   private final String name;
   private final Collection<Peer> peers;
   private final ReportStore store;
   private final Clock clock;
-  private final Counter forwardedBytes;
-  private final Counter repeatedBytes;
-  private final Acknowledgements acknowledgements = new Acknowledgements();
-  private final ByteSink scratch = new ByteSink();
+  private final Counter sentBytes;
+  private final Counter repeatedFrames;
   private final int[] ranks = new int[Measurement.SHARDS];
   private final Balance balance = new Balance();
   private long balancedEpoch;
-  private long frames;
+  private Outbox.Urgency urgency = new Outbox.Urgency(0, 0, false);
+  private long congestedMs = Long.MIN_VALUE / 2;
 
   /**
    * @param peers a live view
@@ -49,42 +52,65 @@ public final class Forwarder {
     this.peers = peers;
     this.store = store;
     this.clock = clock;
-    forwardedBytes = sentBytes(metrics, "forwarded");
-    repeatedBytes = sentBytes(metrics, "repeated");
+    sentBytes =
+        Counter.builder("highwater.peer.sent.bytes")
+            .description("Reports sent to other coordinators")
+            .register(metrics);
+    repeatedFrames =
+        Counter.builder("highwater.peer.repeated.frames")
+            .description("Frames passed on later, to a new merger or to one that asked for them")
+            .register(metrics);
   }
 
-  /**
-   * Holds a frame from one of this node's switches and passes it on. Returns its number.
-   *
-   * @param late if so everyone gets all of it: only whoever made an answer is sure to hold enough
-   *     to revise it, and that may have been a stand-in
-   */
-  public long forward(Frame frame, boolean late) {
-    if (store.add(frame, true)) {
-      frames++;
-      balance.weigh(frame);
-      for (Peer peer : peers) {
-        if (peer.reachable) {
-          long shards = late ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
-          forwardedBytes.increment(peer.sendFrame(frame, shards, frames, scratch));
-        }
+  /** Holds a frame from one of this node's switches, and passes it on. */
+  public Receipt forward(Frame frame) {
+    long now = clock.monotonicMs();
+    Receipt receipt = new Receipt(now);
+    ReportStore.Outcome outcome = store.add(frame, true);
+    if (outcome == ReportStore.Outcome.OUT_OF_WINDOW) {
+      return receipt;
+    }
+    balance.weigh(frame);
+    // Only whoever made an answer is sure to hold enough to revise it, and that may have been a
+    // stand-in. Full links do without that, and leave it to the first merger to ask.
+    boolean toAll = frame.epoch() < urgency.firstOpen() && !isCongested();
+    for (Peer peer : peers) {
+      boolean news = outcome == ReportStore.Outcome.KEPT || !peer.outbox.isCongested(now);
+      long shards = toAll ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
+      if (peer.reachable && news) {
+        receipt.await(peer, peer.outbox.add(frame, shards));
       }
     }
-    return frames;
+    return receipt;
   }
 
-  /** Switches need not send the frames up to this number again. */
-  public long acknowledged() {
-    return acknowledgements.upTo(frames, peers, clock.monotonicMs());
+  /** Whether the switch need not send that frame again. */
+  public boolean isHeld(Receipt receipt) {
+    return receipt.isHeld(isCongested() ? urgency : null, clock.monotonicMs());
+  }
+
+  /** Whether most links have lately been unable to keep up. One alone is its peer's trouble. */
+  public boolean isCongested() {
+    return clock.monotonicMs() - congestedMs < CONGESTION_LASTS_MS;
+  }
+
+  /** Sends each peer what it has room for. */
+  void send(long firstOpenEpoch, long clusterTimeMs) {
+    long now = clock.monotonicMs();
+    long firstTimely = Math.max(firstOpenEpoch, Epochs.at(clusterTimeMs - Epochs.DEADLINE_MS));
+    boolean closing = firstTimely < Epochs.at(clusterTimeMs + CLOSING_MS);
+    urgency = new Outbox.Urgency(firstOpenEpoch, firstTimely, closing);
+    int congestedLessClear = 0;
+    for (Peer peer : peers) {
+      peer.outbox.keepOnly(store.epochs().keySet());
+      sentBytes.increment(peer.sendFrames(urgency, now));
+      congestedLessClear += !peer.reachable ? 0 : peer.outbox.isCongested(now) ? 1 : -1;
+    }
+    congestedMs = congestedLessClear > 0 ? now : congestedMs;
   }
 
   int rank(int shard) {
     return ranks[shard];
-  }
-
-  /** The number of the last frame. */
-  long frames() {
-    return frames;
   }
 
   /**
@@ -93,7 +119,8 @@ public final class Forwarder {
    * @param firstOpenEpoch frames of earlier epochs are not worth repeating to a new merger
    */
   void place(List<Member> members, long firstOpenEpoch, long currentEpoch) {
-    Map<String, Long> shards = deal(members);
+    Map<String, Long> firstShards = new HashMap<>();
+    Map<String, Long> shards = deal(members, firstShards);
     for (Peer peer : peers) {
       long now = shards.getOrDefault(peer.member.name(), 0L);
       long gained = now & ~peer.shards;
@@ -102,11 +129,13 @@ public final class Forwarder {
       peer.lingering = kept | (currentEpoch <= peer.lingerThroughEpoch ? peer.lingering : 0);
       peer.lingerThroughEpoch = kept == 0 ? peer.lingerThroughEpoch : currentEpoch;
       peer.shards = now;
+      peer.outbox.setFirstShards(firstShards.getOrDefault(peer.member.name(), 0L));
       if (gained != 0) {
         store.epochs().tailMap(firstOpenEpoch, true).values().stream()
             .flatMap(reports -> reports.pieces().stream())
             .filter(EpochReports.Piece::own)
-            .forEach(piece -> peer.repeatLater(piece.frame(), gained));
+            .map(EpochReports.Piece::frame)
+            .forEach(frame -> repeat(peer, frame, peer.outbox.lacking(frame, gained)));
       }
     }
   }
@@ -145,7 +174,7 @@ public final class Forwarder {
     return reachable;
   }
 
-  private Map<String, Long> deal(List<Member> members) {
+  private Map<String, Long> deal(List<Member> members, Map<String, Long> firstShards) {
     List<String> names = members.stream().map(Member::name).toList();
     List<Peer> reached = peers.stream().filter(peer -> peer.reachable).toList();
     Set<String> reachable = reachable();
@@ -155,6 +184,7 @@ public final class Forwarder {
     for (int shard = 0; shard < Measurement.SHARDS; shard++) {
       List<String> order = Placement.order(shard, names, reachable, balance.swapped());
       ranks[shard] = order.indexOf(name);
+      firstShards.merge(order.get(0), 1L << shard, (a, b) -> a | b);
       Set<String> holders = new HashSet<>(Placement.mergers(order, unreachedByPeers));
       holders.add(name);
       // A home that is itself a merger would leave two copies, and two of five may fail.
@@ -172,20 +202,16 @@ public final class Forwarder {
   void supply(Peer peer, Wanted wanted) {
     EpochReports reports = store.epochs().get(wanted.getEpoch());
     if (reports != null) {
-      reports.pieces().stream()
-          .filter(piece -> (piece.shards() & wanted.getShards()) != 0)
-          .forEach(piece -> peer.repeatLater(piece.frame(), piece.shards() & wanted.getShards()));
+      reports
+          .pieces()
+          .forEach(piece -> repeat(peer, piece.frame(), piece.shards() & wanted.getShards()));
     }
   }
 
-  void sendRepeats() {
-    peers.forEach(peer -> repeatedBytes.increment(peer.sendRepeats(scratch)));
-  }
-
-  private static Counter sentBytes(MeterRegistry metrics, String kind) {
-    return Counter.builder("highwater.peer.sent.bytes")
-        .description("Reports sent to other coordinators, the first time or again")
-        .tag("kind", kind)
-        .register(metrics);
+  private void repeat(Peer peer, Frame frame, long shards) {
+    if (shards != 0) {
+      repeatedFrames.increment();
+      peer.outbox.add(frame, shards);
+    }
   }
 }

@@ -28,10 +28,11 @@ public final class Mesh implements Connection.Listener {
   /** Longer gaps between ticks mean that this node stood still. */
   private static final int STALL_MS = 400;
 
-  /** How long frames for a peer wait for company. */
+  /**
+   * How long frames for a peer wait for company: a packet for each would cost more than its bytes.
+   */
   private static final int GATHER_MS = 8;
 
-  private static final int CONGESTION_LASTS_MS = 3_000;
   private static final int LONG_STALL_MS = 1_200;
 
   /** A node that has just come back is still connecting, which others need not make up for. */
@@ -60,7 +61,6 @@ public final class Mesh implements Connection.Listener {
   private boolean placementStale;
   private long tickedMs;
   private long flushedMs;
-  private long congestedMs = Long.MIN_VALUE / 2;
 
   /**
    * @param incarnation new for each start, and not 0
@@ -130,10 +130,8 @@ public final class Mesh implements Connection.Listener {
     tickedMs = now;
     for (Peer peer : peers.values()) {
       peer.keepConnected(dialer, now);
-      congestedMs = peer.reachable && peer.isCongested() ? now : congestedMs;
       if (peer.answers(now) != peer.reachable) {
         peer.reachable = !peer.reachable;
-        peer.acknowledged = forwarder.frames();
         peersLost.increment(peer.reachable ? 0 : 1);
         LOG.info("{} is {}", peer.member.name(), peer.reachable ? "reachable" : "unreachable");
         placementStale = true;
@@ -144,10 +142,9 @@ public final class Mesh implements Connection.Listener {
       placementStale = false;
       forwarder.place(catalog.members(), firstOpenEpoch, Epochs.at(clusterTimeMs()));
     }
-    forwarder.sendRepeats();
     if (now - flushedMs >= GATHER_MS) {
       flushedMs = now;
-      peers.values().forEach(Peer::flush);
+      forwarder.send(firstOpenEpoch, clusterTimeMs());
     }
     majority.count(self, peers.values(), now);
   }
@@ -162,7 +159,7 @@ public final class Mesh implements Connection.Listener {
     }
     for (Peer peer : peers.values()) {
       common.setHears(peer.isHeard(now) ? peer.incarnation : 0);
-      common.setAcknowledged(peer.receivedNumber).setReceivedBytes(peer.receivedBytes);
+      common.setAcknowledged(peer.receivedNumber);
       peer.sendControl(Messages.control(common.build()));
     }
   }
@@ -179,11 +176,6 @@ public final class Mesh implements Connection.Listener {
   /** Whether this node is a member, and reaches a majority of the voters. */
   public boolean hasMajority() {
     return majority.isReached();
-  }
-
-  /** Whether a link to a peer has lately been unable to keep up. */
-  public boolean isCongested() {
-    return clock.monotonicMs() - congestedMs < CONGESTION_LASTS_MS;
   }
 
   /** How long it has had a majority without standing still itself. */
@@ -228,7 +220,6 @@ public final class Mesh implements Connection.Listener {
         peer.inbound.close();
       }
       peer.inbound = connection;
-      peer.receivedBytes = 0;
     }
   }
 
@@ -256,7 +247,6 @@ public final class Mesh implements Connection.Listener {
       Frame frame = Frame.fromPeer(message);
       store.add(frame, false);
       peer.receivedNumber = Math.max(peer.receivedNumber, frame.origin().number());
-      peer.receivedBytes += message.length;
     } else {
       PeerHeartbeat heartbeat = Messages.parseControl(message, PeerHeartbeat.parser());
       peer.hear(heartbeat, incarnation, now);

@@ -1,19 +1,15 @@
 package org.highwater.coordinator.peer;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.BadFrameException;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.tls.Identity;
 
-/** Another coordinator: the connection to it, and what it has been sent and has acknowledged. */
+/** Another coordinator: the connection to it, and whether it answers. */
 final class Peer implements Connection.Listener {
   private static final int SILENCE_MS = 750;
   private static final int REDIAL_SILENT_MS = 2_500;
@@ -21,16 +17,9 @@ final class Peer implements Connection.Listener {
 
   private static final int MORE_PATIENCE = 3;
 
-  /** Repeats wait while this much is unacknowledged, so that new frames never queue behind them. */
-  private static final int REPEAT_WINDOW_BYTES = 4 << 20;
-
-  /** A peer this far behind is cut off, which bounds the memory that it can hold up. */
-  private static final int MAX_UNACKNOWLEDGED_BYTES = 192 << 20;
-
-  private record Repeat(Frame frame, long shards) {}
-
   final Member member;
   final ClockOffset offset = new ClockOffset();
+  final Outbox outbox = new Outbox(this::sendFrame);
   boolean reachable;
 
   /** The shards whose frames it has been sent without a gap. */
@@ -41,19 +30,13 @@ final class Peer implements Connection.Listener {
 
   long lingerThroughEpoch;
 
-  /** The number of the last of this node's frames that it holds. */
-  long acknowledged;
-
   /** The members that it last said it cannot reach. */
   List<String> unreached = List.of();
 
   long incarnation;
   long receivedNumber;
-  long receivedBytes;
   Connection inbound;
 
-  private final Deque<Repeat> repeats = new ArrayDeque<>();
-  private final List<byte[]> gathered = new ArrayList<>();
   private final Clock clock;
   private Connection outbound;
   private boolean open;
@@ -62,7 +45,6 @@ final class Peer implements Connection.Listener {
   private long heardMs = Long.MIN_VALUE / 2;
   private long heardUsMs = Long.MIN_VALUE / 2;
   private long sentBytes;
-  private long acknowledgedBytes;
 
   Peer(Member member, Clock clock) {
     this.member = member;
@@ -72,8 +54,7 @@ final class Peer implements Connection.Listener {
   void keepConnected(Connection.Dialer dialer, long now) {
     // A handshake can be slow, but hardly that of a peer whose own has got through.
     int times = open || isHeard(now) ? patience : 4;
-    boolean silent = now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * times;
-    if (silent || sentBytes - acknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES) {
+    if (now - Math.max(heardUsMs, dialedMs) > REDIAL_SILENT_MS * times) {
       hangUp();
     }
     if (outbound == null && now - dialedMs > REDIAL_PAUSE_MS) {
@@ -93,15 +74,8 @@ final class Peer implements Connection.Listener {
     }
     outbound = null;
     open = false;
-    gathered.clear();
-    sentBytes = 0;
-    acknowledgedBytes = 0;
+    outbox.giveUpAll();
     heardUsMs = Long.MIN_VALUE / 2;
-  }
-
-  /** More is on its way than a close alone would explain. */
-  boolean isCongested() {
-    return sentBytes - acknowledgedBytes > 3L * REPEAT_WINDOW_BYTES;
   }
 
   boolean isHeard(long now) {
@@ -135,6 +109,7 @@ final class Peer implements Connection.Listener {
       if (incarnation != 0) {
         // It has restarted and holds nothing; the old socket may not have noticed.
         hangUp();
+        outbox.forgetGiven();
       }
       incarnation = heartbeat.getIncarnation();
       receivedNumber = 0;
@@ -142,8 +117,7 @@ final class Peer implements Connection.Listener {
     offset.sample(heartbeat.getUnixMs(), now);
     if (heartbeat.getHears() == ownIncarnation) {
       heardUsMs = now;
-      acknowledged = Math.max(acknowledged, heartbeat.getAcknowledged());
-      acknowledgedBytes = Math.min(sentBytes, heartbeat.getReceivedBytes());
+      outbox.acknowledge(heartbeat.getAcknowledged(), now);
     } else {
       heardUsMs = Math.min(heardUsMs, now - 2 * patience * SILENCE_MS);
     }
@@ -155,43 +129,26 @@ final class Peer implements Connection.Listener {
 
   void sendControl(byte[] message) {
     if (open) {
-      flush();
       outbound.send(message);
     }
   }
 
   /** Returns the bytes sent. */
-  int sendFrame(Frame frame, long forShards, long number, ByteSink scratch) {
-    if (!open) {
-      return 0;
+  long sendFrames(Outbox.Urgency urgency, long now) {
+    sentBytes = 0;
+    if (open && reachable) {
+      outbox.send(urgency, now);
+    } else {
+      outbox.giveUpWaiting();
     }
-    byte[] message = frame.forward(forShards, number, scratch);
+    return sentBytes;
+  }
+
+  private int sendFrame(Frame frame, long forShards, long number) {
+    byte[] message = frame.forward(forShards, number);
+    outbound.send(message);
     sentBytes += message.length;
-    gathered.add(message);
     return message.length;
-  }
-
-  /** Frames leave together, as a packet for each would cost more than its bytes do. */
-  void flush() {
-    gathered.forEach(message -> outbound.send(message));
-    gathered.clear();
-  }
-
-  void repeatLater(Frame frame, long forShards) {
-    repeats.add(new Repeat(frame, forShards));
-  }
-
-  /** Returns the bytes sent. */
-  long sendRepeats(ByteSink scratch) {
-    if (!reachable) {
-      repeats.clear();
-    }
-    long bytes = 0;
-    while (!repeats.isEmpty() && sentBytes - acknowledgedBytes < REPEAT_WINDOW_BYTES) {
-      Repeat repeat = repeats.poll();
-      bytes += sendFrame(repeat.frame(), repeat.shards(), 0, scratch);
-    }
-    return bytes;
   }
 
   @Override

@@ -114,10 +114,12 @@ public final class Mergers {
   /**
    * Whether a revision may start. Each merges a whole shard again, so unrationed they would make
    * the next epoch late too, and call for more.
+   *
+   * @param onTime whether every closed epoch has its answers; if not, no time is lent
    */
-  boolean mayRevise() {
+  boolean mayRevise(boolean onTime) {
     return running < Math.max(1, threads / 2)
-        && revisionsPaidMs - clock.monotonicMs() < MOST_REVISION_DEBT_MS;
+        && revisionsPaidMs - clock.monotonicMs() <= (onTime ? MOST_REVISION_DEBT_MS : 0);
   }
 
   /** Sketches the frames that have come so far. */

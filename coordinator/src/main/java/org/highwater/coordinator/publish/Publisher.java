@@ -35,7 +35,9 @@ public final class Publisher {
   /** Working ahead is not worth a task for less, except just before the close. */
   private static final int WORK_AHEAD_BYTES = 200_000;
 
-  /** The next epoch's merges wait for this one's answers, but no longer than this. */
+  /**
+   * The next epoch's merges wait for this one's answers, but after this only while they are merged.
+   */
   private static final int LEAVE_TO_CLOSE_MS = 1_000;
 
   /** An epoch that still lacks answers is waiting for switches, and can be worked on meanwhile. */
@@ -51,9 +53,9 @@ public final class Publisher {
   private final MeterRegistry metrics;
   private final Reviser reviser;
   private final Rivals rivals = new Rivals();
+  private final Occasions occasions;
   private final NavigableMap<Long, EpochWork> epochs = new TreeMap<>();
   private long slowTickMs;
-  private long lateArrivalMs = Long.MIN_VALUE / 2;
 
   private static final class EpochWork {
     /** Largest first, so that the longest merge starts first. */
@@ -84,6 +86,7 @@ public final class Publisher {
     this.expected = expected;
     this.clock = clock;
     this.metrics = metrics;
+    occasions = new Occasions(mesh, mergers, rivals);
     reviser = new Reviser(log, store, mesh, mergers, merges(metrics, "revision"));
     slowTickMs = clock.monotonicMs();
   }
@@ -95,13 +98,14 @@ public final class Publisher {
     long current = Epochs.at(clusterTime);
     long first = settlement.firstOpenEpoch();
     for (long epoch = current - 1; epoch >= first; epoch--) {
-      publish(epoch, catalog, now);
+      publish(epoch, epoch == current - 1, catalog, now);
       epoch = epoch == current - 2 ? Math.min(epoch, first + BACKLOG_EPOCHS) : epoch;
     }
     if (now - slowTickMs >= SLOW_TICK_MS) {
       slowTickMs = now;
       epochs.headMap(settlement.windowStart()).clear();
-      boolean waitedEnough = clusterTime - Epochs.startMs(current) > LEAVE_TO_CLOSE_MS;
+      boolean waitedEnough =
+          clusterTime - Epochs.startMs(current) > LEAVE_TO_CLOSE_MS && mergers.load() == 0;
       // With older epochs still open, more tables would only run the heap out.
       if (first == current || (first == current - 1 && waitedEnough)) {
         workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
@@ -126,7 +130,9 @@ public final class Publisher {
       if (store.of(epoch).bytes() > work.heldBytes) {
         work.heldBytes = store.of(epoch).bytes();
         settlement.noteArrival(epoch, current);
-        lateArrivalMs = epoch < current - 1 ? slowTickMs : lateArrivalMs;
+        if (epoch < current - 1) {
+          occasions.noteLateArrival(slowTickMs);
+        }
       }
       shards.addAll(work.shards);
     }
@@ -198,7 +204,7 @@ public final class Publisher {
     }
   }
 
-  private void publish(long epoch, Catalog catalog, long now) {
+  private void publish(long epoch, boolean closedLast, Catalog catalog, long now) {
     EpochWork all = workOn(epoch, catalog.plan());
     if (all.published) {
       return;
@@ -209,6 +215,7 @@ public final class Publisher {
     BitSet awaited = mesh.steadyForMs() < Cutoffs.RECONNECT_MS ? enrolled : expected.get();
     awaited.and(enrolled);
     awaited.andNot(held.abstaining());
+    occasions.survey(all.shards, held, closedLast, now);
     all.published = true;
     for (ShardWork work : all.shards) {
       List<Answers.Wanted> wanted = unpublished(work);
@@ -218,9 +225,8 @@ public final class Publisher {
         continue;
       }
       all.published = false;
-      String occasion =
-          work.busy || now < work.restUntilMs ? null : occasion(work, held, awaited, now);
-      if (occasion != null && !leavesToRival(work, held, occasion, now)) {
+      String occasion = occasions.of(work, held, awaited, now);
+      if (occasion != null) {
         merges(metrics, occasion).increment();
         mergers.propose(work, wanted, held, catalog);
       }
@@ -236,56 +242,6 @@ public final class Publisher {
       }
     }
     return wanted;
-  }
-
-  /** Why this node should propose now; null if it should not. */
-  private String occasion(ShardWork work, EpochReports held, BitSet awaited, long now) {
-    BitSet lacking = (BitSet) awaited.clone();
-    lacking.andNot(held.complete(work.shard));
-    int rank = mesh.rank(work.shard);
-    if (lacking.isEmpty() && !held.complete(work.shard).isEmpty()) {
-      work.completeSinceMs = Math.min(work.completeSinceMs, now);
-      if (now - work.completeSinceMs >= Cutoffs.whenCompleteMs(rank)) {
-        return rank == 0 ? "complete" : "hedge";
-      }
-    }
-    long sinceClose = mesh.clusterTimeMs() - Epochs.closeMs(work.epoch);
-    double share = (double) lacking.cardinality() / Math.max(1, awaited.cardinality());
-    if (Math.min(sinceClose, mesh.steadyForMs()) < Cutoffs.whenIncompleteMs(rank, share)) {
-      return null;
-    }
-    if (sinceClose < Epochs.DEADLINE_MS) {
-      return "cutoff";
-    }
-    if (mesh.steadyForMs() < Cutoffs.whenBacklogMs(share, now - lateArrivalMs)) {
-      return null;
-    }
-    work.overdueSinceMs = Math.min(work.overdueSinceMs, now);
-    return now - work.overdueSinceMs >= Cutoffs.whenOverdueMs(rank) ? "overdue" : null;
-  }
-
-  /**
-   * A peer that holds more switches goes first, for as long as the deadline allows. And one that is
-   * merging is only overtaken by a node that is doing better, or an overload would double its work.
-   */
-  private boolean leavesToRival(ShardWork work, EpochReports held, String occasion, long now) {
-    int own = held.complete(work.shard).cardinality();
-    long sinceClose = mesh.clusterTimeMs() - Epochs.closeMs(work.epoch);
-    boolean overdue = sinceClose >= Epochs.DEADLINE_MS;
-    work.overdueSinceMs = overdue ? Math.min(work.overdueSinceMs, now) : work.overdueSinceMs;
-    boolean mayWait =
-        overdue
-            ? now - work.overdueSinceMs < Cutoffs.LAST_OVERDUE_MS
-            : sinceClose < Cutoffs.LAST_MS;
-    if (mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
-      return (overdue && mayWait) || mergers.load() >= 1 || awaitsOwnShards(work.epoch);
-    }
-    boolean complete = occasion.equals("complete") || occasion.equals("hedge");
-    return mayWait && !complete && rivals.mostHeld(work, now) > own;
-  }
-
-  private boolean awaitsOwnShards(long epoch) {
-    return epochs.get(epoch).shards.stream().anyMatch(own -> own.busy && mesh.rank(own.shard) == 0);
   }
 
   private static Counter merges(MeterRegistry metrics, String occasion) {

@@ -82,7 +82,7 @@ final class Reviser {
     while (!due.isEmpty() && Cutoffs.mayRevise(mesh.clusterTimeMs())) {
       ShardWork work = due.peek();
       boolean urgent = work.revisionOwed && now - work.revisableSinceMs > Cutoffs.URGENT_MS;
-      if (!mergers.mayRevise() && !(urgent && onTime && mergers.load() < 0.5)) {
+      if (!mergers.mayRevise(onTime) && !(urgent && onTime && mergers.load() < 0.5)) {
         return;
       }
       due.poll();
@@ -121,7 +121,7 @@ final class Reviser {
       work.stuckSinceMs = ShardWork.NEVER;
     } else if (work.stuckSinceMs == ShardWork.NEVER) {
       work.stuckSinceMs = now;
-    } else if (now - work.stuckSinceMs > Cutoffs.STUCK_MS && !mesh.isCongested()) {
+    } else if (now - work.stuckSinceMs > Cutoffs.STUCK_MS && !mesh.forwarder().isCongested()) {
       work.stuckSinceMs = now;
       wanted.merge(work.epoch, 1L << work.shard, (a, b) -> a | b);
     }

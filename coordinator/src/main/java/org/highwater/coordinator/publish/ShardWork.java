@@ -18,6 +18,9 @@ final class ShardWork {
   /** Whether a worker has it, or a proposal is on its way. */
   boolean busy;
 
+  /** How many bytes it had when this node last began its first answers. */
+  long proposedBytes;
+
   long restUntilMs = Long.MIN_VALUE;
   long completeSinceMs = NEVER;
   long overdueSinceMs = NEVER;

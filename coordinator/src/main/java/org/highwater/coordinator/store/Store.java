@@ -248,7 +248,8 @@ public final class Store implements Tables, AutoCloseable {
     }
   }
 
-  private double sizeOnDisk() {
+  /** NaN while it is being opened again. */
+  public double sizeOnDisk() {
     try {
       return use(db -> db.rocks.getAggregatedLongProperty("rocksdb.total-sst-files-size"));
     } catch (UncheckedIOException e) {

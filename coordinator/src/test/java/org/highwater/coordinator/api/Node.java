@@ -26,6 +26,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.ledger.Clerk;
 import org.highwater.coordinator.ledger.Ledger;
 import org.highwater.coordinator.ledger.Proposals;
+import org.highwater.coordinator.ledger.Retention;
 import org.highwater.coordinator.ledger.Upkeep;
 import org.highwater.coordinator.log.ReplicatedLog;
 import org.highwater.coordinator.store.Store;
@@ -104,13 +105,20 @@ final class Node implements AutoCloseable {
             Secrets.sha256(ADMIN),
             api,
             60,
+            0,
             admissionSettings);
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
     Ledger ledger = new Ledger(store, metrics);
     ReplicatedLog log = starter.start(ledger, metrics);
     proposals = new Proposals(ledger, log, fleet::clusterTimeMs, timer, metrics);
-    upkeep = new Upkeep(config, ledger, log, fleet::clusterTimeMs);
+    upkeep =
+        new Upkeep(
+            config,
+            ledger,
+            log,
+            new Retention(60_000, Long.MAX_VALUE, () -> 0),
+            fleet::clusterTimeMs);
     upkeep.run();
     Clerk clerk = new Clerk(log, fleet::clusterTimeMs, timer, metrics);
     Admission admission = Admission.start(config.admission(), fleet, ledger::catalog);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -150,6 +151,17 @@ final class Node {
     String command = "kill -" + signal + " " + run.process().pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().onExit().join().exitValue())
         .isZero();
+  }
+
+  long logBytes() {
+    try {
+      return Durable.tree(disk).stream()
+          .filter(file -> file.getFileName().toString().startsWith("log_"))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
+    } catch (IOException | UncheckedIOException purgedMeanwhile) {
+      return Long.MAX_VALUE;
+    }
   }
 
   Path copyDisk() throws IOException {

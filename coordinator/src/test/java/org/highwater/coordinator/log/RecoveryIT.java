@@ -47,6 +47,24 @@ class RecoveryIT {
   }
 
   @Test
+  void aDeadNodeHoldsUpOnlySoManyBytesOfTheLog() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node leader = cluster.leader();
+      Node dead = cluster.others(leader).get(0);
+      dead.kill();
+      for (int i = 0; i < 5; i++) {
+        cluster.write(leader, 50, 1 << 20);
+      }
+      // 128 MB for the dead node, and at most 64 since the last snapshot.
+      for (Node node : cluster.running()) {
+        Cluster.await("a purge", () -> node.logBytes() < 200 << 20);
+      }
+      dead.start();
+      cluster.assertNothingLost();
+    }
+  }
+
+  @Test
   void emptyOldAndCorruptDisksAreMadeGoodByTheMajority() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node victim = cluster.leader();

@@ -57,7 +57,7 @@ public final class ReportFuzzer {
     } catch (BadFrameException e) {
       return;
     }
-    Frame forwarded = Frame.fromPeer(frame.forward(0x0555_5555_5555_5555L, 1, new ByteSink()));
+    Frame forwarded = Frame.fromPeer(frame.forward(0x0555_5555_5555_5555L, 1));
     refusable(() -> readBlocks(forwarded));
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.wire.frame;
 
+import java.util.Arrays;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
@@ -33,7 +34,7 @@ public final class Frame {
   /**
    * What a forwarded frame adds.
    *
-   * @param number for acknowledging it; 0 if it is a repeat
+   * @param number for acknowledging it
    * @param shards those that this copy speaks for, even where it has no section
    */
   public record Origin(int device, long incarnation, long number, long shards) {}
@@ -76,6 +77,19 @@ public final class Frame {
     }
   }
 
+  private Frame(Frame same, Origin origin) {
+    this.origin = origin;
+    bytes = same.bytes;
+    epoch = same.epoch;
+    sequence = same.sequence;
+    seal = same.seal;
+    headStart = same.headStart;
+    headEnd = same.headEnd;
+    present = same.present;
+    starts = same.starts;
+    packed = same.packed;
+  }
+
   /** The device comes from the connection's certificate, never from the frame. */
   public static Frame fromSwitch(byte[] message, int device, long incarnation) {
     ByteSource source = new ByteSource(message);
@@ -86,11 +100,14 @@ public final class Frame {
         : frame;
   }
 
-  /**
-   * A switch's message with its pack turned into blocks, which is most of the work of reading it.
-   */
+  /** A switch's message with its pack turned into blocks. */
   public static byte[] unpacked(byte[] message) {
     return fromSwitch(message, 0, 0).bytes;
+  }
+
+  /** The same frame, once it is known who sent it. */
+  public Frame from(int device, long incarnation) {
+    return new Frame(this, new Origin(device, incarnation, 0, ALL_SHARDS));
   }
 
   /** This frame's message without its pack, and with these blocks ahead of each shard's own. */
@@ -145,16 +162,23 @@ public final class Frame {
   }
 
   /** A message for a peer, with only the given shards. */
-  public byte[] forward(long shards, long number, ByteSink scratch) {
-    scratch.clear();
-    scratch.oneByte(Messages.FRAME).varint(origin.device()).fixed(origin.incarnation(), 8);
-    scratch.varint(number).fixed(shards, 8).append(bytes, headStart, headEnd - headStart);
-    scratch.fixed(present & shards, 8);
+  public byte[] forward(long shards, long number) {
+    ByteSink head = new ByteSink();
+    head.oneByte(Messages.FRAME).varint(origin.device()).fixed(origin.incarnation(), 8);
+    head.varint(number).fixed(shards, 8).append(bytes, headStart, headEnd - headStart);
+    head.fixed(present & shards, 8);
+    int size = head.size();
     for (long rest = present & shards; rest != 0; rest &= rest - 1) {
-      int index = indexOf(Long.numberOfTrailingZeros(rest));
-      scratch.append(bytes, starts[index], starts[index + 1] - starts[index]);
+      size += sectionBytes(Long.numberOfTrailingZeros(rest));
     }
-    return scratch.toArray();
+    byte[] message = Arrays.copyOf(head.array(), size);
+    int at = head.size();
+    for (long rest = present & shards; rest != 0; rest &= rest - 1) {
+      int shard = Long.numberOfTrailingZeros(rest);
+      System.arraycopy(bytes, starts[indexOf(shard)], message, at, sectionBytes(shard));
+      at += sectionBytes(shard);
+    }
+    return message;
   }
 
   /** Points the source at the shard's blocks, of which there may be none. */
