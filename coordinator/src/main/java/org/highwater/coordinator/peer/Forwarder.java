@@ -100,10 +100,11 @@ public final class Forwarder {
     long firstTimely = Math.max(firstOpenEpoch, Epochs.at(clusterTimeMs - Epochs.DEADLINE_MS));
     boolean closing = firstTimely < Epochs.at(clusterTimeMs + CLOSING_MS);
     urgency = new Outbox.Urgency(firstOpenEpoch, firstTimely, closing);
+    int mostBehind = peers.stream().mapToInt(peer -> peer.outbox.behind(urgency)).max().orElse(0);
     int congestedLessClear = 0;
     for (Peer peer : peers) {
       peer.outbox.keepOnly(store.epochs().keySet());
-      sentBytes.increment(peer.sendFrames(urgency, now));
+      sentBytes.increment(peer.sendFrames(urgency, mostBehind, now));
       congestedLessClear += !peer.reachable ? 0 : peer.outbox.isCongested(now) ? 1 : -1;
     }
     congestedMs = congestedLessClear > 0 ? now : congestedMs;

@@ -20,6 +20,9 @@ final class Outbox {
   /** A healthy close keeps a link full for less. */
   private static final int CONGESTED_AFTER_MS = 800;
 
+  /** A link is ahead if its backlog is less than this part of the longest. */
+  private static final double IN_STEP = 0.97;
+
   /** Puts shards of a frame on the connection. */
   interface Wire {
     /** Returns the message's size. */
@@ -95,21 +98,40 @@ final class Outbox {
     return copy.frame.epoch() < urgency.firstTimely() ? 0 : copy.unacknowledged & firstShards;
   }
 
-  void send(Urgency urgency, long nowMs) {
+  /** How many frames wait that an answer may need. Every peer is owed a copy of each. */
+  int behind(Urgency urgency) {
+    return epochs.tailMap(urgency.firstTimely(), true).values().stream().mapToInt(epoch -> epoch.fresh.size()).sum();
+  }
+
+  /**
+   * A switch counts only once every merger has it. So a link that is ahead of another uses a quarter of
+   * its window, which leaves room on whatever they share, and costs little if they share nothing.
+   *
+   * @param mostBehind of any link
+   */
+  void send(Urgency urgency, int mostBehind, long nowMs) {
+    boolean ahead = behind(urgency) < IN_STEP * mostBehind;
+    long urgentWindow = ahead ? window.bytes() / 4 : window.bytes();
     Map<Long, Epoch> timely = epochs.tailMap(urgency.firstTimely(), true);
-    timely.values().forEach(epoch -> sendUrgent(epoch, nowMs));
-    timely.values().forEach(epoch -> sendRest(epoch, nowMs));
-    epochs.tailMap(urgency.firstOpen(), true).values().forEach(epoch -> sendRest(epoch, nowMs));
-    // The peer's processors are needed for the close, even if the link is not.
-    if (!(urgency.closing() && isCongested(nowMs))) {
-      epochs.descendingMap().values().forEach(epoch -> sendRest(epoch, nowMs));
+    timely.values().forEach(epoch -> sendUrgent(epoch, urgentWindow, nowMs));
+    if (behind(urgency) == 0) {
+      sendRest(urgency, nowMs);
     }
     boolean empty = epochs.values().stream().allMatch(epoch -> epoch.waiting() == 0);
     emptyMs = empty ? nowMs : Math.min(emptyMs, nowMs);
   }
 
-  private void sendUrgent(Epoch epoch, long nowMs) {
-    while (!epoch.fresh.isEmpty() && inFlightBytes < window.bytes()) {
+  private void sendRest(Urgency urgency, long nowMs) {
+    epochs.tailMap(urgency.firstTimely(), true).values().forEach(epoch -> sendRest(epoch, nowMs));
+    epochs.tailMap(urgency.firstOpen(), true).values().forEach(epoch -> sendRest(epoch, nowMs));
+    // The peer's processors are needed for the close, even if the link is not.
+    if (!(urgency.closing() && isCongested(nowMs))) {
+      epochs.descendingMap().values().forEach(epoch -> sendRest(epoch, nowMs));
+    }
+  }
+
+  private void sendUrgent(Epoch epoch, long urgentWindow, long nowMs) {
+    while (!epoch.fresh.isEmpty() && inFlightBytes < urgentWindow) {
       // While there is room for all, one message is cheaper than two.
       long waitingBytes = (long) epoch.fresh.size() * epoch.fresh.peek().frame.size() / 2;
       boolean roomy = hasSpareRoom(waitingBytes) && !isCongested(nowMs);
@@ -130,7 +152,7 @@ final class Outbox {
 
   /** Part of the window is kept for what is urgent. */
   private boolean hasSpareRoom(long moreBytes) {
-    return inFlightBytes + moreBytes < window.bytes() * 2 / 3;
+    return inFlightBytes + moreBytes < window.bytes() / 2;
   }
 
   private void send(Copy copy, long shards, long nowMs) {

@@ -134,10 +134,10 @@ final class Peer implements Connection.Listener {
   }
 
   /** Returns the bytes sent. */
-  long sendFrames(Outbox.Urgency urgency, long now) {
+  long sendFrames(Outbox.Urgency urgency, int mostBehind, long now) {
     sentBytes = 0;
     if (open && reachable) {
-      outbox.send(urgency, now);
+      outbox.send(urgency, mostBehind, now);
     } else {
       outbox.giveUpWaiting();
     }

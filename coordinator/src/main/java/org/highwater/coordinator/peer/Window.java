@@ -11,7 +11,7 @@ final class Window {
   private static final int QUEUE_MS = 160;
 
   private static final int LONGEST_ROUND_TRIP_MS = 400;
-  private static final int FIRST_BYTES = 1 << 20;
+  private static final int FIRST_BYTES = 256 << 10;
   private static final int LEAST_BYTES = 64 << 10;
 
   /** Long enough that a collection at the peer costs little. */
