@@ -100,12 +100,15 @@ final class Outbox {
 
   /** How many frames wait that an answer may need. Every peer is owed a copy of each. */
   int behind(Urgency urgency) {
-    return epochs.tailMap(urgency.firstTimely(), true).values().stream().mapToInt(epoch -> epoch.fresh.size()).sum();
+    return epochs.tailMap(urgency.firstTimely(), true).values().stream()
+        .mapToInt(epoch -> epoch.fresh.size())
+        .sum();
   }
 
   /**
-   * A switch counts only once every merger has it. So a link that is ahead of another uses a quarter of
-   * its window, which leaves room on whatever they share, and costs little if they share nothing.
+   * A switch counts only once every merger has it. So a link that is ahead of another uses a
+   * quarter of its window, which leaves room on whatever they share, and costs little if they share
+   * nothing.
    *
    * @param mostBehind of any link
    */

@@ -34,7 +34,8 @@ class FullLinksTest {
       int whole = playEpoch();
       // The first epochs' frames were queued before the link was known.
       if (round >= 2) {
-        assertThat((double) whole / SWITCHES).isGreaterThanOrEqualTo(capacity > 1 ? 1 : 0.7 * capacity);
+        assertThat((double) whole / SWITCHES)
+            .isGreaterThanOrEqualTo(capacity > 1 ? 1 : 0.7 * capacity);
       }
     }
 
