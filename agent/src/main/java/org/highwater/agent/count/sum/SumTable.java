@@ -11,11 +11,11 @@ import org.highwater.wire.frame.KeyLayout;
 
 /**
  * Counts of one address family, for all sum measurements together. Entries lie back to back as
- * {@code tag, address words, count}, where the tag is the masked header and the slot; a {@link
- * KeyIndex} finds them, so that a sweep is one pass over memory.
+ * {@code tag, address words, count}, where the tag is the masked header and the slot; a separate
+ * index finds them, so that a sweep is one pass over memory.
  *
  * <p>Updates are staged, and then applied a step at a time for the whole list. That way the
- * processor has many cache misses in flight, and finding a key costs no mispredicted branch.
+ * processor has many cache misses in flight, and only a new key can cost it a mispredicted branch.
  */
 final class SumTable {
   /** The most updates that may be staged. */
@@ -23,6 +23,14 @@ final class SumTable {
 
   private static final int SLOT_SHIFT = 40;
   private static final int FIRST_CAPACITY = 2 * STAGED;
+
+  /** Cells of the index for each entry, as long as it is no larger than a part of the cache. */
+  private static final int SPARSENESS = 4;
+
+  private static final int MOST_CELLS = 1 << 17;
+
+  /** The tag of the first entry while there is none. */
+  private static final long NO_TAG = -1;
 
   /** Deals with a key that has no entry. */
   interface Door {
@@ -33,8 +41,10 @@ final class SumTable {
   private final int stride;
   private final long seedA;
   private final long seedB;
-  private final KeyIndex index = new KeyIndex();
   private long[] entries;
+
+  /** An entry's number plus 1. */
+  private char[] index;
 
   /** A sweep may sift many times, so the index is only rebuilt for the next update. */
   private boolean indexed;
@@ -44,13 +54,10 @@ final class SumTable {
   /** Staged updates, laid out as entries. */
   private final long[] staged;
 
+  /** By update: its key's hash, and where the entry in its home cell begins. */
   private final long[] hashes = new long[STAGED];
 
-  /** {@code cell << 8 | update}, for those whose mark is in their home group. */
-  private final int[] marked = new int[STAGED];
-
-  /** The other updates. */
-  private final int[] missed = new int[STAGED];
+  private final int[] found = new int[STAGED];
 
   /** Keeps the compiler from dropping the reads that only fetch. */
   @SuppressWarnings("UnusedVariable")
@@ -64,7 +71,9 @@ final class SumTable {
     seedA = random.nextLong();
     seedB = random.nextLong();
     entries = new long[FIRST_CAPACITY * stride];
+    index = new char[SPARSENESS * FIRST_CAPACITY];
     staged = new long[STAGED * stride];
+    entries[0] = NO_TAG;
   }
 
   static long tag(int slot, long maskedHeader) {
@@ -94,16 +103,14 @@ final class SumTable {
    * @param door null to let every new key in
    */
   void apply(int count, int[] held, Door door) {
-    if (count == 0) {
-      return;
+    makeRoom(size + count + 1);
+    for (int update = 0; update < count; update++) {
+      hashes[update] = hash(staged, update * stride);
     }
-    makeRoom(size + count);
-    hashAll(staged, 0, count);
-    int hits = lookUp(count);
-    fetch(hits);
-    int misses = stride == 3 ? addV4(hits, count - hits) : addV6(hits, count - hits);
-    for (int i = 0; i < misses; i++) {
-      insert(missed[i], held, door);
+    fetch(count);
+    int missed = stride == 3 ? addV4(count) : addV6(count);
+    for (int i = 0; i < missed; i++) {
+      insert(found[i], held, door);
     }
   }
 
@@ -111,20 +118,12 @@ final class SumTable {
     if (needed * stride > entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
     }
-    if (index.grows(needed) || !indexed) {
-      reindex();
+    if (needed * SPARSENESS > index.length && index.length < MOST_CELLS) {
+      index = new char[2 * index.length];
+      indexed = false;
     }
-  }
-
-  private void hashAll(long[] words, int first, int count) {
-    if (stride == 3) {
-      for (int i = 0, at = 3 * first; i < count; i++, at += 3) {
-        hashes[i] = Hashing.fold(words[at] ^ seedA, words[at + 1] ^ seedB);
-      }
-    } else {
-      for (int i = 0; i < count; i++) {
-        hashes[i] = hash(words, (first + i) * stride);
-      }
+    if (!indexed) {
+      reindex();
     }
   }
 
@@ -137,67 +136,57 @@ final class SumTable {
     return hash;
   }
 
-  /** Sorts the updates into {@link #marked} and {@link #missed}, and returns how many are marked. */
-  private int lookUp(int count) {
-    int hits = 0;
-    for (int update = 0; update < count; update++) {
-      int group = index.home(hashes[update]);
-      long matches = index.matches(group, hashes[update]);
-      marked[hits] = KeyIndex.cell(group, matches) << 8 | update;
-      missed[update - hits] = update;
-      hits += (int) ((matches | -matches) >>> 63);
-    }
-    return hits;
+  private static int home(long hash, char[] cells) {
+    return (int) (hash >>> 32) & cells.length - 1;
   }
 
   /**
-   * Turns cells into entries, and touches those. The shorter a loop, the more of its cache misses
-   * the processor has in flight at once.
+   * Finds the entry in each update's home cell, or else the first, and touches it. The shorter a
+   * loop, the more of its cache misses the processor has in flight at once.
    */
-  private void fetch(int hits) {
-    for (int i = 0; i < hits; i++) {
-      marked[i] = index.entry(marked[i] >>> 8) << 8 | marked[i] & 0xff;
+  private void fetch(int count) {
+    char[] cells = index;
+    for (int update = 0; update < count; update++) {
+      int entry = cells[home(hashes[update], cells)] - 1;
+      found[update] = (entry & ~(entry >> 31)) * stride;
     }
     long[] all = entries;
     long sum = 0;
-    for (int i = 0; i < hits; i++) {
-      int at = (marked[i] >>> 8) * stride;
-      sum += all[at] + all[at + stride - 1];
+    for (int update = 0; update < count; update++) {
+      sum += all[found[update]] + all[found[update] + stride - 1];
     }
     touched = sum;
   }
 
-  /** Adds the marked updates. The few whose mark was another key's join the missed. */
-  private int addV4(int hits, int misses) {
+  /** Adds the updates whose key was found, and lists the others in {@link #found}. */
+  private int addV4(int count) {
     long[] all = entries;
-    for (int i = 0; i < hits; i++) {
-      int at = 3 * (marked[i] >>> 8);
-      int from = 3 * (marked[i] & 0xff);
-      if ((all[at] ^ staged[from] | all[at + 1] ^ staged[from + 1]) == 0) {
-        all[at + 2] += staged[from + 2];
-      } else {
-        missed[misses++] = marked[i] & 0xff;
-      }
+    int missed = 0;
+    for (int update = 0; update < count; update++) {
+      int at = found[update];
+      int from = 3 * update;
+      long difference = all[at] ^ staged[from] | all[at + 1] ^ staged[from + 1];
+      long other = (difference | -difference) >> 63;
+      all[at + 2] += staged[from + 2] & ~other;
+      found[missed] = update;
+      missed -= (int) other;
     }
-    return misses;
+    return missed;
   }
 
-  private int addV6(int hits, int misses) {
-    for (int i = 0; i < hits; i++) {
-      if (!addTo(marked[i] >>> 8, marked[i] & 0xff)) {
-        missed[misses++] = marked[i] & 0xff;
-      }
+  private int addV6(int count) {
+    long[] all = entries;
+    int missed = 0;
+    for (int update = 0; update < count; update++) {
+      int at = found[update];
+      int from = 6 * update;
+      long difference = difference(at, from);
+      long other = (difference | -difference) >> 63;
+      all[at + 5] += staged[from + 5] & ~other;
+      found[missed] = update;
+      missed -= (int) other;
     }
-    return misses;
-  }
-
-  /** False if the entry is another key's. */
-  private boolean addTo(int entry, int update) {
-    boolean same = difference(entry * stride, update * stride) == 0;
-    if (same) {
-      entries[entry * stride + stride - 1] += staged[update * stride + stride - 1];
-    }
-    return same;
+    return missed;
   }
 
   private long difference(int at, int from) {
@@ -210,35 +199,29 @@ final class SumTable {
     return bits;
   }
 
-  /** The key may have an entry after all: one that spilled, or that an earlier update made. */
+  /** Most often the home cell is empty. */
   private void insert(int update, int[] held, Door door) {
-    long hash = hashes[update];
-    int group = index.home(hash);
-    if ((index.matches(group, hash) != 0 || index.after(group) >= 0) && search(update)) {
-      return;
-    }
+    long[] all = entries;
+    char[] cells = index;
     int from = update * stride;
-    int slot = (int) (staged[from] >>> SLOT_SHIFT);
-    long weight = staged[from + stride - 1];
-    weight = door == null ? weight : door.admit(slot, hash, weight);
-    if (weight != 0) {
-      copy(staged, from, size * stride);
-      setCount(size, weight);
-      index.add(hash, size++);
-      held[slot]++;
-    }
-  }
-
-  private boolean search(int update) {
-    long hash = hashes[update];
-    for (int group = index.home(hash); group >= 0; group = index.after(group)) {
-      for (long left = index.matches(group, hash); left != 0; left &= left - 1) {
-        if (addTo(index.entry(KeyIndex.cell(group, left)), update)) {
-          return true;
-        }
+    int cell = home(hashes[update], cells);
+    for (; cells[cell] != 0; cell = cell + 1 & cells.length - 1) {
+      int at = (cells[cell] - 1) * stride;
+      if (difference(at, from) == 0) {
+        all[at + stride - 1] += staged[from + stride - 1];
+        return;
       }
     }
-    return false;
+    int slot = (int) (staged[from] >>> SLOT_SHIFT);
+    if (door != null) {
+      staged[from + stride - 1] = door.admit(slot, hashes[update], staged[from + stride - 1]);
+      if (staged[from + stride - 1] == 0) {
+        return;
+      }
+    }
+    copy(staged, from, size * stride);
+    cells[cell] = (char) ++size;
+    held[slot]++;
   }
 
   private void copy(long[] words, int from, int to) {
@@ -294,11 +277,11 @@ final class SumTable {
    * {@link #keep} or {@link #clear}.
    */
   void link(int entry, int next) {
-    index.overwrite(entry, next + 1);
+    index[entry] = (char) (next + 1);
   }
 
   int next(int entry) {
-    return index.entry(entry) - 1;
+    return index[entry] - 1;
   }
 
   /** Adds the entry to the block, with its count. */
@@ -323,23 +306,25 @@ final class SumTable {
       }
     }
     size = kept;
+    entries[kept * stride] = NO_TAG;
     indexed = false;
   }
 
   void clear() {
     size = 0;
+    entries[0] = NO_TAG;
     indexed = false;
   }
 
   private void reindex() {
-    index.clear();
+    Arrays.fill(index, (char) 0);
     indexed = true;
-    for (int first = 0; first < size; first += STAGED) {
-      int count = Math.min(STAGED, size - first);
-      hashAll(entries, first, count);
-      for (int i = 0; i < count; i++) {
-        index.add(hashes[i], first + i);
+    for (int entry = 0; entry < size; entry++) {
+      int cell = home(keyHash(entry), index);
+      while (index[cell] != 0) {
+        cell = cell + 1 & index.length - 1;
       }
+      index[cell] = (char) (entry + 1);
     }
   }
 }
