@@ -16,6 +16,7 @@ import org.highwater.agent.count.sum.Outlook;
 import org.highwater.agent.count.sum.SumCounter;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.select.Criteria;
+import org.highwater.agent.select.Deferred;
 import org.highwater.agent.select.Gates;
 import org.highwater.agent.select.PairPicker;
 import org.highwater.agent.select.Selection;
@@ -117,13 +118,14 @@ public final class Meter {
         next,
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
+    Gates gates = new Gates(next);
+    Deferred deferred =
+        tally.open(gates.unfiltered[0].length + gates.unfiltered[1].length, totals.records);
     totals.open(next);
     pairs.open(next, previousPairs, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
-    sums.open(next, previousSums);
-    Gates gates = new Gates(next);
-    tally.open(gates.unfiltered[0].length + gates.unfiltered[1].length);
+    sums.open(next, previousSums, deferred);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
-    criteria = new Criteria(next, gates, PairPicker.secretsOf(epochSecret), tally.isOpen());
+    criteria = new Criteria(next, gates, PairPicker.secretsOf(epochSecret), deferred);
   }
 
   private boolean isCoarsened(int index) {
@@ -147,7 +149,8 @@ public final class Meter {
   public void measure(RecordBatch batch, int from, int to, Selection ahead) {
     if (gated && totals.records >= retuneAtRecords) {
       retuneAtRecords = totals.records * 3 / 2 + 4_096;
-      criteria = criteria.with(sums.raise(criteria.gates), criteria.tallying);
+      criteria = criteria.with(sums.raise(criteria.gates), criteria.deferred);
+      tally.follow(criteria.gates.leastUnfiltered(0), criteria.gates.leastUnfiltered(1));
     }
     long allBytes = 0;
     long allPackets = 0;
@@ -166,10 +169,10 @@ public final class Meter {
     sample.offer(batch, from, to);
     flows.offer(batch, from, to);
 
-    if (tally.accepts(totals, elapsedMs, sums.room())) {
+    if (keepsTally(budget.pool() - budget.filters())) {
       tally.add(batch, from, to);
       sums.lend(tally.counters());
-    } else if (criteria.tallying) {
+    } else {
       releaseFlows();
     }
     boolean usable =
@@ -187,25 +190,28 @@ public final class Meter {
     pairs.filters.grow(sumsNeed, shrinkSums);
   }
 
+  private boolean keepsTally(int shared) {
+    return criteria.deferred != Deferred.NONE
+        && tally.accepts(totals, elapsedMs, shared)
+        && sums.canLend(tally.counters() + RecordBatch.CAPACITY);
+  }
+
   private void shrinkSumsTo(int limit) {
-    int room = sums.room() - (budget.pool() - budget.filters() - limit);
-    if (!tally.accepts(totals, elapsedMs, room)) {
-      releaseFlows();
-    }
+    releaseFlows();
     sums.shrinkTo(limit);
   }
 
   /** Ends the tally for this epoch. */
   private void releaseFlows() {
-    if (criteria.tallying) {
-      criteria = criteria.with(criteria.gates, false);
-    }
     while (tally.counters() > 0) {
       RecordBatch released = tally.release();
       selector.selectReleased(released, criteria, own);
       sums.count(released, own);
       // Only now, as released flows are state until they have been counted.
       sums.lend(tally.counters());
+    }
+    if (criteria.deferred != Deferred.NONE) {
+      criteria = criteria.with(criteria.gates, Deferred.NONE);
     }
   }
 

@@ -95,9 +95,9 @@ public final class PairShapes {
     return limit;
   }
 
-  /** A hash's part of a record's tops, which are ORed together. */
+  /** A hash's part of a record's tops, which are ORed together. For the first 8 shapes. */
   public static long top(long hash, int shape) {
-    return shape < Long.BYTES ? hash >>> Long.SIZE - TOP_BITS << Byte.SIZE * shape : 0;
+    return hash >>> Long.SIZE - TOP_BITS << Byte.SIZE * shape;
   }
 
   /** 0 if no distinct count of the class can pick a record with these tops, or else 1. */

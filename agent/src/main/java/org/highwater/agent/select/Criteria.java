@@ -13,23 +13,22 @@ public final class Criteria {
   /** Of the pairs' hash. Every switch has the same ones in an epoch. */
   final long[] secrets;
 
-  /** Whether the {@code FlowTally} stands in for the sums without a filter. */
-  public final boolean tallying;
+  public final Deferred deferred;
 
-  public Criteria(Program program, Gates gates, long[] secrets, boolean tallying) {
+  public Criteria(Program program, Gates gates, long[] secrets, Deferred deferred) {
     this.program = program;
     this.gates = gates;
     this.secrets = secrets;
-    this.tallying = tallying;
+    this.deferred = deferred;
   }
 
-  public Criteria with(Gates newGates, boolean nowTallying) {
-    return new Criteria(program, newGates, secrets, nowTallying);
+  public Criteria with(Gates newGates, Deferred nowDeferred) {
+    return new Criteria(program, newGates, secrets, nowDeferred);
   }
 
   /** Whether a selection by these is right under the later ones too. Lower gates only cost time. */
   @SuppressWarnings("ArrayEquals")
   public boolean holdUnder(Criteria later) {
-    return secrets == later.secrets && tallying == later.tallying;
+    return secrets == later.secrets && deferred == later.deferred;
   }
 }

@@ -10,8 +10,8 @@ import org.highwater.wire.codec.LogScale;
  * probability {@code w / g}, and then counts as {@code g}, which is unbiased. Immutable.
  */
 public final class Gates {
-  /** A gate that nothing reaches. */
-  static final long CLOSED = LogScale.value(LogScale.MAX_CODE);
+  /** A bar that nothing reaches. */
+  static final long CLOSED = bar(0x1p62);
 
   /** By unit: the slots without a filter, from the lowest gate up. */
   public final int[][] unfiltered = new int[2][];
@@ -19,8 +19,11 @@ public final class Gates {
   private final Program program;
   private final long[] gates;
 
-  /** The {@link LogScale} code of the least gate of each list in {@link Program#sumsOfClass}. */
-  private final byte[] leastCodes;
+  /** By slot: the gate's {@link #bar}. */
+  final long[] bars;
+
+  /** The {@link #step} of the least bar of each list in {@link Program#sumsOfClass}. */
+  final byte[] leastSteps;
 
   /** All open. */
   public Gates(Program program) {
@@ -30,15 +33,15 @@ public final class Gates {
   private Gates(Program program, long[] gates) {
     this.program = program;
     this.gates = gates;
-    int[] codes = new int[gates.length];
-    Arrays.setAll(codes, slot -> LogScale.floor(gates[slot]));
-    leastCodes = new byte[program.sumsOfClass.length];
-    for (int list = 0; list < leastCodes.length; list++) {
-      int least = LogScale.MAX_CODE;
+    bars = new long[gates.length];
+    Arrays.setAll(bars, slot -> bar((double) Math.max(1, gates[slot])));
+    leastSteps = new byte[program.sumsOfClass.length];
+    for (int list = 0; list < leastSteps.length; list++) {
+      long least = CLOSED;
       for (int slot : program.sumsOfClass[list]) {
-        least = Math.min(least, codes[slot]);
+        least = Math.min(least, bars[slot]);
       }
-      leastCodes[list] = (byte) least;
+      leastSteps[list] = (byte) step(least);
     }
     Arrays.setAll(unfiltered, unit -> byGate(program.sumsOfClass[listOfAll(unit)]));
   }
@@ -68,11 +71,22 @@ public final class Gates {
     return gates[slot];
   }
 
-  long leastOf(int list) {
-    return LogScale.value(leastCodes[list] & 0xff);
+  /** The lowest gate of the sums without a filter that count this unit. */
+  public long leastUnfiltered(int unit) {
+    return unfiltered[unit].length == 0 ? Long.MAX_VALUE : gates[unfiltered[unit][0]];
   }
 
-  int listOfAll(int unit) {
+  /** Bars are ordered as their values are, and cost no conversion. */
+  static long bar(double value) {
+    return Double.doubleToRawLongBits(value);
+  }
+
+  /** Four to an octave, from 0 for the value 1. */
+  static int step(long bar) {
+    return (int) (bar >>> 50) - 4 * Double.MAX_EXPONENT;
+  }
+
+  private int listOfAll(int unit) {
     return 2 * (program.classes - 1) + unit;
   }
 

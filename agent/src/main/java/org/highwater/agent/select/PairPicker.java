@@ -25,7 +25,9 @@ public final class PairPicker {
   /** Two words for the header and for each word of the addresses, and one to add to their sum. */
   private static final int SECRETS = 11;
 
-  /** Items are {@code slot << 8 | row}; a candidate's slot is still a place in the lists. */
+  /**
+   * Items are {@code slot << 8 | row}; a candidate's slot is still a class, or a place in its list.
+   */
   private final int[] candidates = new int[2 * ROWS + 1];
 
   private final int[] v4Items = new int[2 * ROWS + 1];
@@ -68,7 +70,10 @@ public final class PairPicker {
       int at = STRIDE * shapes[shape][0];
       hashAllAsV4(at, from, to);
       rehashV6(at, v6);
-      int count = listBelow(slots[at + CUT], shape, from, to);
+      if (shape < Long.BYTES) {
+        noteTops(shape, from, to);
+      }
+      int count = listBelow(slots[at + CUT], from, to);
       for (int slot : shapes[shape]) {
         count = narrow(slot, count);
       }
@@ -81,39 +86,40 @@ public final class PairPicker {
     }
   }
 
+  /** The common loops use only what the compiler has vector instructions for. */
   private void hashAllAsV4(int at, int from, int to) {
     long[] src = batch.srcLow;
     long[] dst = batch.dstLow;
-    long[] headers = batch.header;
+    long[] sums = shapeHashes;
     long mask = slots[at + V4];
-    long headerMask = slots[at + HEADER];
-    long high = secrets[2];
-    long low = secrets[3];
+    long first = secrets[2];
+    long second = secrets[3];
     long last = secrets[10];
-    if (headerMask == Header.V6) {
-      for (int row = from; row < to; row++) {
-        long addresses = (src[row] << 32 | dst[row]) & mask;
-        shapeHashes[row] = Hashing.scramble(Hashing.term(addresses, high, low) + last);
-      }
-      return;
-    }
-    long headerHigh = secrets[0];
-    long headerLow = secrets[1];
     for (int row = from; row < to; row++) {
-      long addresses = (src[row] << 32 | dst[row]) & mask;
-      long header = Hashing.term(headers[row] & headerMask, headerHigh, headerLow);
-      shapeHashes[row] = Hashing.scramble(header + Hashing.term(addresses, high, low) + last);
+      sums[row] = Hashing.permute((src[row] << 32 | dst[row]) & mask, first, second) + last;
+    }
+    long headerMask = slots[at + HEADER];
+    if (headerMask != Header.V6) {
+      for (int row = from; row < to; row++) {
+        sums[row] += term(batch.header[row] & headerMask, 0);
+      }
+    }
+    for (int row = from; row < to; row++) {
+      sums[row] = Hashing.scramble(sums[row]);
     }
   }
 
-  /** Lists the rows whose hash is below the cut, and notes every row's top. */
-  private int listBelow(long cut, int shape, int from, int to) {
+  private void noteTops(int shape, int from, int to) {
+    for (int row = from; row < to; row++) {
+      tops[row] |= PairShapes.top(shapeHashes[row], shape);
+    }
+  }
+
+  private int listBelow(long cut, int from, int to) {
     int count = 0;
     for (int row = from; row < to; row++) {
-      long hash = shapeHashes[row];
-      tops[row] |= PairShapes.top(hash, shape);
       v4Items[count] = row;
-      count += below(hash, cut);
+      count += below(shapeHashes[row], cut);
     }
     return count;
   }
@@ -141,13 +147,12 @@ public final class PairPicker {
     if (candidateCount + count >= candidates.length) {
       finish();
     }
-    int[] starts = program.pairLists.starts();
     PairShapes shapes = program.shapes;
     int end = candidateCount;
     for (int i = 0; i < count; i++) {
-      int row = hits[i] & 0xff;
-      candidates[end] = starts[hits[i] >>> 8] << 8 | row;
-      end += shapes.mayPick(hits[i] >>> 8, tops[row]);
+      int hit = hits[i];
+      candidates[end] = hit;
+      end += shapes.mayPick(hit >>> 8, tops[hit & 0xff]);
     }
     candidateCount = end;
   }
@@ -155,6 +160,9 @@ public final class PairPicker {
   /** Walks the candidates' lists, all in step. */
   void finish() {
     int[] entries = program.pairLists.entries();
+    for (int i = 0; i < candidateCount; i++) {
+      candidates[i] = program.pairLists.starts()[candidates[i] >>> 8] << 8 | candidates[i] & 0xff;
+    }
     while (candidateCount > 0) {
       int left = 0;
       int v4 = 0;
@@ -185,7 +193,10 @@ public final class PairPicker {
       int row = item & 0xff;
       int at = STRIDE * (item >>> 8);
       long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & slots[at + V4];
-      long hash = hash(batch.header[row] & slots[at + HEADER], term(addresses, 1));
+      long hash =
+          hash(
+              batch.header[row] & slots[at + HEADER],
+              Hashing.permute(addresses, secrets[2], secrets[3]));
       selection.pairs[end] = item;
       selection.hashes[end] = hash;
       end += below(hash, slots[at + CUT]);

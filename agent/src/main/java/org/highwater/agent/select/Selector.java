@@ -11,6 +11,7 @@ import org.highwater.core.flow.RecordBatch;
 public final class Selector {
   private final Classifier.Scratch scratch = new Classifier.Scratch();
   private final Classifier.Sink matches = this::matched;
+  private final Classifier.Sink releasedMatches;
   private final SumPicker sums;
   private final PairPicker pairs = new PairPicker();
   private Selection selection;
@@ -20,6 +21,7 @@ public final class Selector {
    */
   public Selector(SplittableRandom random) {
     sums = new SumPicker(random);
+    releasedMatches = sums::offer;
   }
 
   /**
@@ -31,8 +33,10 @@ public final class Selector {
     if (criteria == null) {
       return;
     }
-    sums.begin(batch, from, to, into);
-    if (!criteria.tallying) {
+    if (criteria.deferred != Deferred.ALL) {
+      sums.begin(batch, from, to, into);
+    }
+    if (criteria.deferred == Deferred.NONE) {
       sums.offerAll(from, to);
     }
     pairs.begin(batch, from, to, into);
@@ -41,16 +45,22 @@ public final class Selector {
     pairs.finish();
   }
 
-  /** Only for the sums without a filter. */
+  /** Only for the sums that the criteria defer. */
   public void selectReleased(RecordBatch flows, Criteria criteria, Selection into) {
     into.clear(criteria);
     sums.begin(flows, 0, flows.size, into);
     sums.offerAll(0, flows.size);
+    if (criteria.deferred == Deferred.ALL) {
+      criteria.program.classifier.classify(flows, 0, flows.size, scratch, releasedMatches);
+      sums.finish();
+    }
   }
 
   private void matched(int[] hits, int count) {
     selection.addHits(hits, count);
-    sums.offer(hits, count);
+    if (selection.criteria.deferred != Deferred.ALL) {
+      sums.offer(hits, count);
+    }
     pairs.offer(hits, count);
   }
 }

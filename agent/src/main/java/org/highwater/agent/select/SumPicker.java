@@ -19,10 +19,10 @@ final class SumPicker {
 
   private final SplittableRandom random;
 
-  /** By {@code row << 1 | unit}: the highest gate that the record passes. */
+  /** By {@code row << 1 | unit}: the highest {@link Gates#bar} that the record passes. */
   private final long[] reach = new long[2 * ROWS];
 
-  /** Items whose slot is still a place in the program's lists. */
+  /** Items whose slot is still one of the program's lists, and then a place in it. */
   private final int[] candidates = new int[4 * ROWS];
 
   private int candidateCount;
@@ -41,8 +41,8 @@ final class SumPicker {
     lists = into.criteria.program.sumLists;
     for (int row = from; row < to; row++) {
       double stretch = 0x1p53 / ((random.nextLong() >>> 11) + 1);
-      reach[2 * row] = Math.min((long) (batch.bytes[row] * stretch), Gates.CLOSED / 2);
-      reach[2 * row + 1] = Math.min((long) (batch.packets[row] * stretch), Gates.CLOSED / 2);
+      reach[2 * row] = Math.min(Gates.bar(batch.bytes[row] * stretch), Gates.CLOSED - 1);
+      reach[2 * row + 1] = Math.min(Gates.bar(batch.packets[row] * stretch), Gates.CLOSED - 1);
     }
   }
 
@@ -50,7 +50,7 @@ final class SumPicker {
   void offerAll(int from, int to) {
     for (int unit = 0; unit < 2; unit++) {
       int[] slots = gates.unfiltered[unit];
-      int count = slots.length == 0 ? 0 : listPassing(gates.of(slots[0]), unit, from, to);
+      int count = slots.length == 0 ? 0 : listPassing(gates.bars[slots[0]], unit, from, to);
       for (int i = 0; i < slots.length && count > 0; i++) {
         count = narrow(slots[i], count);
       }
@@ -69,7 +69,7 @@ final class SumPicker {
   private int narrow(int slot, int count) {
     int[] passed = selection.sumsWithRoom(count);
     int start = selection.sumCount;
-    long gate = gates.of(slot);
+    long gate = gates.bars[slot];
     int left = 0;
     for (int i = 0; i < count; i++) {
       int at = candidates[i];
@@ -86,21 +86,26 @@ final class SumPicker {
     if (candidateCount + 2 * count >= candidates.length) {
       finish();
     }
-    int[] starts = lists.starts();
+    byte[] least = gates.leastSteps;
     int end = candidateCount;
     for (int i = 0; i < count; i++) {
       int list = 2 * (hits[i] >>> 8);
       int at = 2 * (hits[i] & 0xff);
-      candidates[end] = starts[list] << SLOT_SHIFT | at;
-      end += passes(gates.leastOf(list), reach[at]);
-      candidates[end] = starts[list + 1] << SLOT_SHIFT | at + 1;
-      end += passes(gates.leastOf(list + 1), reach[at + 1]);
+      int item = list << SLOT_SHIFT | at;
+      candidates[end] = item;
+      end += (least[list] & 0xff) - Gates.step(reach[at]) - 1 >>> 31;
+      candidates[end] = item + (1 << SLOT_SHIFT | 1);
+      end += (least[list + 1] & 0xff) - Gates.step(reach[at + 1]) - 1 >>> 31;
     }
     candidateCount = end;
   }
 
   /** Walks the candidates' lists, all in step. */
   void finish() {
+    for (int i = 0; i < candidateCount; i++) {
+      int start = lists.starts()[candidates[i] >>> SLOT_SHIFT];
+      candidates[i] = start << SLOT_SHIFT | candidates[i] & WEIGHT_BITS;
+    }
     while (candidateCount > 0) {
       candidateCount = step(candidateCount);
     }
@@ -108,6 +113,7 @@ final class SumPicker {
 
   private int step(int count) {
     int[] entries = lists.entries();
+    long[] bars = gates.bars;
     int[] passed = selection.sumsWithRoom(count);
     int end = selection.sumCount;
     int left = 0;
@@ -116,7 +122,7 @@ final class SumPicker {
       int entry = entries[candidate >>> SLOT_SHIFT];
       int at = candidate & WEIGHT_BITS;
       passed[end] = entry >>> 1 << SLOT_SHIFT | at;
-      end += passes(gates.of(entry >>> 1), reach[at]);
+      end += passes(bars[entry >>> 1], reach[at]);
       candidates[left] = candidate + (1 << SLOT_SHIFT);
       left += entry & 1;
     }

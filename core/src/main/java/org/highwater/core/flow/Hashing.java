@@ -21,6 +21,15 @@ public final class Hashing {
     return word * secretHigh + Math.multiplyHigh(word, secretLow);
   }
 
+  /**
+   * Stands in for {@link #term} where one word is all that differs: as a keyed bijection it has no
+   * collisions, and it needs no wide product. A word of 0 gives 0.
+   */
+  public static long permute(long word, long secretA, long secretB) {
+    long product = word * (secretA | 1);
+    return (product ^ product >>> 32) * (secretB | 1);
+  }
+
   /** A bijection (Stafford's Mix13), which hides that a sum of terms is linear in its input. */
   public static long scramble(long sum) {
     long hash = (sum ^ sum >>> 30) * 0xbf58476d1ce4e5b9L;

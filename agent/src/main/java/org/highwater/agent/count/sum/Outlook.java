@@ -148,10 +148,10 @@ public final class Outlook {
     VolumeList list = new VolumeList();
     for (int slot = 0; slot < told.length; slot++) {
       SumSlot sum = program.sums[slot];
-      long matched = own.matched(sum);
+      long matched = sum.followsMatched() ? own.matched(sum) : 0;
       long news = matched - told[slot];
       long negligible = Math.max(matched / 8, value(atLeastCodes[slot]) / (8L * switches + 8));
-      if (sum.followsMatched() && news > negligible) {
+      if (news > negligible) {
         int code = LogScale.floor(news);
         told[slot] += LogScale.value(code);
         list.add(sum.id(), code, Math.min(LogScale.MAX_CODE, LogScale.floor(told[slot]) + 1));

@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
+import org.highwater.agent.select.Deferred;
 import org.highwater.core.bound.SumAllowance;
 
 /**
@@ -37,6 +38,7 @@ final class Sifter implements SumTable.Door {
 
   private SumSlot[] slots;
   private int unfiltered;
+  private boolean allDeferred;
   private double releasedPart;
 
   /** Null for a slot that has none. */
@@ -56,7 +58,8 @@ final class Sifter implements SumTable.Door {
     this.random = random;
   }
 
-  void open(Program program) {
+  void open(Program program, Deferred deferred) {
+    allDeferred = deferred == Deferred.ALL;
     slots = program.sums;
     unfiltered = program.unfiltered;
     releasedPart = 1;
@@ -65,7 +68,7 @@ final class Sifter implements SumTable.Door {
     lightUpTo = new long[slots.length];
   }
 
-  /** Tells how much of the {@link FlowTally} the sums without a filter have been given. */
+  /** Tells how much of the {@link FlowTally} its sums have been given. */
   void noteReleased(double part) {
     releasedPart = part;
   }
@@ -139,7 +142,7 @@ final class Sifter implements SumTable.Door {
       return allowed;
     }
     // Cells that fill while the sieve is small stay full when it grows, so depth waits for traffic.
-    double counted = slots[slot].filter() == unfiltered ? releasedPart : 1;
+    double counted = allDeferred || slots[slot].filter() == unfiltered ? releasedPart : 1;
     return Math.max(
         depth, (long) (counted * Math.min(allowed, credit.matched(slot) / LEAST_DEPTHS)));
   }

@@ -10,6 +10,7 @@ import org.highwater.agent.count.account.Reporter;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
+import org.highwater.agent.select.Deferred;
 import org.highwater.agent.select.Gates;
 import org.highwater.agent.select.Selection;
 import org.highwater.core.flow.Header;
@@ -46,6 +47,13 @@ public final class SumCounter {
 
   /** But a sweep is not worth its time for fewer new entries than this part of the table. */
   private static final double LEAST_GROWTH = 0.06;
+
+  /**
+   * Entries are sifted at this part of what the tally leaves them, and it stays if they fit that.
+   */
+  private static final double CROWDED_BY_TALLY = 0.75;
+
+  private static final double SIFTED_FOR_TALLY = 0.6;
 
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int SPILL_PRIOR = 200;
@@ -91,7 +99,7 @@ public final class SumCounter {
     reports = new SumReports(v4, v6, credit, totals, reporter, random);
   }
 
-  public void open(Program next, int[] previousSlot) {
+  public void open(Program next, int[] previousSlot, Deferred deferred) {
     counters.open(previousSlot, this::isCoarsened, budget.pool() / 2);
 
     slots = next.sums;
@@ -100,7 +108,7 @@ public final class SumCounter {
     reports.open(slots);
     held = new int[slots.length];
     removed = new int[slots.length];
-    sifter.open(next);
+    sifter.open(next, deferred);
 
     v4.clear();
     v6.clear();
@@ -112,9 +120,9 @@ public final class SumCounter {
     sweeps = 0;
   }
 
-  /** The gates, as high as what is known of this epoch allows. */
+  /** As high as what is known of the epoch's traffic allows. The proof needs them free of coins. */
   public Gates raise(Gates gates) {
-    return gates.raised(credit::gate);
+    return gates.raised(outlook::gate);
   }
 
   public void count(RecordBatch batch, Selection selection) {
@@ -170,6 +178,18 @@ public final class SumCounter {
   private static long weightOf(RecordBatch batch, int item) {
     long bytes = batch.bytes[item >>> 1 & 0xff];
     return bytes ^ (bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L);
+  }
+
+  /** Whether the {@link FlowTally} can have so many counters, for which it may sift. */
+  public boolean canLend(int wanted) {
+    int left = limit + lent - wanted;
+    if (sifter.counters() <= CROWDED_BY_TALLY * left) {
+      return true;
+    }
+    budget.holdEntries(sifter.counters());
+    sweeps++;
+    sifter.sift(held, true);
+    return sifter.counters() <= SIFTED_FOR_TALLY * left;
   }
 
   /** Leaves so many counters to the {@link FlowTally}, which has seen that there is room. */

@@ -58,11 +58,6 @@ final class SumCredit {
     return coarsened[slot] > 0;
   }
 
-  /** The highest gate that the slot can afford. */
-  double gate(int slot) {
-    return Math.scalb(outlook.gate(slot), coarsened[slot]);
-  }
-
   /** The local threshold that this part of the credit buys. */
   long threshold(int slot, double part) {
     return (long) SumAllowance.slackFor(unspent(slot, part));

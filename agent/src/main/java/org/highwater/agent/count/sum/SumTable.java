@@ -100,6 +100,7 @@ final class SumTable {
   /**
    * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
    *
+   * @param held null for a table without slots
    * @param door null to let every new key in
    */
   void apply(int count, int[] held, Door door) {
@@ -221,7 +222,9 @@ final class SumTable {
     }
     copy(staged, from, size * stride);
     cells[cell] = (char) ++size;
-    held[slot]++;
+    if (held != null) {
+      held[slot]++;
+    }
   }
 
   private void copy(long[] words, int from, int to) {
@@ -295,13 +298,13 @@ final class SumTable {
     sink.varint(count(entry));
   }
 
-  /** Forgets the other entries, and takes them off {@code held}. */
+  /** Forgets the other entries, and takes them off {@code held}, if there is one. */
   void keep(IntPredicate wanted, int[] held) {
     int kept = 0;
     for (int entry = 0; entry < size; entry++) {
       if (wanted.test(entry)) {
         copy(entries, entry * stride, kept++ * stride);
-      } else {
+      } else if (held != null) {
         held[slot(entry)]--;
       }
     }

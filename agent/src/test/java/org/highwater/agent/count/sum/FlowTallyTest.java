@@ -2,11 +2,13 @@ package org.highwater.agent.count.sum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.select.Deferred;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.junit.jupiter.api.Test;
@@ -18,9 +20,9 @@ class FlowTallyTest {
   private final FlowTally tally = new FlowTally(random);
   private final Totals totals = new Totals();
 
-  private static void addUp(RecordBatch batch, Map<List<Long>, List<Long>> flows) {
+  private static void addUp(RecordBatch batch, long ignored, Map<List<Long>, List<Long>> flows) {
     for (int row = 0; row < batch.size; row++) {
-      long header = batch.header[row] & ~(0xffffL << Header.FLAGS_SHIFT);
+      long header = batch.header[row] & ~ignored;
       flows.merge(
           List.of(
               batch.srcHigh[row], batch.srcLow[row], batch.dstHigh[row], batch.dstLow[row], header),
@@ -51,32 +53,83 @@ class FlowTallyTest {
 
   @Test
   void releasesEachFlowOnceWithAllOfItsTraffic() {
-    for (int epoch = 0; epoch < 2; epoch++) {
-      tally.open(30);
+    for (long recordsBefore : new long[] {0, 10_000, 1_000_000, 10_000}) {
+      boolean forAll = tally.open(30, recordsBefore) == Deferred.ALL;
+      assertThat(forAll).isEqualTo(recordsBefore == 10_000);
+      // Filters see the flags, and nothing is thinned for them.
+      tally.follow(forAll ? 1 << 20 : 0, forAll ? 1 << 10 : 0);
       Map<List<Long>, List<Long>> given = new HashMap<>();
       for (int i = 0; i < 40; i++) {
         RecordBatch batch = someRecords();
         tally.add(batch, 0, batch.size);
-        addUp(batch, given);
+        addUp(batch, forAll ? 0 : 0xffffL << Header.FLAGS_SHIFT, given);
       }
       assertThat(tally.counters()).isEqualTo(given.size());
 
       Map<List<Long>, List<Long>> released = new HashMap<>();
       while (tally.counters() > 0) {
-        addUp(tally.release(), released);
+        addUp(tally.release(), 0, released);
       }
       assertThat(released).isEqualTo(given);
     }
   }
 
+  /** Each kind of record has a port of its own. */
+  @Test
+  void thinningHasNoBiasAndErrsNoMoreThanTheLastGate() {
+    long[][] kinds = {{1, 40}, {1, 1_500}, {2, 0}, {0, 64}, {6, 2_000}, {40, 60_000}};
+    int batches = 60;
+    int runs = 600;
+    long[] lastGates = {0, 0};
+    double[] errors = new double[2 * kinds.length];
+    double[] squares = new double[errors.length];
+    double[] truth = new double[errors.length];
+    for (int run = 0; run < runs; run++) {
+      tally.open(30, 0);
+      Arrays.fill(truth, 0);
+      for (int step = 0; step < batches; step++) {
+        lastGates = new long[] {step, 900L * step};
+        tally.follow(lastGates[1], lastGates[0]);
+        // Too few counters for all flows, so those that wait are thinned again and again.
+        assertThat(tally.accepts(totals, 0, 5_000)).isTrue();
+        RecordBatch batch = new RecordBatch();
+        for (int kind = 0; !batch.isFull(); kind = (kind + 1) % kinds.length) {
+          long flow = random.nextInt(kind == kinds.length - 1 ? 10 : 1_500);
+          batch.add(0, 0, flow, 0, 0, kind, kinds[kind][0], kinds[kind][1]);
+          truth[2 * kind] += kinds[kind][0];
+          truth[2 * kind + 1] += kinds[kind][1];
+        }
+        tally.add(batch, 0, batch.size);
+      }
+      double[] error = Arrays.stream(truth).map(value -> -value).toArray();
+      while (tally.counters() > 0) {
+        RecordBatch flows = tally.release();
+        for (int row = 0; row < flows.size; row++) {
+          error[2 * (int) flows.header[row]] += flows.packets[row];
+          error[2 * (int) flows.header[row] + 1] += flows.bytes[row];
+        }
+      }
+      for (int i = 0; i < error.length; i++) {
+        errors[i] += error[i];
+        squares[i] += error[i] * error[i];
+      }
+    }
+    assertThat(squares[0]).isPositive();
+    for (int i = 0; i < errors.length; i++) {
+      double variance = squares[i] / runs;
+      assertThat(variance).isLessThanOrEqualTo(truth[i] * lastGates[i % 2]);
+      assertThat(Math.abs(errors[i] / runs)).isLessThanOrEqualTo(4 * Math.sqrt(variance / runs));
+    }
+  }
+
   @Test
   void declinesTrafficThatOneWordCouldNotHold() {
-    tally.open(30);
+    tally.open(30, 0);
     assertThat(tally.accepts(totals, 0, ROOM)).isTrue();
     totals.bytes = 1L << 38;
     assertThat(tally.accepts(totals, 0, ROOM)).isFalse();
 
-    tally.open(30);
+    tally.open(30, 0);
     totals.bytes = 0;
     totals.packets = 1L << 25;
     assertThat(tally.accepts(totals, 0, ROOM)).isFalse();
@@ -84,7 +137,7 @@ class FlowTallyTest {
 
   @Test
   void endsWellBeforeTheCloseAndStaysEnded() {
-    tally.open(30);
+    tally.open(30, 0);
     assertThat(tally.accepts(totals, 4_400, ROOM)).isFalse();
     assertThat(tally.accepts(totals, 0, ROOM)).isFalse();
   }
