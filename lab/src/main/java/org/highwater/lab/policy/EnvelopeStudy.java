@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import org.highwater.core.answer.Answer;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +21,15 @@ import org.highwater.lab.traffic.Workload;
 
 /**
  * Holds admission to its envelopes: submits the mix, and then really runs it at the traffic that
- * the headroom promised, through a storm beyond that, and through a collapse.
+ * the headroom promised, through storms beyond that, with an outage's backlog, and through a
+ * collapse. Each epoch is also merged without a third of the switches.
  */
 public final class EnvelopeStudy {
+  private static final int OUTAGE_EPOCHS = 12;
+
+  /** After the first storm only the first part of the mix is kept. */
+  private static final int KEPT_ONE_IN = 10;
+
   private final Study study;
   private final PolicyRun simulation;
   private final Map<Query, Envelope> envelopes = new HashMap<>();
@@ -40,21 +48,19 @@ public final class EnvelopeStudy {
             "ok",
             "sums not ok",
             "not ok inside their envelope",
+            "the same, without a third",
+            "worst epsilon, times that asked",
             "counters needed",
             "uplink kB",
+            "ms to drain",
             "million reports");
   }
 
   /** Returns how many answers were not ok although their traffic was inside their envelope. */
   public int run() {
     Workload usual = study.workload();
-    for (Query query : StandardMix.queries(usual, study.queries())) {
-      Verdict verdict = simulation.submit(query);
-      envelopes.put(query, verdict.envelope());
-      if (verdict instanceof Verdict.Refused refusal) {
-        notes.add(query.name() + " was refused for " + refusal.budget().label());
-      }
-    }
+    List<Query> mix = StandardMix.queries(usual, study.queries());
+    mix.forEach(this::submit);
     for (Budget budget : List.of(Budget.COUNTERS, Budget.UPLINK, Budget.MERGE)) {
       long reserved = simulation.capacity().budgets().get(budget.ordinal()).reserved();
       notes.add("reserved of %s: %,d".formatted(budget.label(), reserved));
@@ -63,11 +69,30 @@ public final class EnvelopeStudy {
     runEpochs("times the headroom", usual.withLoad(usual.load() * study.headroom()));
     runEpochs("as admitted", usual);
     runEpochs("storm, tripled", usual.with(stormNow(Event.Kind.STORM_UP)));
+    // What is admitted in a storm is inside its envelope in the next, beside others that are not.
+    List<Query> renewed = mix.subList(mix.size() / KEPT_ONE_IN, mix.size());
+    renewed.forEach(simulation::cancel);
+    renewed.forEach(envelopes::remove);
+    renewed.stream().filter(query -> query.name().hashCode() % 3 == 0).forEach(this::submit);
+    runEpochs("as admitted", usual);
+    renewed.stream().filter(query -> !envelopes.containsKey(query)).forEach(this::submit);
+    runEpochs("refilled", usual);
+    simulation.holdUp(OUTAGE_EPOCHS);
+    runEpochs("storm after an outage", usual.with(stormNow(Event.Kind.STORM_UP)));
     runEpochs("as admitted", usual);
     runEpochs("storm, a fifth", usual.with(stormNow(Event.Kind.STORM_DOWN)));
     study.out().println();
     notes.forEach(study.out()::println);
     return broken;
+  }
+
+  private void submit(Query query) {
+    Verdict verdict = simulation.submit(query);
+    if (verdict instanceof Verdict.Refused refusal) {
+      notes.add(query.name() + " was refused for " + refusal.budget().label());
+    } else {
+      envelopes.put(query, verdict.envelope());
+    }
   }
 
   private Event stormNow(Event.Kind kind) {
@@ -79,36 +104,47 @@ public final class EnvelopeStudy {
       long epoch = simulation.epoch();
       EpochResult outcome = study.check(traffic, simulation.run(traffic));
       int inside = countInside(outcome.notOk(), traffic, epoch);
-      broken += inside;
+      int insideWithout = countInside(degradedWithoutAThird(epoch), traffic, epoch);
+      broken += inside + insideWithout;
       table.row(
           phase,
           outcome.claims().size(),
           outcome.ok(),
           outcome.notOk().stream().filter(claim -> !claim.query().measure().isDistinct()).count(),
           inside,
+          insideWithout,
+          outcome.claims().stream()
+              .mapToDouble(claim -> claim.answer().epsilon() / claim.query().epsilon())
+              .max()
+              .orElse(0),
           outcome.highest(SwitchCensus::countersNeeded),
           outcome.highest(SwitchCensus::reportBytes) / 1000,
+          outcome.drainMs(),
           outcome.reports() / 1e6);
     }
   }
 
+  private List<Claim> degradedWithoutAThird(long epoch) {
+    int third = study.workload().switches() / 3;
+    long first = epoch % 3 * third;
+    return simulation.without(DeviceSet.parse(first + "-" + (first + third))).stream()
+        .filter(claim -> claim.answer().status() == Answer.Status.DEGRADED)
+        .toList();
+  }
+
   private int countInside(List<Claim> claims, Workload traffic, long epoch) {
-    if (claims.isEmpty()) {
-      return 0;
-    }
     DeviceSet all = DeviceSet.parse("0-" + (traffic.switches() - 1));
     List<Demand> demands =
         Demand.of(Replay.of(traffic), epoch, all, claims.stream().map(Claim::query).toList());
     int inside = 0;
     for (int i = 0; i < claims.size(); i++) {
       Query query = claims.get(i).query();
-      Envelope envelope = envelopes.get(query);
-      if (demands.get(i).total() <= envelope.total()
-          && demands.get(i).busiestSwitch() <= envelope.busiestSwitch()) {
+      Answer answer = claims.get(i).answer();
+      if (demands.get(i).isInside(envelopes.get(query))) {
         inside++;
         notes.add(
-            "epoch %d, %s, inside its envelope: epsilon %.3f for %s"
-                .formatted(epoch, query.name(), claims.get(i).answer().epsilon(), query.epsilon()));
+            "epoch %d, %s, inside its envelope, from switches %s: epsilon %.3f for %s; %s"
+                .formatted(epoch, query.name(), answer.contributors(), answer.epsilon(), query.epsilon(), answer.reason()));
       }
     }
     return inside;

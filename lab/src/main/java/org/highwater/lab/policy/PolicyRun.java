@@ -133,6 +133,16 @@ public final class PolicyRun {
     localPart = part;
   }
 
+  /** Leaves every switch with the backlog of an outage of so many epochs. */
+  void holdUp(int epochs) {
+    switches.forEach(each -> each.holdUp(epochs));
+  }
+
+  /** The last epoch's answers, had these switches failed at its close. */
+  List<Claim> without(DeviceSet failed) {
+    return merge(catalog().plan(), epoch - 1, enrolled.minus(failed)).claims();
+  }
+
   public Capacity capacity() {
     return studied().capacity(catalog());
   }
@@ -144,8 +154,7 @@ public final class PolicyRun {
   /** One epoch of other traffic through the same switches. */
   public EpochResult run(Workload traffic) {
     Plan plan = catalog().plan();
-    List<PlannedQuery> active = plan.activeIn(epoch);
-    Program program = compile(active);
+    Program program = compile(plan.activeIn(epoch));
     atEverySwitch(each -> each.open(traffic, epoch, plan, program));
     tuner.setPlan(plan);
     Tuning heard = null;
@@ -161,7 +170,7 @@ public final class PolicyRun {
       heard = sent;
       sent = tuner.tuning(Epochs.startMs(epoch) + Math.min(ms, Epochs.LENGTH_MS - 1));
     }
-    EpochResult outcome = merge(active);
+    EpochResult outcome = merge(plan, epoch, enrolled);
     outcome
         .claims()
         .forEach(claim -> lastThresholds.put(claim.answer().query(), claim.answer().threshold()));
@@ -220,10 +229,11 @@ public final class PolicyRun {
             });
   }
 
-  private EpochResult merge(List<PlannedQuery> active) {
+  private EpochResult merge(Plan plan, long ofEpoch, DeviceSet contributors) {
+    List<PlannedQuery> active = plan.activeIn(ofEpoch);
     EpochReports reports = new EpochReports();
-    switches.forEach(each -> each.frames.forEach(frame -> reports.add(frame, true)));
-    Answers answers = new Answers(epoch, catalog(), () -> 0);
+    contributors.stream().forEach(id -> switches.get(id).frames.forEach(frame -> reports.add(frame, true)));
+    Answers answers = new Answers(ofEpoch, catalog(), () -> 0);
     LongAdder read = new LongAdder();
     List<Claim> claims =
         IntStream.range(0, Measurement.SHARDS)

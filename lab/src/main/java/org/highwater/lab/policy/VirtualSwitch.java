@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import org.highwater.agent.report.Backlog;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -43,12 +45,18 @@ final class VirtualSwitch {
   /** Bytes that have yet to leave. */
   long backlog;
 
+  /** Those of epochs that are past their deadline, which get what the others leave. */
+  private long lateBytes;
+
+  private final Backlog pressure = new Backlog();
   private final int id;
   private final Counting counting;
   private final RecordBatch batch = new RecordBatch();
   private RecordSource source;
   private long epoch;
   private long records;
+  private long trafficBytes;
+  private long measuredUntilMs;
   private int row;
 
   VirtualSwitch(int id, Policy policy, SplittableRandom random) {
@@ -62,6 +70,12 @@ final class VirtualSwitch {
   private void send(long unusedEpoch, byte[] message, boolean unusedSealed) {
     frames.add(Frame.fromSwitch(message, id, 1));
     backlog += message.length;
+    pressure.add(message.length, measuredUntilMs);
+  }
+
+  /** As if nobody had taken its reports for so many epochs like the last. */
+  void holdUp(int epochs) {
+    lateBytes = Math.min(Budgets.SEND_BUFFER_BYTES, lateBytes + (long) epochs * census.reportBytes());
   }
 
   void open(Workload workload, long newEpoch, Plan plan, Program program) {
@@ -71,6 +85,8 @@ final class VirtualSwitch {
     batch.size = 0;
     row = 0;
     records = 0;
+    trafficBytes = 0;
+    pressure.open(plan);
     counting.open(epoch, plan, program);
   }
 
@@ -84,19 +100,27 @@ final class VirtualSwitch {
     boolean closing = elapsedMs == Epochs.LENGTH_MS;
     if (tuning != null && (closing || startMs % (isBusy() ? TUNING_MS : QUIET_TUNING_MS) == 0)) {
       counting.tune(tuning);
+      pressure.hearNetwork(tuning.getBytesAtLeast(), startMs);
     }
-    counting.observe(startMs, backlog);
+    observe(startMs);
     measureUntil(Epochs.startMs(epoch) + elapsedMs);
     boolean tells = Arrays.binarySearch(isBusy() ? BUSY_PROGRESS_MS : PROGRESS_MS, elapsedMs) >= 0;
     progress = tells ? counting.progress(elapsedMs) : null;
     if (Arrays.binarySearch(FLUSH_MS, elapsedMs) >= 0) {
       counting.flush();
     }
+    lateBytes = Math.max(0, lateBytes - Math.max(0, DRAIN_BYTES_PER_MS * STEP_MS - backlog));
     backlog = Math.max(0, backlog - DRAIN_BYTES_PER_MS * STEP_MS);
     if (closing) {
-      counting.observe(elapsedMs, backlog);
+      observe(elapsedMs);
       census = CensusCodec.decode(counting.seal().setDevice(id).setSamplingRate(1).build());
     }
+  }
+
+  private void observe(int elapsedMs) {
+    measuredUntilMs = Epochs.startMs(epoch) + elapsedMs;
+    counting.observe(
+        elapsedMs, pressure.bytes(backlog, lateBytes, trafficBytes, measuredUntilMs, elapsedMs));
   }
 
   private boolean isBusy() {
@@ -118,6 +142,7 @@ final class VirtualSwitch {
       }
       counting.measure(batch, from, row);
       records += row - from;
+      trafficBytes += Arrays.stream(batch.bytes, from, row).sum();
     }
   }
 }
