@@ -144,3 +144,13 @@ These have not had their second reading.
 | `Bench.drive`, `ScriptedSource` | For that: the workload can be named after the admissions, and an idle script is read no further than the next epoch |
 | The simulation's `Operator` | Stricter: one more query or cancel close to each fault's start and end. So every seed is a different run than before |
 | `PlanArrives` | New. It checks much of what `LateNotLost` excuses |
+
+## With the rule that nothing inside its envelope is coarsened
+
+These await their second reader.
+
+| change | why |
+| --- | --- |
+| `PairThrottleTest`: `anOverloadLeavesLittleAtTheClose` and `soDoesOneThatBeginsInMidEpoch` keep their loads and limits, but their counts are now beyond their envelopes from the start | Six cases failed, with 129 to 331 kB waiting for limits of 100 and 150. Their envelopes filled the uplink, and the old throttle met the limits by thinning counts that were still inside. The old cases with the old envelopes are now `aStormsFirstEpochStillMakesTheFirstAnswer`, with a **looser** limit of 350 kB |
+| `BacklogTest` | A new signature; it had not failed |
+| `StudiesTest`, through `EnvelopeStudy`; `CheckerTest` | Stricter: an outage, and a third of the switches failing; the new check `ENVELOPE` |

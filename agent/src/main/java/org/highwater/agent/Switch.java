@@ -94,7 +94,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     incarnation = random.nextLong();
     cadence = new Cadence(random.nextInt(200));
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, events);
-    meter = new Meter(this::enqueue, random.split(), source.maySample());
+    meter = new Meter(uplink::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
     census = new CensusTaker(source, uplink, random.split(), startedMs, 700 + 3 * cadence.jitterMs);
     feed = new Feed(this.source, this::measure, this::drop);
@@ -168,11 +168,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         census.hasSealedAny() ? "records_out_of_order" : "records_before_start", to - from);
   }
 
-  private void enqueue(long ofEpoch, byte[] frame, boolean sealed) {
-    backlog.add(frame.length, feed.readUntilMs());
-    uplink.enqueue(ofEpoch, frame, sealed);
-  }
-
   private void observe() {
     observedMs = feed.readUntilMs();
     if (helpers > 0
@@ -183,7 +178,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter.observe(
         elapsedMs(),
         backlog.bytes(
-            uplink.timelyBytes(), uplink.lateBytes(), meter.bytes(), observedMs, elapsedMs()));
+            uplink.timelyBytes(),
+            uplink.lateBytes(),
+            meter.ownBacklog(),
+            meter.bytes(),
+            elapsedMs()));
   }
 
   private long opensAtMs() {

@@ -99,10 +99,9 @@ public final class Meter {
       previous[next.sums.length + slot] =
           previousPairs[slot] < 0 ? -1 : lastSums + previousPairs[slot];
     }
-    int[] handicaps = pairs.handicaps();
     pairs.filters.expect(totals.records, flows.pairs());
     reporter.uplink.open(previous, this::isCoarsened, Budgets.REPORT_BYTES_PER_EPOCH);
-    reporter.observe(0, 0);
+    reporter.open();
 
     epoch = newEpoch;
     plan = newPlan;
@@ -122,7 +121,7 @@ public final class Meter {
     Deferred deferred =
         tally.open(gates.unfiltered[0].length + gates.unfiltered[1].length, totals.records);
     totals.open(next);
-    pairs.open(next, previousPairs, handicaps, sums.sweeps() > 0 ? sums.needed() : 0);
+    pairs.open(next, previousPairs, sums.sweeps() > 0 ? sums.needed() : 0);
     sums.open(next, previousSums, deferred);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
     criteria = new Criteria(next, gates, PairPicker.secretsOf(epochSecret), deferred);
@@ -220,7 +219,11 @@ public final class Meter {
     this.elapsedMs = elapsedMs;
     reporter.observe(elapsedMs, backlogBytes);
     outlook.observe(elapsedMs);
-    pairs.observe(elapsedMs);
+  }
+
+  /** The bytes that would be waiting on a link that never failed. */
+  public long ownBacklog() {
+    return reporter.ownBacklog();
   }
 
   /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */

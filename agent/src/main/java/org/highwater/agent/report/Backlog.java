@@ -24,8 +24,6 @@ public final class Backlog {
   /** An epoch's pace is not judged by less of it. */
   private static final int LEAST_ELAPSED_MS = 500;
 
-  private long idealBytes;
-  private long drainedUntilMs;
   private Plan plan = Plan.NONE;
 
   /** Of all bytes; null until it is needed, which is seldom. */
@@ -39,32 +37,21 @@ public final class Backlog {
     othersPace = 0;
   }
 
-  /** Times are those of the records, not of the clock. */
-  public void add(int bytes, long measuredUntilMs) {
-    drain(measuredUntilMs);
-    idealBytes += bytes;
-  }
-
   /** The network's bytes so far in this epoch, without its largest switch. */
   public void hearNetwork(long bytes, int elapsedMs) {
     othersPace = Math.max(othersPace, pace(bytes, elapsedMs));
   }
 
   /**
+   * @param idealBytes what would be waiting on a link that never failed
    * @param trafficBytes this switch's, so far in the epoch
    */
   public long bytes(
-      long timelyBytes, long lateBytes, long trafficBytes, long measuredUntilMs, int elapsedMs) {
-    drain(measuredUntilMs);
+      long timelyBytes, long lateBytes, long idealBytes, long trafficBytes, int elapsedMs) {
     long own = Math.min(timelyBytes + lateBytes, idealBytes);
     long lateShare = (long) (LATE_PART * BYTES_PER_MS * (Epochs.LENGTH_MS - elapsedMs));
     long real = timelyBytes + Math.min(lateBytes, lateShare);
     return real > own && isBeyondEnvelope(pace(trafficBytes, elapsedMs)) ? real : own;
-  }
-
-  private void drain(long untilMs) {
-    idealBytes = Math.max(0, idealBytes - BYTES_PER_MS * (untilMs - drainedUntilMs));
-    drainedUntilMs = untilMs;
   }
 
   private static double pace(long bytes, int elapsedMs) {

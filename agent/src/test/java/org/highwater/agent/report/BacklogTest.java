@@ -31,25 +31,23 @@ class BacklogTest {
   void insideTheEnvelopeAFailureCountsForNothing() {
     backlog.hearNetwork(400, 2_500);
 
-    assertThat(backlog.bytes(300_000, 1_000_000, 49, 2_500, 2_500)).isZero();
+    assertThat(backlog.bytes(300_000, 1_000_000, 0, 49, 2_500)).isZero();
   }
 
   @Test
   void tooMuchTrafficCountsAnyway() {
-    backlog.add(400_000, 2_500);
-
-    assertThat(backlog.bytes(0, 400_000, 49, 2_500, 2_500)).isEqualTo(400_000);
+    assertThat(backlog.bytes(0, 400_000, 400_000, 49, 2_500)).isEqualTo(400_000);
   }
 
   @Test
   void beyondTheEnvelopeLateEpochsGetMostOfTheUplink() {
-    assertThat(backlog.bytes(0, 1_000_000, 51, 2_500, 2_500)).isBetween(300_000L, 450_000L);
+    assertThat(backlog.bytes(0, 1_000_000, 0, 51, 2_500)).isBetween(300_000L, 450_000L);
   }
 
   @Test
   void theNetworkCanBeBeyondItWhileThisSwitchIsNot() {
     backlog.hearNetwork(480, 2_500);
 
-    assertThat(backlog.bytes(300_000, 0, 49, 2_500, 2_500)).isEqualTo(300_000);
+    assertThat(backlog.bytes(300_000, 0, 0, 49, 2_500)).isEqualTo(300_000);
   }
 }

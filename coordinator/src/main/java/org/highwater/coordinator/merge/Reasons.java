@@ -8,6 +8,8 @@ import org.highwater.core.plan.PlannedQuery;
 
 /** Says why an answer is degraded: what was exceeded, with the measured figure. */
 final class Reasons {
+  private static final PairLevels LEVELS = new PairLevels();
+
   private Reasons() {}
 
   static String why(
@@ -24,7 +26,7 @@ final class Reasons {
 
   private static String ofDistinctCount(PlannedQuery planned, Declared declared) {
     PairSampling sampling = PairSampling.of(planned.measurement().exactPairs());
-    int needed = new PairLevels().thrifty(planned.query(), planned.envelope());
+    int needed = LEVELS.thrifty(planned.query(), planned.envelope());
     if (declared.level() <= needed) {
       double pairs = declared.mass() / sampling.probability(declared.level());
       return format(

@@ -28,6 +28,12 @@ public class SumAllowance {
    */
   public static final int THIN_SPREAD = 400;
 
+  /** In a fleet this small, mergers have time for whatever switches send. */
+  public static final int SMALL_FLEET = 100;
+
+  /** Traffic enters at few switches if its busiest has more than one part in so many. */
+  private static final int FEW_SWITCHES = 8;
+
   /** Sweeps may spend this much of the credit. The rest is left for rounding the reports. */
   public static final double SWEEP_PART = 0.95;
 
@@ -39,7 +45,7 @@ public class SumAllowance {
 
   private final Threshold threshold;
   private final double epsilon;
-  private final double envelope;
+  private final Envelope envelope;
   private final double logUnion;
   private final double tailPart;
   private final double creditPart;
@@ -47,7 +53,7 @@ public class SumAllowance {
   public SumAllowance(Query query, Envelope envelope) {
     threshold = query.threshold();
     epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON);
-    this.envelope = envelope.total();
+    this.envelope = envelope;
     double keysAtThreshold =
         threshold.isShare()
             ? 1 / threshold.value()
@@ -88,20 +94,30 @@ public class SumAllowance {
   public double credit(double ownMatched, double ownWhole, double expectedMatched, int switches) {
     double ownPart = thresholdAtLeast(ownMatched, ownWhole);
     if (!threshold.isShare()) {
-      double all = Math.max(Math.max(envelope, expectedMatched), Math.max(ownMatched, 1));
+      double all = Math.max(Math.max(envelope.total(), expectedMatched), Math.max(ownMatched, 1));
       ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
     }
     return creditPart * epsilon * ownPart;
   }
 
   /** The matching traffic that admission assumed. */
-  public double envelope() {
+  public Envelope envelope() {
     return envelope;
   }
 
-  /** Whether {@link Lending} applies to its credit. */
+  /**
+   * Whether each switch keeps the query's epsilon on its own traffic, counting on no other's. Then
+   * so does any set of them, whoever else fails. That costs reports in a large fleet, unless the
+   * traffic enters at few switches, which is also when a failure can take most of it.
+   */
+  public boolean standsAlone(int switches) {
+    return switches <= SMALL_FLEET
+        || (isShareOfMatched() && envelope.total() <= FEW_SWITCHES * envelope.busiestSwitch());
+  }
+
+  /** Whether {@link Lending} applies to its credit, unless it {@link #standsAlone}. */
   public boolean takesLoans() {
-    return threshold.basis() != Threshold.Basis.MATCHED;
+    return !isShareOfMatched();
   }
 
   /** The credit that one unit of variance costs. Infinite while the threshold may be 0. */

@@ -1,13 +1,12 @@
 package org.highwater.lab.policy;
 
-import org.highwater.core.answer.Answer;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.highwater.coordinator.admit.Budget;
 import org.highwater.coordinator.admit.Verdict;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Envelope;
@@ -144,7 +143,13 @@ public final class EnvelopeStudy {
         inside++;
         notes.add(
             "epoch %d, %s, inside its envelope, from switches %s: epsilon %.3f for %s; %s"
-                .formatted(epoch, query.name(), answer.contributors(), answer.epsilon(), query.epsilon(), answer.reason()));
+                .formatted(
+                    epoch,
+                    query.name(),
+                    answer.contributors(),
+                    answer.epsilon(),
+                    query.epsilon(),
+                    answer.reason()));
       }
     }
     return inside;

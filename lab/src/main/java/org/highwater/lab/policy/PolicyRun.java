@@ -232,7 +232,8 @@ public final class PolicyRun {
   private EpochResult merge(Plan plan, long ofEpoch, DeviceSet contributors) {
     List<PlannedQuery> active = plan.activeIn(ofEpoch);
     EpochReports reports = new EpochReports();
-    contributors.stream().forEach(id -> switches.get(id).frames.forEach(frame -> reports.add(frame, true)));
+    contributors.stream()
+        .forEach(id -> switches.get(id).frames.forEach(frame -> reports.add(frame, true)));
     Answers answers = new Answers(ofEpoch, catalog(), () -> 0);
     LongAdder read = new LongAdder();
     List<Claim> claims =

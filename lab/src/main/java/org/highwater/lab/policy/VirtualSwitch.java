@@ -1,13 +1,12 @@
 package org.highwater.lab.policy;
 
-import org.highwater.agent.report.Backlog;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.Program;
+import org.highwater.agent.report.Backlog;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.plan.Budgets;
@@ -56,7 +55,6 @@ final class VirtualSwitch {
   private long epoch;
   private long records;
   private long trafficBytes;
-  private long measuredUntilMs;
   private int row;
 
   VirtualSwitch(int id, Policy policy, SplittableRandom random) {
@@ -70,12 +68,12 @@ final class VirtualSwitch {
   private void send(long unusedEpoch, byte[] message, boolean unusedSealed) {
     frames.add(Frame.fromSwitch(message, id, 1));
     backlog += message.length;
-    pressure.add(message.length, measuredUntilMs);
   }
 
   /** As if nobody had taken its reports for so many epochs like the last. */
   void holdUp(int epochs) {
-    lateBytes = Math.min(Budgets.SEND_BUFFER_BYTES, lateBytes + (long) epochs * census.reportBytes());
+    lateBytes =
+        Math.min(Budgets.SEND_BUFFER_BYTES, lateBytes + (long) epochs * census.reportBytes());
   }
 
   void open(Workload workload, long newEpoch, Plan plan, Program program) {
@@ -118,9 +116,8 @@ final class VirtualSwitch {
   }
 
   private void observe(int elapsedMs) {
-    measuredUntilMs = Epochs.startMs(epoch) + elapsedMs;
     counting.observe(
-        elapsedMs, pressure.bytes(backlog, lateBytes, trafficBytes, measuredUntilMs, elapsedMs));
+        elapsedMs, pressure.bytes(backlog, lateBytes, backlog, trafficBytes, elapsedMs));
   }
 
   private boolean isBusy() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.plan.Program;
@@ -53,8 +54,17 @@ final class Pipeline {
   }
 
   static Result run(List<Query> queries, List<List<Row>> traffic, long seed) {
+    return run(queries, query -> new Envelope(1, 1), traffic, 0, seed);
+  }
+
+  static Result run(
+      List<Query> queries,
+      Function<Query, Envelope> envelopes,
+      List<List<Row>> traffic,
+      long backlogBytes,
+      long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Plan plan = planOf(queries, traffic.size(), random.nextLong());
+    Plan plan = planOf(queries, envelopes, traffic.size(), random.nextLong());
     Program program = new PlanCompiler().compile(plan, EPOCH);
     EpochReports held = new EpochReports();
     List<Meter> meters = new ArrayList<>();
@@ -75,7 +85,7 @@ final class Pipeline {
       int elapsedMs = step * (Epochs.LENGTH_MS - 500) / STEPS;
       for (int id = 0; id < meters.size(); id++) {
         List<Row> rows = traffic.get(id);
-        meters.get(id).observe(elapsedMs, 0);
+        meters.get(id).observe(elapsedMs, backlogBytes);
         measure(
             meters.get(id),
             rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS),
@@ -92,7 +102,8 @@ final class Pipeline {
         meters.stream().mapToInt(meter -> meter.census().getReportBytes()).max().orElseThrow());
   }
 
-  private static Plan planOf(List<Query> queries, int switches, long secret) {
+  private static Plan planOf(
+      List<Query> queries, Function<Query, Envelope> envelopes, int switches, long secret) {
     List<PlannedQuery> planned = new ArrayList<>();
     for (Query query : queries) {
       long number = planned.size() + 1;
@@ -100,7 +111,7 @@ final class Pipeline {
           Planner.measurementFor(query, number, new Plan(1, 1, 0, secret, switches, planned));
       planned.add(
           new PlannedQuery(
-              number, query, measurement, new Envelope(1, 1), 0, PlannedQuery.STANDING, 1, 1));
+              number, query, measurement, envelopes.apply(query), 0, PlannedQuery.STANDING, 1, 1));
     }
     return new Plan(1, 1, 0, secret, switches, planned);
   }

@@ -34,6 +34,12 @@ public final class CounterBudget {
     check();
   }
 
+  /** Sets more aside, before anything is held. */
+  public void setAside(int more) {
+    setAside += more;
+    check();
+  }
+
   /** What filters and the table share. */
   public int pool() {
     return Budgets.COUNTERS - setAside;

@@ -37,7 +37,6 @@ public final class PairFilters {
   private final PairFilter exact = new ExactPairFilter();
   private long pairsLastEpoch;
   private Forgetting forgetting = Forgetting.NONE;
-  private double part;
   private int limit;
 
   PairFilters(CounterBudget budget) {
@@ -57,11 +56,10 @@ public final class PairFilters {
   public void expect(long records, long addressPairs) {
     pairsLastEpoch = addressPairs;
     forgetting = Forgetting.at(records, addressPairs);
-    part = seeManyRepeats() ? PART_WITH_MANY_REPEATS : USUAL_PART;
   }
 
-  boolean seeManyRepeats() {
-    return forgetting.equals(Forgetting.NONE);
+  private double part() {
+    return forgetting.equals(Forgetting.NONE) ? PART_WITH_MANY_REPEATS : USUAL_PART;
   }
 
   /**
@@ -70,7 +68,7 @@ public final class PairFilters {
   void open(Program program, int[] previousSlot, int sumsNeed) {
     int pool = budget.pool();
     int forSums = Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length);
-    limit = pool - Math.max(pool / 5, Math.min((int) (pool * (1 - part)), forSums));
+    limit = pool - Math.max(pool / 5, Math.min((int) (pool * (1 - part())), forSums));
     double whole = wanted(PairSampling.COMPACT, program, previousSlot);
     double forCompact =
         Math.max(forgetting.filterPart() * whole, Math.min(whole, pool - sumsNeed * 3 / 2));
@@ -121,7 +119,7 @@ public final class PairFilters {
       return;
     }
     int others = budget.filters() - filter.counters();
-    int spare = Math.max((int) (part * budget.pool()), budget.pool() - 2 * sumsNeed.getAsInt());
+    int spare = Math.max((int) (part() * budget.pool()), budget.pool() - 2 * sumsNeed.getAsInt());
     int size = Math.min(most, spare - others);
     // Growing forgets everything, which a small gain would not repay.
     if (size > filter.counters() * 3 / 2) {
@@ -129,11 +127,6 @@ public final class PairFilters {
       budget.holdFilters(others + size);
       filter.reset(size);
     }
-  }
-
-  /** How often admission expects a pair to be reported. */
-  double sends() {
-    return forgetting.sends();
   }
 
   public int countersNeeded() {

@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import org.highwater.agent.count.account.EnvelopeWatch;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
@@ -33,12 +34,17 @@ public final class Outlook {
   /** The part of the last epoch's traffic that a switch in a hurry counts on. */
   private static final int PRESUMED_ONE_IN = 5;
 
+  /** With more records an epoch, a switch needs the gates that the others' traffic allows. */
+  private static final int FAST_RECORDS = 2_000_000;
+
   final Loan loan;
+  final EnvelopeWatch watch;
 
   private final Totals own;
   private Program program;
   private long epoch;
   private int switches;
+  private long recordsBefore;
 
   private long bytesAtLeast;
   private long packetsAtLeast;
@@ -66,6 +72,7 @@ public final class Outlook {
   public Outlook(Totals own) {
     this.own = own;
     loan = new Loan(own);
+    watch = new EnvelopeWatch(this::envelopeUsed, slot -> own.matched(program.sums[slot]));
   }
 
   /** Call before the totals are reset, as it keeps their size from the last epoch. */
@@ -86,8 +93,10 @@ public final class Outlook {
     codesBefore = known;
     bytesBefore = Math.max(presuming ? bytesBefore : 0, bytesAtLeast);
     packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
+    recordsBefore = own.records;
     presuming = false;
     loan.open();
+    watch.open(previousSlot);
     guessCodes = guesses;
     atLeastCodes = new byte[slots];
     told = new long[slots];
@@ -172,6 +181,20 @@ public final class Outlook {
     return progress.build();
   }
 
+  /** See {@link EnvelopeWatch#part}. */
+  double envelopePart(int slot) {
+    return watch.part(slot, elapsedMs);
+  }
+
+  /** Of the widest envelope among its queries, since all share its fate. */
+  private double envelopeUsed(int slot) {
+    double widest = 1;
+    for (SumAllowance allowance : program.sums[slot].allowances()) {
+      widest = Math.max(widest, allowance.envelope().busiestSwitch());
+    }
+    return own.matched(program.sums[slot]) / widest;
+  }
+
   /** The error that this switch may add to the measurement, for its strictest query. */
   double credit(int slot) {
     SumSlot sum = program.sums[slot];
@@ -186,10 +209,11 @@ public final class Outlook {
     double least = Double.POSITIVE_INFINITY;
     for (SumAllowance allowance : sum.allowances()) {
       // Caution about traffic beyond the envelope is a luxury for a switch that is short.
-      boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope();
+      boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope().total();
       double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, unreckoned);
       double earned = allowance.credit(matched, own.whole(sum), expected, switches);
-      least = Math.min(least, allowance.takesLoans() ? earned * loan.factor() : earned);
+      boolean lends = allowance.takesLoans() && !allowance.standsAlone(switches);
+      least = Math.min(least, lends ? earned * loan.factor() : earned);
     }
     return least;
   }
@@ -197,21 +221,25 @@ public final class Outlook {
   double variancePrice(int slot) {
     double most = 0;
     for (SumAllowance allowance : program.sums[slot].allowances()) {
-      most = Math.max(most, allowance.variancePrice(thresholdAtLeast(slot, allowance)));
+      most = Math.max(most, allowance.variancePrice(thresholdAtLeast(slot, allowance, false)));
     }
     return most;
   }
 
   double gate(int slot) {
+    boolean isFast = Math.max(recordsBefore, own.records) > FAST_RECORDS;
     double least = Double.POSITIVE_INFINITY;
     for (SumAllowance allowance : program.sums[slot].allowances()) {
-      least = Math.min(least, allowance.gate(thresholdAtLeast(slot, allowance)));
+      least = Math.min(least, allowance.gate(thresholdAtLeast(slot, allowance, isFast)));
     }
     return least;
   }
 
-  private double thresholdAtLeast(int slot, SumAllowance allowance) {
+  private double thresholdAtLeast(int slot, SumAllowance allowance, boolean needsOthers) {
     SumSlot sum = program.sums[slot];
+    if (allowance.standsAlone(switches) && !needsOthers) {
+      return allowance.thresholdAtLeast(own.matched(sum), own.whole(sum));
+    }
     return allowance.thresholdAtLeast(
         allowance.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
         Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));

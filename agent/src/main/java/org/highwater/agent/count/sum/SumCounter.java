@@ -1,11 +1,8 @@
 package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.SplittableRandom;
-import java.util.function.IntUnaryOperator;
 import org.highwater.agent.count.account.CounterBudget;
-import org.highwater.agent.count.account.Entitlements;
 import org.highwater.agent.count.account.Reporter;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.Program;
@@ -24,15 +21,10 @@ import org.highwater.wire.frame.KeyLayout;
  *
  * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
  * spends each measurement's credit on clearing out its light keys ({@link Sifter}), so counters end
- * up wherever keys survive that. If too many do, the measurements slowest to refill are reported
- * early, which costs uplink instead. Only when both are gone is a measurement coarsened beyond its
- * credit. {@link SumCredit} keeps that account, and at the close {@link SumReports} reports what is
- * left.
+ * up wherever keys survive that. If too many do, {@link Overflow} makes room. {@link SumCredit}
+ * keeps the account of error, and at the close {@link SumReports} reports what is left.
  */
 public final class SumCounter {
-  /** Early reports leave the rest of the credit for rounding at the close. */
-  private static final double EARLY_CREDIT = 0.96;
-
   /** The counters in use fall about as this power of the credit. */
   private static final double COUNTERS_BY_CREDIT = 0.9;
 
@@ -55,9 +47,6 @@ public final class SumCounter {
 
   private static final double SIFTED_FOR_TALLY = 0.6;
 
-  /** Keeps measurements with a handful of entries from being reported early for no gain. */
-  private static final int SPILL_PRIOR = 200;
-
   private final CounterBudget budget;
   private final Outlook outlook;
   private final Reporter reporter;
@@ -67,7 +56,7 @@ public final class SumCounter {
   private final SumCredit credit;
   private final Sifter sifter;
   private final SumReports reports;
-  private final Entitlements counters = new Entitlements();
+  private final Overflow overflow;
 
   private SumSlot[] slots = {};
   private long[] keyMasks;
@@ -97,16 +86,16 @@ public final class SumCounter {
     credit = new SumCredit(totals, outlook);
     sifter = new Sifter(v4, v6, credit, budget, random);
     reports = new SumReports(v4, v6, credit, totals, reporter, random);
+    overflow = new Overflow(v4, v6, credit, sifter, reports, reporter);
   }
 
   public void open(Program next, int[] previousSlot, Deferred deferred) {
-    counters.open(previousSlot, this::isCoarsened, budget.pool() / 2);
-
     slots = next.sums;
     keyMasks = next.sumKeyMasks;
+    held = new int[slots.length];
+    overflow.open(slots, previousSlot, held, budget.pool());
     credit.open(slots);
     reports.open(slots);
-    held = new int[slots.length];
     removed = new int[slots.length];
     sifter.open(next, deferred);
 
@@ -240,76 +229,10 @@ public final class SumCounter {
     if (sifter.counters() > Math.min(target, unaided)) {
       outlook.loan.noteShortOfCounters();
     }
-    reportEarly(sifter.counters() - target);
-    while (sifter.counters() > target) {
-      coarsen(sifter.counters() - target);
-      sifter.sift(held, true);
-    }
-    int[] kept = countersBySlot();
-    for (int slot = 0; slot < slots.length; slot++) {
-      counters.raiseTo(slot, kept[slot]);
-    }
+    overflow.relieve(target, removed);
     sweepAtRoom =
         (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * LEAST_GROWTH));
     budget.holdEntries(sifter.counters());
-  }
-
-  /** Doubles the credit of those furthest over their claims, which frees up to half of each. */
-  private void coarsen(int wanted) {
-    int[] each = countersBySlot();
-    // One that is degraded already has no claim, which spares others.
-    IntUnaryOperator claim = slot -> credit.isCoarsened(slot) ? 0 : counters.claim(slot);
-    for (int slot; wanted > 0 && (slot = Entitlements.furthestOver(each, claim)) >= 0; ) {
-      credit.coarsen(slot);
-      int freed = 1 + each[slot] / 2;
-      wanted -= freed;
-      each[slot] -= freed;
-    }
-  }
-
-  private int[] countersBySlot() {
-    int[] each = new int[slots.length];
-    Arrays.setAll(each, slot -> held[slot] + sifter.sieveCounters(slot));
-    return each;
-  }
-
-  /** Frees this many counters, or as many as the uplink has room for. */
-  private void reportEarly(int wanted) {
-    // What sums claim beyond their closing reports, they earned by reporting early before.
-    long ours = reporter.unclaimed() - SumReports.LEAST_CLOSING_BYTES;
-    for (int slot = 0; slot < slots.length; slot++) {
-      ours += Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
-    }
-    long room =
-        Math.min(
-            Math.max(ours, reporter.unclaimed()),
-            reporter.timely() - SumReports.LEAST_CLOSING_BYTES);
-    BitSet early = new BitSet();
-    for (int slot; wanted > 0 && room > 0 && (slot = slowestToRefill(early)) >= 0; ) {
-      early.set(slot);
-      room -= (long) held[slot] * (slots[slot].key().bytes(false) + 2);
-      wanted -= held[slot];
-      counters.raiseTo(slot, held[slot]);
-    }
-    if (!early.isEmpty()) {
-      reports.reportEarly(early, EARLY_CREDIT);
-      v4.keep(entry -> !early.get(v4.slot(entry)), held);
-      v6.keep(entry -> !early.get(v6.slot(entry)), held);
-    }
-  }
-
-  /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
-  private int slowestToRefill(BitSet chosen) {
-    int best = -1;
-    double most = 0;
-    for (int slot = 0; slot < held.length; slot++) {
-      double staying = held[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
-      if (staying > most && !chosen.get(slot)) {
-        most = staying;
-        best = slot;
-      }
-    }
-    return best;
   }
 
   /** Reports everything that is left, with each measurement's summary. */
@@ -319,6 +242,7 @@ public final class SumCounter {
       sifter.pourOnly(held);
     }
     reports.close(held, gates, outlook.switches());
+    outlook.watch.close();
     budget.holdEntries(0);
   }
 

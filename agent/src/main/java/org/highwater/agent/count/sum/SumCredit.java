@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import org.highwater.agent.count.account.EnvelopeWatch;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.SumAllowance;
@@ -56,6 +57,19 @@ final class SumCredit {
 
   boolean isCoarsened(int slot) {
     return coarsened[slot] > 0;
+  }
+
+  /**
+   * Sets the amounts of those inside their envelope to 0, and returns how much the others can give
+   * up of theirs.
+   */
+  long spareThoseInside(int[] amounts, long budget) {
+    long beyond = 0;
+    for (int slot = 0; slot < amounts.length; slot++) {
+      amounts[slot] = outlook.envelopePart(slot) > 1 ? amounts[slot] : 0;
+      beyond += amounts[slot];
+    }
+    return beyond - (long) (EnvelopeWatch.LEAST_PART * budget);
   }
 
   /** The local threshold that this part of the credit buys. */

@@ -7,6 +7,7 @@ import org.highwater.agent.count.account.Reporter;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.select.Gates;
+import org.highwater.core.bound.SumAllowance;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.Summary;
@@ -16,16 +17,11 @@ import org.highwater.wire.frame.Summary;
  * for rounding down, negative for rounding at random, and 0 if it is not to be reported.
  */
 final class SumReports {
-  /** The uplink is taken to have this much room at the close, whatever its backlog. */
-  static final int LEAST_CLOSING_BYTES = 120_000;
-
   /**
    * A measurement with so few keys is the likeliest to leave its envelope, or to lose most of its
    * traffic with one switch. In a fleet this small, sending them exactly costs mergers nothing.
    */
   private static final int FEW_ENTRIES = 40;
-
-  private static final int SMALL_FLEET = 100;
 
   private final SumTable v4;
   private final SumTable v6;
@@ -70,19 +66,25 @@ final class SumReports {
    */
   void close(int[] held, Gates gates, int switches) {
     long[] quanta = new long[slots.length];
-    boolean roomy = switches <= SMALL_FLEET && reporter.timely() > 2 * LEAST_CLOSING_BYTES;
+    boolean roomy =
+        switches <= SumAllowance.SMALL_FLEET
+            && reporter.timely() > 2 * Reporter.LEAST_CLOSING_BYTES;
     for (int slot = 0; slot < quanta.length; slot++) {
       boolean exact = roomy && held[slot] <= FEW_ENTRIES;
       quanta[slot] = held[slot] == 0 ? 0 : credit.quantum(slot, exact ? 0 : 1);
     }
-    fit(quanta, Math.max(LEAST_CLOSING_BYTES, reporter.timely()));
+    fit(quanta, Math.max(Reporter.LEAST_CLOSING_BYTES, reporter.timely()), true);
+    fit(quanta, Reporter.LEAST_CLOSING_BYTES + Math.max(0, reporter.lastRoom()), false);
     roundAndReport(quanta, gates);
   }
 
-  private void fit(long[] quanta, long allowedBytes) {
+  private void fit(long[] quanta, long allowedBytes, boolean onlyBeyondEnvelope) {
     while (v4.size() * 16L + v6.size() * 40L > allowedBytes) {
       int[] bytes = new int[slots.length];
       long over = expectBytes(v4, quanta, bytes) + expectBytes(v6, quanta, bytes) - allowedBytes;
+      if (onlyBeyondEnvelope) {
+        over = Math.min(over, credit.spareThoseInside(bytes, allowedBytes));
+      }
       if (over <= 0) {
         return;
       }

@@ -6,27 +6,37 @@ import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleBiFunction;
 import org.highwater.agent.count.account.Reporter;
+import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PairThrottleTest {
   private static final int SLOTS = 80;
   private static final int BATCH_BYTES = 20_000;
 
-  private final int[] halvings = new int[SLOTS];
+  private final int[] levels = new int[SLOTS];
+
+  /** Bytes that each would have sent at its planned level. */
+  private final double[] demand = new double[SLOTS];
+
+  /** Each has an envelope of an even part of the uplink, unless a test says otherwise. */
+  private double envelopeBytes = (double) Budgets.REPORT_BYTES_PER_EPOCH / SLOTS;
 
   @ParameterizedTest
   @ValueSource(doubles = {1.2, 2, 5, 100})
   void anOverloadLeavesLittleAtTheClose(double load) {
+    envelopeBytes = 1;
     assertThat(backlogAtClose(ms -> load)).isLessThan(100_000);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1_000, 3_000, 4_500})
   void soDoesOneThatBeginsInMidEpoch(int startMs) {
+    envelopeBytes = 1;
     assertThat(backlogAtClose(ms -> ms < startMs ? 0.8 : 20)).isLessThan(150_000);
   }
 
@@ -34,7 +44,14 @@ class PairThrottleTest {
   void aFastStartThatFitsIsLeftAlone() {
     backlogAtClose(ms -> ms < 1_000 ? 2.5 : 0.5);
 
-    assertThat(halvings).containsOnly(0);
+    assertThat(levels).containsOnly(0);
+  }
+
+  /** Nothing is thinned before the envelopes, which fill the uplink, have been used up. */
+  @ParameterizedTest
+  @CsvSource({"0, 1.2", "0, 2", "0, 5", "0, 100", "1000, 20", "3000, 20", "4500, 20"})
+  void aStormsFirstEpochStillMakesTheFirstAnswer(int startMs, double load) {
+    assertThat(backlogAtClose(ms -> ms < startMs ? 0.8 : load)).isLessThan(350_000);
   }
 
   /** As in a storm, when an outage has left more than the epoch can send. */
@@ -42,36 +59,48 @@ class PairThrottleTest {
   void countsInsideTheirEnvelopeDoNotPayForOthersBacklog() {
     backlogAtClose((ms, slot) -> slot < SLOTS / 2 ? 0.6 : 5, 1_000_000);
 
-    assertThat(Arrays.copyOf(halvings, SLOTS / 2)).containsOnly(0);
-    assertThat(halvings[SLOTS - 1]).isPositive();
+    assertThat(Arrays.copyOf(levels, SLOTS / 2)).containsOnly(0);
+    assertThat(levels[SLOTS - 1]).isPositive();
   }
 
-  /** Each has an envelope of an even part of the uplink. */
+  /** They fill the whole uplink by themselves, and come early. */
+  @Test
+  void norDoTheyForTheirOwn() {
+    backlogAtClose((ms, slot) -> ms < 1_000 ? 4.9 : 0, 2_000_000);
+
+    assertThat(levels).containsOnly(0);
+  }
+
+  @Test
+  void thoseBeyondItAreThinnedNoMoreThanTheRoomCallsFor() {
+    backlogAtClose((ms, slot) -> slot == 0 ? 60 : 0.8, 2_000_000);
+
+    assertThat(levels[0]).isBetween(1, 3 * PairSampling.LEVELS_PER_HALVING);
+  }
+
+  /** As when entry points have moved, and every query's busiest switch is now this one. */
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 5, 100})
+  void anOverbookedSwitchStillMakesTheFirstAnswer(double load) {
+    envelopeBytes *= 200;
+
+    assertThat(backlogAtClose(ms -> load)).isLessThan(350_000);
+  }
+
   private final class Counts implements PairThrottle.Slots {
-    private final Reporter reporter;
-
-    Counts(Reporter reporter) {
-      this.reporter = reporter;
-    }
-
     @Override
     public boolean isCoarsened(int slot) {
-      return halvings[slot] > 0;
+      return levels[slot] > 0;
     }
 
     @Override
-    public double envelopeUsed(int slot) {
-      return (double) reporter.uplink.used(slot) * SLOTS / Budgets.REPORT_BYTES_PER_EPOCH;
+    public double envelopePart(int slot) {
+      return demand[slot] / envelopeBytes;
     }
 
     @Override
-    public boolean comeEarly() {
-      return false;
-    }
-
-    @Override
-    public boolean halve(int slot) {
-      return ++halvings[slot] > 0;
+    public void raiseLevel(int slot, int more) {
+      levels[slot] += more;
     }
   }
 
@@ -86,24 +115,27 @@ class PairThrottleTest {
     Arrays.fill(allNew, -1);
     reporter.uplink.open(allNew, slot -> false, Budgets.REPORT_BYTES_PER_EPOCH);
     PairThrottle throttle = new PairThrottle(reporter);
-    throttle.open(SLOTS, 0);
+    throttle.open(SLOTS);
+    reporter.open();
     double[] batch = new double[SLOTS];
 
     for (int ms = 0; ms < Epochs.LENGTH_MS; ms++) {
       for (int slot = 0; slot < SLOTS; slot++) {
         double bytes = load.applyAsDouble(ms, slot) * Reporter.DRAIN_RATE / SLOTS;
-        batch[slot] += Math.scalb(bytes, -halvings[slot]);
+        demand[slot] += bytes;
+        batch[slot] += bytes * PairSampling.COMPACT.probability(levels[slot]);
       }
       backlog = Math.max(0, backlog - Reporter.DRAIN_RATE);
       if (Arrays.stream(batch).sum() >= BATCH_BYTES) {
         for (int slot = 0; slot < SLOTS; slot++) {
           reporter.uplink.add(slot, (int) batch[slot]);
+          reporter.queue((int) batch[slot]);
           throttle.note(slot, (int) batch[slot]);
           backlog += batch[slot];
           batch[slot] = 0;
         }
         reporter.observe(ms, (long) backlog);
-        throttle.enforce(new Counts(reporter));
+        throttle.enforce(new Counts());
       }
     }
     return backlog;

@@ -1,0 +1,63 @@
+package org.highwater.agent.count.account;
+
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Tells which measurements are beyond their envelope at this switch, and so may be coarsened to
+ * make room. A fast start is no evidence, since it may be all that comes. One is beyond once it has
+ * really used its envelope up, or if it did so in the last epoch and its traffic has not eased.
+ */
+public final class EnvelopeWatch {
+  /** Those beyond their envelope keep this part of a budget between them, whatever others take. */
+  public static final double LEAST_PART = 0.15;
+
+  /** Allows for noise in the pace. */
+  private static final double CLEARLY_BEYOND = 1.15;
+
+  private static final int LEAST_ELAPSED_MS = 500;
+
+  private final IntToDoubleFunction used;
+  private final IntToLongFunction traffic;
+  private float[] usedBefore = {};
+  private float[] trafficBefore = {};
+
+  /**
+   * @param used by slot, the part of its envelope that it has used in this epoch, at least
+   * @param traffic by slot, anything that grows evenly with its traffic through the epoch
+   */
+  public EnvelopeWatch(IntToDoubleFunction used, IntToLongFunction traffic) {
+    this.used = used;
+    this.traffic = traffic;
+  }
+
+  /** Remembers the epoch that ends. */
+  public void close() {
+    for (int slot = 0; slot < usedBefore.length; slot++) {
+      usedBefore[slot] = (float) used.applyAsDouble(slot);
+      trafficBefore[slot] = (float) traffic.applyAsLong(slot);
+    }
+  }
+
+  public void open(int[] previousSlot) {
+    usedBefore = carried(usedBefore, previousSlot);
+    trafficBefore = carried(trafficBefore, previousSlot);
+  }
+
+  private static float[] carried(float[] last, int[] previousSlot) {
+    float[] next = new float[previousSlot.length];
+    for (int slot = 0; slot < next.length; slot++) {
+      next[slot] = previousSlot[slot] < 0 ? 0 : last[previousSlot[slot]];
+    }
+    return next;
+  }
+
+  /** How much of its envelope the evidence says that it will use. Above 1 it is beyond. */
+  public double part(int slot, int elapsedMs) {
+    double scale = (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
+    double pace = scale * traffic.applyAsLong(slot);
+    double again = usedBefore[slot] * Math.min(1, pace / Math.max(1, trafficBefore[slot]));
+    return Math.max(used.applyAsDouble(slot), again / CLEARLY_BEYOND);
+  }
+}
