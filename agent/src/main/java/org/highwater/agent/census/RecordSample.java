@@ -2,6 +2,7 @@ package org.highwater.agent.census;
 
 import java.util.SplittableRandom;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.CensusCodec;
 import org.highwater.wire.message.Census;
 
@@ -20,10 +21,8 @@ public final class RecordSample {
     this.random = random;
   }
 
-  /** Busy switches, and those of a small fleet, keep more. */
   public void open(long recordsLastEpoch, int switches) {
-    long wanted = Math.max(recordsLastEpoch / 4_000, 32_768 / Math.max(1, switches));
-    capacity = (int) Math.max(4, Math.min(512, wanted));
+    capacity = Budgets.censusRows(recordsLastEpoch, switches);
     words = new long[capacity * WORDS];
     seen = 0;
     next = 0;

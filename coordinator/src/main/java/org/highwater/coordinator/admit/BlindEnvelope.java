@@ -28,6 +28,9 @@ final class BlindEnvelope {
   /** The part of a measurement's credit that is sure to go to its local threshold. */
   private static final double SWEEP_PART = 0.9;
 
+  /** Of a switch's counters, what is left when the plan is as large as it may be. */
+  private static final double SPARE_PART = 0.5;
+
   private BlindEnvelope() {}
 
   static Envelope of(Query query, CostModel model, Limits limits, int standing, int enrolled) {
@@ -35,7 +38,7 @@ final class BlindEnvelope {
     int switches = Math.max(1, enrolled);
     double reportBytes = new KeyShape(query.key()).bytes(1) + VALUE_BYTES;
     double reports = part * limits.of(Budget.UPLINK) / reportBytes;
-    double entries = Math.min(reports, part * Limits.SPARE_COUNTERS);
+    double entries = Math.min(reports, part * SPARE_PART * limits.of(Budget.COUNTERS));
     entries = Math.max(1, Math.min(entries, part * limits.of(Budget.MERGE) / switches));
     if (query.measure().isDistinct()) {
       PairSampling sampling = PairSampling.neededBy(query);

@@ -44,7 +44,7 @@ final class CostModel {
     if (query.measure().isDistinct()) {
       PairSampling sampling = PairSampling.neededBy(query);
       sampled = sampling.probability(levels.thrifty(query, envelope));
-      PairCost.add(load, sampling, sampled, matching, growth);
+      PairCost.add(load, query, sampled, matching, growth);
     } else {
       new SumCost(new SumAllowance(query, envelope), matching, growth, wholeGrowth)
           .addTo(load, enrolled);

@@ -274,7 +274,7 @@ final class Fit {
       return Shortage.of(
           Budget.COUNTERS,
           counters,
-          Limits.COUNTERS,
+          limits.of(Budget.COUNTERS),
           "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
     }
     if (added.answerKeys > usable * Listing.MAX_KEYS) {

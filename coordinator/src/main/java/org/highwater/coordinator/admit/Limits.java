@@ -6,11 +6,10 @@ import org.highwater.wire.frame.PairPacker;
 
 /** How much of each budget may be reserved. */
 record Limits(long mergeReportsPerSecond, int coordinators, int switches) {
-  /** A switch's counters less those of its census, and of pairs that wait to be packed. */
-  static final int COUNTERS = Budgets.COUNTERS - 1_650 - PairPacker.CAPACITY;
+  /** A census takes so many counters for each row, with its flows, and for its sketches. */
+  private static final double COUNTERS_A_ROW = 2.5;
 
-  /** What is left of them when the plan is as large as it may be. */
-  static final int SPARE_COUNTERS = COUNTERS / 2;
+  private static final int SKETCH_COUNTERS = 370;
 
   /** Leaves a switch in 1.2 s, which keeps the deadline with a failover's time to spare. */
   private static final int CLOSING_BYTES = 300_000;
@@ -32,7 +31,7 @@ record Limits(long mergeReportsPerSecond, int coordinators, int switches) {
 
   long of(Budget budget) {
     return switch (budget) {
-      case COUNTERS -> COUNTERS;
+      case COUNTERS -> counters();
       case UPLINK -> Budgets.REPORT_BYTES_PER_EPOCH;
       case CLOSING_BURST -> CLOSING_BYTES;
       case MERGE -> mergeReports();
@@ -52,6 +51,12 @@ record Limits(long mergeReportsPerSecond, int coordinators, int switches) {
   double ofDistinct(Budget budget, double addressPairs) {
     double uplink = 0.7 + 0.17 * Math.min(1, addressPairs / MANY_PAIRS);
     return of(budget) * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? 0.5 : 1);
+  }
+
+  /** A switch's counters less those of its census, and of pairs that wait to be packed. */
+  private long counters() {
+    double census = SKETCH_COUNTERS + COUNTERS_A_ROW * Budgets.censusRows(Long.MAX_VALUE, switches);
+    return Budgets.COUNTERS - PairPacker.CAPACITY - (long) census;
   }
 
   /** With one coordinator down, the others must still do everything. */

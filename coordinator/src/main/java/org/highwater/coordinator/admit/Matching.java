@@ -43,9 +43,6 @@ final class Matching {
   final Diversity keys;
   final double keyBytes;
 
-  /** For a distinct count, the keys among all flows of the busiest switch; otherwise null. */
-  final Diversity localKeys;
-
   /** What a switch's keys cannot outnumber: its address pairs or its flows. */
   private final double[] distinctAt;
 
@@ -66,14 +63,12 @@ final class Matching {
     distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
     if (distinct) {
       whole = null;
-      localKeys = new Diversity(sample, sample.rowsOf(survey.mostFlowsAt), key, v6Share);
       KeyShape pair =
           new KeyShape(
               Stream.concat(measurement.key().stream(), measurement.measure().items().stream())
                   .toList());
       mass = pairs(pair, measurement.filter(), new Diversity(sample, rows, pair, v6Share));
     } else {
-      localKeys = null;
       boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       whole = inBytes ? survey.bytes : survey.packets;
       mass = unfiltered ? whole : volumes(survey, rows, inBytes);

@@ -2,17 +2,13 @@ package org.highwater.coordinator.admit;
 
 import org.highwater.core.bound.Forgetting;
 import org.highwater.core.bound.PairSampling;
-import org.highwater.wire.frame.PairPacker;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.query.Query;
 
 /** What a distinct count takes on each switch: its sampled pairs, packed, and remembered. */
 final class PairCost {
-  /** A coupon has two bits of exponent on average, and its measurement takes as many again. */
-  private static final double BITS_BESIDE_MANTISSA = 4;
-
-  /** What sorting a pack saves of each key. */
-  private static final double SORTED_BITS = 12;
-
-  private static final double LEAST_KEY_BITS = 3;
+  /** About as many pairs as an uplink carries in an epoch. */
+  private static final double FULL_UPLINK_PAIRS = Budgets.REPORT_BYTES_PER_EPOCH / 5.0;
 
   private PairCost() {}
 
@@ -20,17 +16,16 @@ final class PairCost {
    * @param probability with which pairs are sampled
    * @param growth how many times the surveyed matching traffic to assume
    */
-  static void add(
-      Load load, PairSampling sampling, double probability, Matching matching, double growth) {
-    // A key is written once a pack, whichever measurements have it.
-    double keysAPair = matching.localKeys.keysIn(PairPacker.CAPACITY) / PairPacker.CAPACITY;
-    double keyBits = Math.max(LEAST_KEY_BITS, Byte.SIZE * matching.keyBytes - SORTED_BITS);
-    double bits = sampling.mantissaBits() + BITS_BESIDE_MANTISSA + keysAPair * keyBits;
+  static void add(Load load, Query query, double probability, Matching matching, double growth) {
+    PairSampling sampling = PairSampling.neededBy(query);
+    double keyBits = Byte.SIZE * matching.keyBytes * matching.survey.packing.keptPart(query.key());
+    // The rarer a measurement is in a pack, the longer the code that names it.
+    double busiestPairs = Math.max(1, matching.busiest * growth * probability);
+    double nameBits = Math.max(0, Math.log(FULL_UPLINK_PAIRS / busiestPairs) / Math.log(2));
+    double bits = keyBits + nameBits + sampling.mantissaBits() + Packing.EXPONENT_BITS;
     for (int at : load.costed) {
       Forgetting forgetting =
-          sampling == PairSampling.COMPACT
-              ? Forgetting.at(matching.survey.records[at], matching.survey.addressPairs[at])
-              : Forgetting.NONE;
+          sampling == PairSampling.COMPACT ? matching.survey.forgetting[at] : Forgetting.NONE;
       double pairs = matching.mass[at] * growth * probability;
       double reports = pairs * forgetting.sends();
       double present = Math.min(1, matching.draws[at] * growth);

@@ -63,10 +63,10 @@ final class Sample {
     allRows = IntStream.range(0, rows).toArray();
   }
 
-  /** The rows of one switch; none if its place is negative. */
+  /** The rows of one switch. */
   int[] rowsOf(int at) {
-    int first = Arrays.stream(rowsAt, 0, Math.max(0, at)).sum();
-    return IntStream.range(first, at < 0 ? 0 : first + rowsAt[at]).toArray();
+    int first = Arrays.stream(rowsAt, 0, at).sum();
+    return IntStream.range(first, first + rowsAt[at]).toArray();
   }
 
   /** The upper half of a row's {@link #SOURCE} or {@link #DESTINATION}. */

@@ -117,7 +117,7 @@ final class SumCost {
 
     double entries;
     double cells = 0;
-    if (floor > SumAllowance.SAMPLE_FROM_DEPTHS * depth) {
+    if (floor > SumAllowance.BREAK_EVEN_DEPTHS * depth) {
       entries = Math.min(present, keysAt(mass, floor));
     } else {
       double heavy = Math.min(present, matching.keys.keysAbove(depth / mass));

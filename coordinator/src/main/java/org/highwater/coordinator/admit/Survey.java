@@ -5,13 +5,16 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.highwater.coordinator.admit.AdmissionSettings.ExpectedLoad;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.Forgetting;
 import org.highwater.core.bound.Lending;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.SwitchCensus;
@@ -32,6 +35,9 @@ final class Survey {
   private static final double TYPICAL_PACKET_BYTES = 800;
 
   private static final double TYPICAL_FLOW_BYTES = 50_000;
+
+  /** Two standard errors of a switch's count of its flows or pairs. */
+  private static final double SKETCH_ERROR = 1.06;
 
   /** Of the newest census; -1 if the network is idle. */
   final long epoch;
@@ -54,8 +60,8 @@ final class Survey {
   /** Every place, in order. */
   final int[] places;
 
-  /** The place of the switch with the most flows; -1 if the network is idle. */
-  final int mostFlowsAt;
+  /** How much of its duplicate filter each switch goes without. */
+  final Forgetting[] forgetting;
 
   final Sample recordSample;
   final Sample flowSample;
@@ -71,6 +77,8 @@ final class Survey {
 
   /** What all of this is multiplied by to give the traffic that admission assumes. */
   final double growth;
+
+  final Packing packing;
 
   private final Map<Double, Lending> lendings = new ConcurrentHashMap<>();
 
@@ -98,19 +106,14 @@ final class Survey {
     for (int at = 0; at < bySwitch.size(); at++) {
       newest[at] = bySwitch.get(at).get(0);
       helped[at] = newest[at].helpers() > 0;
-      for (SwitchCensus census : bySwitch.get(at)) {
-        takePeak(at, census);
-      }
+      takePeaks(at, bySwitch.get(at));
     }
     allRecords = Arrays.stream(records).sum();
     allPackets = Arrays.stream(packets).sum();
     allBytes = Arrays.stream(bytes).sum();
     places = IntStream.range(0, size).toArray();
-    mostFlowsAt =
-        IntStream.range(0, size)
-            .boxed()
-            .max(Comparator.comparingDouble(at -> flows[at]))
-            .orElse(-1);
+    forgetting = new Forgetting[size];
+    Arrays.setAll(forgetting, at -> Forgetting.at(records[at], addressPairs[at]));
     epoch =
         bySwitch.stream()
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
@@ -119,6 +122,7 @@ final class Survey {
     recordSample = pool(bySwitch, SwitchCensus::sample, false);
     flowSample = pool(bySwitch, SwitchCensus::flowSample, true);
     pairCorrection = pairCorrection();
+    packing = new Packing(bySwitch);
     growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
   }
 
@@ -165,12 +169,26 @@ final class Survey {
     return new ArrayList<>(byDevice.values());
   }
 
-  private void takePeak(int at, SwitchCensus census) {
-    records[at] = Math.max(records[at], census.records());
-    packets[at] = Math.max(packets[at], census.packets());
-    bytes[at] = Math.max(bytes[at], census.bytes());
-    flows[at] = Math.max(flows[at], census.flows());
-    addressPairs[at] = Math.max(addressPairs[at], census.addressPairs());
+  private void takePeaks(int at, List<SwitchCensus> censuses) {
+    for (SwitchCensus census : censuses) {
+      records[at] = Math.max(records[at], census.records());
+      packets[at] = Math.max(packets[at], census.packets());
+      bytes[at] = Math.max(bytes[at], census.bytes());
+    }
+    flows[at] = sketchedPeak(censuses, SwitchCensus::flows, records[at]);
+    addressPairs[at] = sketchedPeak(censuses, SwitchCensus::addressPairs, records[at]);
+  }
+
+  /**
+   * The highest of many sketched counts is mostly the one with the largest error. So a peak is
+   * drawn towards what the exact count of records suggests, by no more than a sketch can be off.
+   */
+  private static double sketchedPeak(
+      List<SwitchCensus> censuses, ToLongFunction<SwitchCensus> count, double mostRecords) {
+    LongSummaryStatistics counts = censuses.stream().mapToLong(count).summaryStatistics();
+    double allRecords = censuses.stream().mapToDouble(SwitchCensus::records).sum();
+    double suggested = counts.getSum() * mostRecords / allRecords;
+    return Math.min(counts.getMax(), Math.max(suggested, counts.getMax() / SKETCH_ERROR));
   }
 
   private double[] pairCorrection() {

@@ -37,8 +37,8 @@ public class SumAllowance {
   /** Sweeps may spend this much of the credit. The rest is left for rounding the reports. */
   public static final double SWEEP_PART = 0.95;
 
-  /** Light keys are sampled where the floor would be this many times the sieve's depth. */
-  public static final double SAMPLE_FROM_DEPTHS = 3;
+  /** A sieve holds about as many counters as sampling does with a floor of so many depths. */
+  public static final double BREAK_EVEN_DEPTHS = 2;
 
   /** Of an absolute threshold's credit, this much is dealt evenly and the rest by traffic. */
   private static final double EVEN_PART = 0.05;

@@ -22,4 +22,11 @@ public final class Budgets {
   public static final int SEND_BUFFER_BYTES = 2_500_000;
 
   private Budgets() {}
+
+  /** How many records a census samples. Busy switches, and those of a small fleet, keep more. */
+  public static int censusRows(long records, int switches) {
+    long ofBusy = Math.min(256, records / 4_000);
+    long ofFleet = Math.min(512, 32_768 / Math.max(1, switches));
+    return (int) Math.max(4, Math.max(ofBusy, ofFleet));
+  }
 }

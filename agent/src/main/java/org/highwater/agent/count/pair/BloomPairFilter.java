@@ -8,6 +8,11 @@ import org.highwater.core.flow.Hashing;
  * A Bloom filter with six bits of one 512-bit block for each pair. The chance of holding back a new
  * pair is exactly the mean of {@code (set bits / 512)^6} over the blocks, which is kept up to date;
  * blocks are wiped in turn whenever it would pass {@link PairSampling#COMPACT}'s limit.
+ *
+ * <p>Where flows last, the pairs that filled it first are the likeliest to come again, and a full
+ * filter does best to keep them and take no more. Where they are brief, it should move on. So once
+ * it is full only a few blocks go on taking pairs, as a trial, and the others join them if they let
+ * more through (set dueling: Qureshi and others, 2007).
  */
 final class BloomPairFilter implements PairFilter {
   static final int BLOCK_WORDS = 8;
@@ -20,7 +25,16 @@ final class BloomPairFilter implements PairFilter {
 
   private static final long FULL_BLOCK = 1L << PLACES * PLACE_BITS - RISK_SHIFT;
 
+  private static final int TRIAL_ONE_IN = 16;
+
   private long[] words = {};
+
+  /** The blocks in these first words take new pairs. */
+  private int openWords;
+
+  /** How many more pairs the closed blocks have let through than open ones would have. */
+  private int regret;
+
   private long risk;
   private long riskLimit;
   private int nextToWipe;
@@ -42,20 +56,38 @@ final class BloomPairFilter implements PairFilter {
     if (present != 0) {
       return false;
     }
+    added++;
+    if (openWords < words.length) {
+      judgeTrial(block);
+    }
+    if (block >= openWords) {
+      return true;
+    }
     risk -= riskOf(block);
     for (int place = 0; place < PLACES; place++) {
       int bit = (int) (hash >>> PLACE_BITS * place);
       words[block + (bit >>> 6 & BLOCK_WORDS - 1)] |= 1L << bit;
     }
     risk += riskOf(block);
-    added++;
-    while (risk > riskLimit) {
+    if (risk > riskLimit && !crowded) {
       crowded = true;
+      openWords = Math.max(1, words.length / BLOCK_WORDS / TRIAL_ONE_IN) * BLOCK_WORDS;
+    }
+    while (risk > riskLimit) {
       risk -= riskOf(nextToWipe);
       Arrays.fill(words, nextToWipe, nextToWipe + BLOCK_WORDS, 0);
-      nextToWipe = (nextToWipe + BLOCK_WORDS) % words.length;
+      nextToWipe = (nextToWipe + BLOCK_WORDS) % openWords;
     }
     return true;
+  }
+
+  /** A good start is soon forgotten, so a fast flow that begins late is not resent for long. */
+  private void judgeTrial(int missedBlock) {
+    int patience = words.length / 8;
+    regret = Math.max(-patience, regret + (missedBlock < openWords ? 1 - TRIAL_ONE_IN : 1));
+    if (regret > patience) {
+      openWords = words.length;
+    }
   }
 
   private int blockOf(long hash) {
@@ -87,6 +119,8 @@ final class BloomPairFilter implements PairFilter {
     words = new long[blocks * BLOCK_WORDS];
     // A little under the limit, as indexing by multiplication is not perfectly even.
     riskLimit = (long) (0.999 * PairSampling.COMPACT.falseSuppression() * FULL_BLOCK * blocks);
+    openWords = words.length;
+    regret = 0;
     risk = 0;
     nextToWipe = 0;
     added = 0;

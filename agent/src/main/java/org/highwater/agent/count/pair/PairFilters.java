@@ -21,7 +21,7 @@ public final class PairFilters {
   private static final double HEADROOM = 2.2;
 
   /** The most of the pool that the filters get when the sums want it all. */
-  private static final double USUAL_PART = 0.3;
+  private static final double USUAL_PART = 0.26;
 
   /** There a filter that is short fails at once, so this covers all that admission books. */
   private static final double PART_WITH_MANY_REPEATS = 0.62;

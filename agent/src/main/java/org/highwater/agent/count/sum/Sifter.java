@@ -18,11 +18,8 @@ final class Sifter implements SumTable.Door {
   /** Credit is not wasted on a measurement that holds this few counters. */
   private static final int FEW_ENTRIES = 8;
 
-  /**
-   * The sieve holds about as many counters as sampling does with a floor of so many depths. Every
-   * run of sampling is paid for, so one begins only at a higher floor.
-   */
-  private static final double BREAK_EVEN_DEPTHS = 2;
+  /** Every run of sampling is paid for, so one begins only at a floor well past breaking even. */
+  private static final double SAMPLE_FROM_DEPTHS = 3;
 
   /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
   private static final int ENOUGH_DEPTHS = 5;
@@ -118,7 +115,7 @@ final class Sifter implements SumTable.Door {
   private long choose(int slot, boolean hard) {
     double depth = credit.wholeDepth(slot);
     double worth =
-        depth * (credit.floor(slot) > 0 ? BREAK_EVEN_DEPTHS : SumAllowance.SAMPLE_FROM_DEPTHS);
+        depth * (credit.floor(slot) > 0 ? SumAllowance.BREAK_EVEN_DEPTHS : SAMPLE_FROM_DEPTHS);
     if (credit.wholeFloor(slot) <= Math.max(2, worth)) {
       credit.endSampling(slot);
       return depthAllowed(slot);

@@ -2,7 +2,9 @@ package org.highwater.agent.count.pair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.highwater.core.bound.PairSampling;
 import org.junit.jupiter.api.Test;
 
@@ -20,5 +22,31 @@ class BloomPairFilterTest {
     double limit = PairSampling.COMPACT.falseSuppression() * pairs;
     assertThat(filter.isCrowded()).isTrue();
     assertThat((double) heldBack).isBetween(0.9 * limit, limit + 4 * Math.sqrt(limit));
+  }
+
+  @Test
+  void aFullFilterKeepsItsPairsWhileTheyKeepComing() {
+    BloomPairFilter filter = new BloomPairFilter();
+    filter.reset(8_000);
+    long[] pairs = new SplittableRandom(6).longs(100_000).toArray();
+    long sent = 0;
+    for (int round = 0; round < 4; round++) {
+      sent = Arrays.stream(pairs).filter(filter::add).count();
+    }
+    // It has room for 57,000. One that was wiped in turn would have lost each before its next turn.
+    assertThat(sent).isLessThan(50_000);
+  }
+
+  @Test
+  void aFastFlowThatBeginsAfterTheFilterIsFullIsNotResentForLong() {
+    SplittableRandom random = new SplittableRandom(7);
+    for (int trial = 0; trial < 20; trial++) {
+      BloomPairFilter filter = new BloomPairFilter();
+      filter.reset(8_000);
+      random.longs(70_000).forEach(filter::add);
+      long late = random.nextLong();
+      assertThat(IntStream.range(0, 100_000).filter(record -> filter.add(late)).count())
+          .isLessThan(2_100);
+    }
   }
 }

@@ -1,0 +1,120 @@
+package org.highwater.coordinator.admit;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.query.KeyPart;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.PairPacker;
+
+/**
+ * What packing saves on the keys of sampled pairs, found by packing the busiest switches' own
+ * sampled flows. Keys repeat more, and lie closer, within a switch than across the network.
+ */
+final class Packing {
+  /** One switch's few rows can put a pair's cost a tenth out. */
+  private static final int SWITCHES = 12;
+
+  /** Beside its mantissa, on average. */
+  static final int EXPONENT_BITS = 2;
+
+  private static final double LEAST_KEY_BITS = 3;
+  private static final PairSampling SAMPLING = PairSampling.COMPACT;
+
+  private final Sample flowSample;
+  private final List<int[]> busiestRows;
+  private final Map<List<KeyPart>, Double> known = new ConcurrentHashMap<>();
+
+  /**
+   * @param bySwitch each switch's recent censuses
+   */
+  Packing(List<List<SwitchCensus>> bySwitch) {
+    long most = bySwitch.stream().mapToLong(Packing::mostFlows).max().orElse(0);
+    List<List<SampledRecord>> busiest =
+        bySwitch.stream()
+            .filter(all -> 2 * mostFlows(all) >= most)
+            .sorted(Comparator.comparingLong(Packing::mostFlows).reversed())
+            .limit(SWITCHES)
+            .map(all -> all.stream().flatMap(one -> one.flowSample().stream()).distinct().toList())
+            .filter(rows -> !rows.isEmpty())
+            .toList();
+    flowSample = new Sample(busiest);
+    busiestRows = IntStream.range(0, busiest.size()).mapToObj(flowSample::rowsOf).toList();
+  }
+
+  private static long mostFlows(List<SwitchCensus> censuses) {
+    return censuses.stream().mapToLong(SwitchCensus::flows).max().orElse(0);
+  }
+
+  /** The part of its key's bytes that a pair takes in a full pack. */
+  double keptPart(List<KeyPart> key) {
+    return known.computeIfAbsent(
+        key,
+        unused -> busiestRows.stream().mapToDouble(rows -> kept(key, rows)).average().orElse(1));
+  }
+
+  private double kept(List<KeyPart> key, int[] rows) {
+    KeyLayout layout = new KeyLayout(key);
+    Diversity keys = new Diversity(flowSample, rows, new KeyShape(key), 1);
+    double sampledKeys = keys.keysIn(rows.length);
+    double packedKeys = keys.keysIn(PairPacker.CAPACITY);
+    double couponBits = (double) rows.length * (SAMPLING.mantissaBits() + EXPONENT_BITS);
+    double keyBits = (Byte.SIZE * packedBytes(layout, rows) - couponBits) / sampledKeys;
+    // With twice as many keys, sorted neighbours share one more bit.
+    keyBits -= Math.log(packedKeys / sampledKeys) / Math.log(2);
+    double plainBytes =
+        IntStream.of(rows).map(row -> layout.bytes(Header.isV6(flowSample.header[row]))).sum();
+    double bitsAPair = Math.max(LEAST_KEY_BITS, keyBits) * packedKeys / PairPacker.CAPACITY;
+    return Math.min(1, bitsAPair / Byte.SIZE * rows.length / plainBytes);
+  }
+
+  private int packedBytes(KeyLayout layout, int[] rows) {
+    PairPacker packer = new PairPacker();
+    RecordBatch batch = new RecordBatch();
+    SplittableRandom hashes = new SplittableRandom(0);
+    ByteSink packs = new ByteSink();
+    for (int i = 0; i < rows.length; i++) {
+      batch.srcHigh[0] = flowSample.high(rows[i], Sample.SOURCE);
+      batch.srcLow[0] = flowSample.low(rows[i], Sample.SOURCE);
+      batch.dstHigh[0] = flowSample.high(rows[i], Sample.DESTINATION);
+      batch.dstLow[0] = flowSample.low(rows[i], Sample.DESTINATION);
+      batch.header[0] = flowSample.header[rows[i]];
+      packer.add(0, layout, batch, 0, SAMPLING, SAMPLING.coupon(hashes.nextLong()));
+      if (packer.isFull() || i == rows.length - 1) {
+        packer.writeTo(packs, new OneSlot(), new int[1]);
+      }
+    }
+    return packs.size();
+  }
+
+  private static final class OneSlot implements PairPacker.Slots {
+    @Override
+    public int count() {
+      return 1;
+    }
+
+    @Override
+    public long id(int slot) {
+      return 1;
+    }
+
+    @Override
+    public PairSampling sampling(int slot) {
+      return SAMPLING;
+    }
+
+    @Override
+    public int level(int slot) {
+      return 0;
+    }
+  }
+}
