@@ -1,7 +1,7 @@
 package org.highwater.agent;
 
 /** When in an epoch a switch tells its progress, and sends the reports that it has so far. */
-final class Timetable {
+public final class Timetable {
   private static final int[] PROGRESS_MS = {600, 2_500, 4_300};
   private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
 
@@ -19,20 +19,20 @@ final class Timetable {
   private int progressSent;
   private int flushed;
 
-  void open(long recordsLastEpoch) {
+  public void open(long recordsLastEpoch) {
     whenBusy = recordsLastEpoch >= HEAVY_RECORDS ? HEAVY_PROGRESS_MS : BUSY_PROGRESS_MS;
     progressSent = 0;
     flushed = 0;
   }
 
   /** True once for each time that has passed, or for several that passed together. */
-  boolean isProgressDue(boolean busy, int elapsedMs) {
+  public boolean isProgressDue(boolean busy, int elapsedMs) {
     int before = progressSent;
     progressSent = Math.max(before, countDue(busy ? whenBusy : PROGRESS_MS, elapsedMs));
     return progressSent > before;
   }
 
-  boolean isFlushDue(int elapsedMs) {
+  public boolean isFlushDue(int elapsedMs) {
     int before = flushed;
     flushed = Math.max(before, countDue(FLUSH_MS, elapsedMs));
     return flushed > before;

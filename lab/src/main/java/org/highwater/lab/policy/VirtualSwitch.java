@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.agent.Timetable;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.report.Backlog;
@@ -21,15 +22,12 @@ import org.highwater.wire.message.Tuning;
 
 /**
  * One switch in virtual time. Its uplink loses nothing and drains at the budget's rate, and it
- * talks to coordinators about as often as the real one does.
+ * keeps the real one's timetable, to the nearest step.
  */
 final class VirtualSwitch {
   static final int STEP_MS = 125;
   static final int DRAIN_BYTES_PER_MS = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
 
-  private static final int[] PROGRESS_MS = {625, 2_500, 4_375};
-  private static final int[] BUSY_PROGRESS_MS = {125, 375, 750, 1_375, 2_125, 3_125, 4_375};
-  private static final int[] FLUSH_MS = {2_375, 4_500};
   private static final int TUNING_MS = 250;
   private static final int QUIET_TUNING_MS = 750;
 
@@ -51,6 +49,7 @@ final class VirtualSwitch {
   private final int id;
   private final Counting counting;
   private final RecordBatch batch = new RecordBatch();
+  private final Timetable timetable = new Timetable();
   private RecordSource source;
   private long epoch;
   private long records;
@@ -82,6 +81,7 @@ final class VirtualSwitch {
     source = workload.source(id, epoch, epoch);
     batch.size = 0;
     row = 0;
+    timetable.open(records);
     records = 0;
     trafficBytes = 0;
     pressure.open(plan);
@@ -102,9 +102,8 @@ final class VirtualSwitch {
     }
     observe(startMs);
     measureUntil(Epochs.startMs(epoch) + elapsedMs);
-    boolean tells = Arrays.binarySearch(isBusy() ? BUSY_PROGRESS_MS : PROGRESS_MS, elapsedMs) >= 0;
-    progress = tells ? counting.progress(elapsedMs) : null;
-    if (Arrays.binarySearch(FLUSH_MS, elapsedMs) >= 0) {
+    progress = timetable.isProgressDue(isBusy(), elapsedMs) ? counting.progress(elapsedMs) : null;
+    if (timetable.isFlushDue(elapsedMs)) {
       counting.flush();
     }
     lateBytes = Math.max(0, lateBytes - Math.max(0, DRAIN_BYTES_PER_MS * STEP_MS - backlog));
