@@ -11,12 +11,11 @@ import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.Reporter;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.count.pair.PairSampler;
-import org.highwater.agent.count.sum.FlowTally;
+import org.highwater.agent.count.sum.Deferral;
 import org.highwater.agent.count.sum.Outlook;
 import org.highwater.agent.count.sum.SumCounter;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.select.Criteria;
-import org.highwater.agent.select.Deferred;
 import org.highwater.agent.select.Gates;
 import org.highwater.agent.select.PairPicker;
 import org.highwater.agent.select.Selection;
@@ -51,7 +50,7 @@ public final class Meter {
   private final PairSampler pairs;
   private final RecordSample sample;
   private final FlowSample flows;
-  private final FlowTally tally;
+  private final Deferral deferral;
   private final Selector selector;
   private final Selection own = new Selection();
   private final IntSupplier sumsNeed;
@@ -80,8 +79,8 @@ public final class Meter {
     pairs = new PairSampler(budget, totals, reporter, random);
     sample = new RecordSample(random);
     flows = new FlowSample(random);
-    tally = new FlowTally(random);
     selector = new Selector(random);
+    deferral = new Deferral(budget, totals, sums, selector, own, random);
   }
 
   /** Starts an epoch. The previous one, if any, has been sealed. */
@@ -118,13 +117,12 @@ public final class Meter {
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
     Gates gates = new Gates(next);
-    Deferred deferred =
-        tally.open(gates.unfiltered[0].length + gates.unfiltered[1].length, totals.records);
+    deferral.open(gates);
     totals.open(next);
     pairs.open(next, previousPairs, sums.sweeps() > 0 ? sums.needed() : 0);
-    sums.open(next, previousSums, deferred);
+    sums.open(next, previousSums);
     long epochSecret = Hashing.mix(plan.secret(), ~plan.secret() + epoch);
-    criteria = new Criteria(next, gates, PairPicker.secretsOf(epochSecret), deferred);
+    criteria = new Criteria(next, gates, PairPicker.secretsOf(epochSecret), deferral.deferred());
   }
 
   private boolean isCoarsened(int index) {
@@ -149,7 +147,6 @@ public final class Meter {
     if (gated && totals.records >= retuneAtRecords) {
       retuneAtRecords = totals.records * 3 / 2 + 4_096;
       criteria = criteria.with(sums.raise(criteria.gates), criteria.deferred);
-      tally.follow(criteria.gates.leastUnfiltered(0), criteria.gates.leastUnfiltered(1));
     }
     long allBytes = 0;
     long allPackets = 0;
@@ -168,11 +165,9 @@ public final class Meter {
     sample.offer(batch, from, to);
     flows.offer(batch, from, to);
 
-    if (keepsTally(budget.pool() - budget.filters())) {
-      tally.add(batch, from, to);
-      sums.lend(tally.counters());
-    } else {
-      releaseFlows();
+    deferral.offer(batch, from, to, criteria, elapsedMs);
+    if (criteria.deferred != deferral.deferred()) {
+      criteria = criteria.with(criteria.gates, deferral.deferred());
     }
     boolean usable =
         ahead != null
@@ -189,29 +184,9 @@ public final class Meter {
     pairs.filters.grow(sumsNeed, shrinkSums);
   }
 
-  private boolean keepsTally(int shared) {
-    return criteria.deferred != Deferred.NONE
-        && tally.accepts(totals, elapsedMs, shared)
-        && sums.canLend(tally.counters() + RecordBatch.CAPACITY);
-  }
-
   private void shrinkSumsTo(int limit) {
-    releaseFlows();
+    deferral.end(criteria);
     sums.shrinkTo(limit);
-  }
-
-  /** Ends the tally for this epoch. */
-  private void releaseFlows() {
-    while (tally.counters() > 0) {
-      RecordBatch released = tally.release();
-      selector.selectReleased(released, criteria, own);
-      sums.count(released, own);
-      // Only now, as released flows are state until they have been counted.
-      sums.lend(tally.counters());
-    }
-    if (criteria.deferred != Deferred.NONE) {
-      criteria = criteria.with(criteria.gates, Deferred.NONE);
-    }
   }
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
@@ -262,7 +237,7 @@ public final class Meter {
 
   /** Reports what is left and ends the epoch. */
   public void seal(Fidelity fidelity) {
-    releaseFlows();
+    deferral.end(criteria);
     pairs.close();
     sums.close(criteria.gates);
     frames.seal(

@@ -1,8 +1,17 @@
 package org.highwater.agent.select;
 
-/** The sums for which records wait in the {@code FlowTally}, and so are not selected yet. */
+/** Some of the sums: those for which records wait, and so are not selected yet. */
 public enum Deferred {
-  NONE,
-  UNFILTERED,
-  ALL
+  NONE(false, false),
+  FILTERED(true, false),
+  UNFILTERED(false, true),
+  ALL(true, true);
+
+  final boolean filtered;
+  final boolean unfiltered;
+
+  Deferred(boolean filtered, boolean unfiltered) {
+    this.filtered = filtered;
+    this.unfiltered = unfiltered;
+  }
 }

@@ -11,7 +11,7 @@ import org.highwater.core.flow.RecordBatch;
 public final class Selector {
   private final Classifier.Scratch scratch = new Classifier.Scratch();
   private final Classifier.Sink matches = this::matched;
-  private final Classifier.Sink releasedMatches;
+  private final Classifier.Sink deferredMatches;
   private final SumPicker sums;
   private final PairPicker pairs = new PairPicker();
   private Selection selection;
@@ -21,7 +21,7 @@ public final class Selector {
    */
   public Selector(SplittableRandom random) {
     sums = new SumPicker(random);
-    releasedMatches = sums::offer;
+    deferredMatches = sums::offer;
   }
 
   /**
@@ -36,7 +36,7 @@ public final class Selector {
     if (criteria.deferred != Deferred.ALL) {
       sums.begin(batch, from, to, into);
     }
-    if (criteria.deferred == Deferred.NONE) {
+    if (!criteria.deferred.unfiltered) {
       sums.offerAll(from, to);
     }
     pairs.begin(batch, from, to, into);
@@ -45,20 +45,22 @@ public final class Selector {
     pairs.finish();
   }
 
-  /** Only for the sums that the criteria defer. */
-  public void selectReleased(RecordBatch flows, Criteria criteria, Selection into) {
+  /** From flows that have waited, and only for these sums. */
+  public void selectDeferred(RecordBatch flows, Criteria criteria, Deferred which, Selection into) {
     into.clear(criteria);
     sums.begin(flows, 0, flows.size, into);
-    sums.offerAll(0, flows.size);
-    if (criteria.deferred == Deferred.ALL) {
-      criteria.program.classifier.classify(flows, 0, flows.size, scratch, releasedMatches);
+    if (which.unfiltered) {
+      sums.offerAll(0, flows.size);
+    }
+    if (which.filtered) {
+      criteria.program.classifier.classify(flows, 0, flows.size, scratch, deferredMatches);
       sums.finish();
     }
   }
 
   private void matched(int[] hits, int count) {
     selection.addHits(hits, count);
-    if (selection.criteria.deferred != Deferred.ALL) {
+    if (!selection.criteria.deferred.filtered) {
       sums.offer(hits, count);
     }
     pairs.offer(hits, count);

@@ -41,6 +41,7 @@ public final class PairPacker {
   private final ByteSink keySymbols = new ByteSink();
   private final ByteSink reportSymbols = new ByteSink();
   private final BitSink bits = new BitSink();
+  private final RadixSort sorter = new RadixSort();
   private char[] starts = {};
   private char[] slotOf = {};
   private long[] order = {};
@@ -117,7 +118,7 @@ public final class PairPacker {
       long digit = Long.reverseBytes(ByteSource.fixedAt(strings.array(), start + depth, left));
       order[i] = digit >>> 64 - 8 * DIGIT_BYTES << INDEX_BITS | pairAt(i);
     }
-    Arrays.sort(order, from, to);
+    sorter.sort(order, from, to, INDEX_BITS, INDEX_BITS + 8 * DIGIT_BYTES);
     for (int first = from, end; first < to; first = end) {
       end = first + 1;
       while (end < to && order[end] >>> INDEX_BITS == order[first] >>> INDEX_BITS) {

@@ -2,38 +2,17 @@ package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.Totals;
-import org.highwater.agent.select.Deferred;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.time.Epochs;
 
 /**
- * Lets an epoch's records wait, added up by flow, until the gates of sums have risen.
+ * Records that wait for their gates, added up by flow. A flow key with one value is a counter.
  *
- * <p>Gates follow the traffic that the network is known to have had, so an epoch begins with all of
- * them open, and a record would update every sum. It also begins with its counters free, so flows
- * wait in those. Unlike a gate that is forecast, this loses nothing if the traffic stops.
- *
- * <p>A light switch has room for all its flows, and they wait for all sums. Another's wait for the
- * sums without a filter, and are <em>thinned</em>: what weighs an m-th of the lowest gate is kept
+ * <p>To wait longer they can be <em>thinned</em>: what weighs an m-th of the lowest gate is kept
  * with the chance 1/m, at m times its weight. Any number of such steps err no more than the last
  * gate alone (docs/accuracy.md), so they are free.
  */
-public final class FlowTally {
-  /** With fewer sums to stand in for, it would save no work. */
-  private static final int LEAST_SUMS = 4;
-
-  /** Each switch stops at some time in between, which spreads a fleet's work before the close. */
-  private static final int EARLIEST_END_MS = Epochs.LENGTH_MS * 3 / 5;
-
-  private static final int LATEST_END_MS = Epochs.LENGTH_MS * 7 / 8;
-
-  /** A switch that had no more records in the last epoch is light. */
-  private static final int FEW_RECORDS = 30_000;
-
-  /** The rest of the counters is for its flows to be released into. */
-  private static final double MOST_PART = 0.4;
-
+final class FlowTally {
   /** A flow's one value holds its bytes in so many bits, and its packets above them. */
   private static final int BYTE_BITS = 38;
 
@@ -60,11 +39,6 @@ public final class FlowTally {
   private final long[] values = new long[RecordBatch.CAPACITY];
   private final RecordBatch released = new RecordBatch();
 
-  private boolean open;
-  private boolean forAll;
-  private int endMs;
-  private int taken;
-
   /** What thinning may lift a flow's bytes and packets to. */
   private long mostBytes;
 
@@ -75,71 +49,54 @@ public final class FlowTally {
   /** What thinning has added to records, packed as a value is. */
   private long lifted;
 
-  public FlowTally(SplittableRandom random) {
+  FlowTally(SplittableRandom random) {
     this.random = random;
     v4 = new SumTable(1, random);
     v6 = new SumTable(4, random);
   }
 
-  /** Returns the sums that it stands in for. */
-  public Deferred open(int unfilteredSums, long recordsLastEpoch) {
+  void clear() {
     v4.clear();
     v6.clear();
-    taken = 0;
-    mostBytes = 0;
-    mostPackets = 0;
+    follow(0, 0);
     thinnedAtBytes = 1;
     thinnedAtPackets = 1;
     lifted = 0;
-    endMs = random.nextInt(EARLIEST_END_MS, LATEST_END_MS);
-    open = unfilteredSums >= LEAST_SUMS;
-    forAll = recordsLastEpoch > 0 && recordsLastEpoch <= FEW_RECORDS;
-    return !open ? Deferred.NONE : forAll ? Deferred.ALL : Deferred.UNFILTERED;
   }
 
-  /** A flow key with one value is a counter. */
-  public int counters() {
-    return v4.size() + v6.size() - taken;
+  int size() {
+    return v4.size() + v6.size();
   }
 
   /** Lets it thin up to these gates, which must be no higher than any declared at the close. */
-  public void follow(long bytesGate, long packetsGate) {
-    mostBytes = forAll ? 0 : Math.min(MOST_LIFTED_BYTES, bytesGate);
-    mostPackets = forAll ? 0 : Math.min(MOST_LIFTED_PACKETS, packetsGate);
+  void follow(long bytesGate, long packetsGate) {
+    mostBytes = Math.min(MOST_LIFTED_BYTES, bytesGate);
+    mostPackets = Math.min(MOST_LIFTED_PACKETS, packetsGate);
   }
 
-  /**
-   * Whether it takes the next batch, for which it may give counters back. Once it has declined one,
-   * it takes no more in this epoch.
-   *
-   * @param totals with that batch
-   * @param shared the counters that it shares with the sums
-   */
-  public boolean accepts(Totals totals, int elapsedMs, int shared) {
-    open &=
-        elapsedMs < endMs
-            && totals.bytes + (lifted & BYTES) >>> BYTE_BITS - 1 == 0
-            && totals.packets + (lifted >>> BYTE_BITS) >>> 62 - BYTE_BITS == 0;
-    double most = MOST_PART * shared - RecordBatch.CAPACITY;
-    if (open && counters() > most && hasRisen()) {
-      thinnedAtBytes = (double) mostBytes;
-      thinnedAtPackets = (double) mostPackets;
-      v4.keep(flow -> survives(v4, flow), null);
-      v6.keep(flow -> survives(v6, flow), null);
-    }
-    open &= counters() <= most;
-    return open;
+  /** Whether no value can overflow by the next batch, which is in the totals already. */
+  boolean canAddUp(Totals totals) {
+    return totals.bytes + (lifted & BYTES) >>> BYTE_BITS - 1 == 0
+        && totals.packets + (lifted >>> BYTE_BITS) >>> 62 - BYTE_BITS == 0;
   }
 
-  private boolean hasRisen() {
+  boolean isWorthThinning() {
     return Math.min(mostBytes, mostPackets) >= 2
         && Math.max(mostBytes / thinnedAtBytes, mostPackets / thinnedAtPackets) >= RISE_TO_THIN;
   }
 
-  private boolean survives(SumTable table, int flow) {
-    long value = thinned(table.count(flow), random.nextLong());
-    table.setCount(flow, value);
-    return value != 0;
+  void thin() {
+    thinnedAtBytes = (double) mostBytes;
+    thinnedAtPackets = (double) mostPackets;
+    thin(v4);
+    thin(v6);
+  }
+
+  private void thin(SumTable table) {
+    for (int flow = 0; flow < table.size(); flow++) {
+      table.setCount(flow, thinned(table.count(flow), random.nextLong()));
+    }
+    table.dropZeros();
   }
 
   /** 0, or a multiple of the value. Its mean is the value. */
@@ -149,13 +106,18 @@ public final class FlowTally {
     return times * value & Math.multiplyHigh(draw >>> 1, 2 * times) - 1 >> 63;
   }
 
-  public void add(RecordBatch batch, int from, int to) {
-    int count = listLucky(batch, from, to);
+  /**
+   * @param unfiltered whether no filter will see them, so that they lose their flags and are
+   *     thinned
+   */
+  void add(RecordBatch batch, int from, int to, boolean unfiltered) {
+    long mask = unfiltered ? ~Header.V6 & ~FLAGS : ~Header.V6;
+    int count = unfiltered ? listLucky(batch, from, to) : listAll(batch, from, to);
     int v6Count = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i] & 0xff;
       long addresses = batch.srcLow[row] << 32 | batch.dstLow[row];
-      v4.stageV4(i - v6Count, tag(batch, row), addresses, values[row]);
+      v4.stageV4(i - v6Count, batch.header[row] & mask, addresses, values[row]);
       v6Rows[v6Count] = (byte) row;
       v6Count += Header.family(batch.header[row]);
     }
@@ -164,7 +126,7 @@ public final class FlowTally {
       int row = v6Rows[i] & 0xff;
       v6.stageV6(
           i,
-          tag(batch, row),
+          batch.header[row] & mask,
           batch.srcHigh[row],
           batch.srcLow[row],
           batch.dstHigh[row],
@@ -174,15 +136,16 @@ public final class FlowTally {
     v6.apply(v6Count, null, null);
   }
 
+  private int listAll(RecordBatch batch, int from, int to) {
+    for (int row = from; row < to; row++) {
+      values[row] = value(batch, row);
+      rows[row - from] = (byte) row;
+    }
+    return to - from;
+  }
+
   /** Thins the records, and lists those that are left. */
   private int listLucky(RecordBatch batch, int from, int to) {
-    if (Math.min(mostBytes, mostPackets) < 2) {
-      for (int row = from; row < to; row++) {
-        values[row] = value(batch, row);
-        rows[row - from] = (byte) row;
-      }
-      return to - from;
-    }
     int hopeful = listHopeful(batch, from, to);
     int count = 0;
     for (int i = 0; i < hopeful; i++) {
@@ -216,25 +179,19 @@ public final class FlowTally {
     return count;
   }
 
-  /** Only filters look at flags. */
-  private long tag(RecordBatch batch, int row) {
-    return batch.header[row] & ~Header.V6 & (forAll ? -1 : ~FLAGS);
-  }
-
   private static long value(RecordBatch batch, int row) {
     return batch.packets[row] << BYTE_BITS | batch.bytes[row];
   }
 
-  /** Gives up some flows, each as one record. They come as they began, and so heavy ones early. */
-  public RecordBatch release() {
+  /** A batch of the flows, each as one record. */
+  RecordBatch flowsFrom(int first) {
     released.size = 0;
-    for (; counters() > 0 && !released.isFull(); taken++) {
-      if (taken < v4.size()) {
-        long addresses = v4.word(taken, 1);
-        append(
-            0, addresses >>> 32, 0, addresses & 0xffff_ffffL, v4.word(taken, 0), v4.count(taken));
+    for (int flow = first; flow < size() && !released.isFull(); flow++) {
+      if (flow < v4.size()) {
+        long addresses = v4.word(flow, 1);
+        append(0, addresses >>> 32, 0, addresses & 0xffff_ffffL, v4.word(flow, 0), v4.count(flow));
       } else {
-        int at = taken - v4.size();
+        int at = flow - v4.size();
         long header = v6.word(at, 0) | Header.V6;
         append(
             v6.word(at, 1), v6.word(at, 2), v6.word(at, 3), v6.word(at, 4), header, v6.count(at));

@@ -119,20 +119,26 @@ final class Sieve {
     shift = (byte) newShift;
   }
 
-  /** Takes the whole count, if the key's cells have room for it. */
-  boolean pour(long keyHash, long count) {
+  /** Takes the whole count if the key's cells have room for it, and returns what is left. */
+  long pour(long keyHash, long count) {
     long units = unitsIn(count, shift);
     int first = Hashing.index(keyHash, cells);
     int second = Hashing.index(keyHash << 32, cells);
-    long lost = Math.min(read(first), read(second)) + units;
+    int inFirst = read(first);
+    int inSecond = read(second);
+    long lost = inFirst - atLeastZero(inFirst - inSecond) + units;
     if (lost > depth >> shift) {
-      return false;
+      return count;
     }
-    raise(first, (int) lost);
-    raise(second, (int) lost);
+    add(first, atLeastZero((int) lost - inFirst));
+    add(second, first == second ? 0 : atLeastZero((int) lost - inSecond));
     poured += (float) (units << shift);
     usualCount += (count - usualCount) / MEAN_OVER;
-    return true;
+    return 0;
+  }
+
+  private static int atLeastZero(int value) {
+    return value & ~(value >> 31);
   }
 
   private int read(int cell) {
@@ -140,10 +146,8 @@ final class Sieve {
     return (int) INTS.get(packed, at >>> 3) >>> (at & 7) & (1 << bits) - 1;
   }
 
-  private void raise(int cell, int units) {
+  private void add(int cell, int units) {
     int at = cell * bits;
-    int word = (int) INTS.get(packed, at >>> 3);
-    int more = Math.max(0, units - (word >>> (at & 7) & (1 << bits) - 1));
-    INTS.set(packed, at >>> 3, word + (more << (at & 7)));
+    INTS.set(packed, at >>> 3, (int) INTS.get(packed, at >>> 3) + (units << (at & 7)));
   }
 }

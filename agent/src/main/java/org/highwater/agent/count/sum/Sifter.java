@@ -5,7 +5,6 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
-import org.highwater.agent.select.Deferred;
 import org.highwater.core.bound.SumAllowance;
 
 /**
@@ -32,11 +31,12 @@ final class Sifter implements SumTable.Door {
   private final SumCredit credit;
   private final CounterBudget budget;
   private final SplittableRandom random;
+  private final int[] listed = new int[SumTable.STAGED];
 
   private SumSlot[] slots;
   private int unfiltered;
-  private boolean allDeferred;
-  private double releasedPart;
+  private double filteredPart;
+  private double unfilteredPart;
 
   /** Null for a slot that has none. */
   private Sieve[] sieves;
@@ -55,19 +55,19 @@ final class Sifter implements SumTable.Door {
     this.random = random;
   }
 
-  void open(Program program, Deferred deferred) {
-    allDeferred = deferred == Deferred.ALL;
+  void open(Program program) {
     slots = program.sums;
     unfiltered = program.unfiltered;
-    releasedPart = 1;
+    noteCounted(1, 1);
     sieves = new Sieve[slots.length];
     sieveCounters = 0;
     lightUpTo = new long[slots.length];
   }
 
-  /** Tells how much of the {@link FlowTally} its sums have been given. */
-  void noteReleased(double part) {
-    releasedPart = part;
+  /** See {@link SumCounter#noteCounted}. */
+  void noteCounted(double byFiltered, double byUnfiltered) {
+    filteredPart = byFiltered;
+    unfilteredPart = byUnfiltered;
   }
 
   /** Of the tables and the sieve. */
@@ -103,7 +103,7 @@ final class Sifter implements SumTable.Door {
       return floor & Math.multiplyHigh(random.nextLong() >>> 1, 2 * floor) - weight >> 63;
     }
     Sieve sieve = sieves[slot];
-    return sieve != null && weight > 0 && sieve.pour(keyHash, weight) ? 0 : weight;
+    return sieve == null || weight == 0 ? weight : sieve.pour(keyHash, weight);
   }
 
   /** Before the close, where slots that sample are better served by one coarse rounding. */
@@ -139,7 +139,7 @@ final class Sifter implements SumTable.Door {
       return allowed;
     }
     // Cells that fill while the sieve is small stay full when it grows, so depth waits for traffic.
-    double counted = allDeferred || slots[slot].filter() == unfiltered ? releasedPart : 1;
+    double counted = slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
     return Math.max(
         depth, (long) (counted * Math.min(allowed, credit.matched(slot) / LEAST_DEPTHS)));
   }
@@ -163,8 +163,8 @@ final class Sifter implements SumTable.Door {
         lightUpTo[slot] = 0;
       }
     }
-    v4.keep(entry -> stays(v4, entry), held);
-    v6.keep(entry -> stays(v6, entry), held);
+    clearOut(v4, held);
+    clearOut(v6, held);
   }
 
   private boolean deepen(int slot, long light, int entries) {
@@ -184,17 +184,18 @@ final class Sifter implements SumTable.Door {
     return true;
   }
 
-  private boolean stays(SumTable table, int entry) {
-    int slot = table.slot(entry);
-    long count = table.count(entry);
-    if (count == 0 || count > lightUpTo[slot]) {
-      return count > 0;
+  /** Which entries go is as good as random, so no branch depends on it. */
+  private void clearOut(SumTable table, int[] held) {
+    for (int first = 0; first < table.size(); first += listed.length) {
+      int count = table.listLight(first, lightUpTo, listed);
+      for (int i = 0; i < count; i++) {
+        int slot = table.slot(listed[i]);
+        boolean dropsAll = credit.floor(slot) == 0 && sieves[slot] == null;
+        long left = dropsAll ? 0 : admit(slot, table.keyHash(listed[i]), table.count(listed[i]));
+        table.setCount(listed[i], left);
+        held[slot] -= (int) (left - 1 >>> 63);
+      }
     }
-    long floor = credit.floor(slot);
-    if (floor == 0) {
-      return sieves[slot] != null && !sieves[slot].pour(table.keyHash(entry), count);
-    }
-    table.setCount(entry, floor);
-    return random.nextLong(floor) < count;
+    table.dropZeros();
   }
 }

@@ -7,7 +7,6 @@ import org.highwater.agent.count.account.Reporter;
 import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.Program;
 import org.highwater.agent.plan.SumSlot;
-import org.highwater.agent.select.Deferred;
 import org.highwater.agent.select.Gates;
 import org.highwater.agent.select.Selection;
 import org.highwater.core.flow.Header;
@@ -63,7 +62,6 @@ public final class SumCounter {
   private int limit;
   private int lent;
   private int sweepAtRoom;
-  private int mostLent;
   private int needed;
   private int sweeps;
 
@@ -89,7 +87,7 @@ public final class SumCounter {
     overflow = new Overflow(v4, v6, credit, sifter, reports, reporter);
   }
 
-  public void open(Program next, int[] previousSlot, Deferred deferred) {
+  public void open(Program next, int[] previousSlot) {
     slots = next.sums;
     keyMasks = next.sumKeyMasks;
     held = new int[slots.length];
@@ -97,14 +95,13 @@ public final class SumCounter {
     credit.open(slots);
     reports.open(slots);
     removed = new int[slots.length];
-    sifter.open(next, deferred);
+    sifter.open(next);
 
     v4.clear();
     v6.clear();
     limit = budget.entryLimit();
     lent = 0;
     sweepAtRoom = 0;
-    mostLent = 0;
     needed = 0;
     sweeps = 0;
   }
@@ -170,7 +167,7 @@ public final class SumCounter {
   }
 
   /** Whether the {@link FlowTally} can have so many counters, for which it may sift. */
-  public boolean canLend(int wanted) {
+  boolean canLend(int wanted) {
     int left = limit + lent - wanted;
     if (sifter.counters() <= CROWDED_BY_TALLY * left) {
       return true;
@@ -182,13 +179,16 @@ public final class SumCounter {
   }
 
   /** Leaves so many counters to the {@link FlowTally}, which has seen that there is room. */
-  public void lend(int counters) {
+  void lend(int counters) {
     limit += lent - counters;
     lent = counters;
-    mostLent = Math.max(mostLent, lent);
-    sifter.noteReleased(1 - lent / (mostLent + 1.0));
     budget.holdEntries(sifter.counters());
     budget.holdFlows(lent);
+  }
+
+  /** Tells what part of the flows that waited the filtered and unfiltered sums have counted. */
+  void noteCounted(double byFiltered, double byUnfiltered) {
+    sifter.noteCounted(byFiltered, byUnfiltered);
   }
 
   /** Gives counters back, for the duplicate filters. */
@@ -201,7 +201,7 @@ public final class SumCounter {
   }
 
   /** Counters that entries may still take. */
-  public int room() {
+  private int room() {
     return limit - limit / KEPT_FREE - sifter.counters();
   }
 

@@ -214,13 +214,13 @@ final class SumTable {
       }
     }
     int slot = (int) (staged[from] >>> SLOT_SHIFT);
-    if (door != null) {
-      staged[from + stride - 1] = door.admit(slot, hashes[update], staged[from + stride - 1]);
-      if (staged[from + stride - 1] == 0) {
-        return;
-      }
+    long weight = staged[from + stride - 1];
+    weight = door == null ? weight : door.admit(slot, hashes[update], weight);
+    if (weight == 0) {
+      return;
     }
     copy(staged, from, size * stride);
+    setCount(size, weight);
     cells[cell] = (char) ++size;
     if (held != null) {
       held[slot]++;
@@ -298,15 +298,34 @@ final class SumTable {
     sink.varint(count(entry));
   }
 
-  /** Forgets the other entries, and takes them off {@code held}, if there is one. */
+  /** Lists those of the entries from {@code first} on that are not above their slots' limits. */
+  int listLight(int first, long[] limits, int[] list) {
+    int count = 0;
+    for (int entry = first, end = Math.min(size, first + list.length); entry < end; entry++) {
+      list[count] = entry;
+      count += (int) (count(entry) - limits[slot(entry)] - 1 >>> 63);
+    }
+    return count;
+  }
+
+  /** Forgets the other entries, and takes them off {@code held}. */
   void keep(IntPredicate wanted, int[] held) {
-    int kept = 0;
     for (int entry = 0; entry < size; entry++) {
-      if (wanted.test(entry)) {
-        copy(entries, entry * stride, kept++ * stride);
-      } else if (held != null) {
+      if (!wanted.test(entry)) {
+        setCount(entry, 0);
         held[slot(entry)]--;
       }
+    }
+    dropZeros();
+  }
+
+  /** Forgets the entries whose count is 0. */
+  void dropZeros() {
+    int kept = 0;
+    for (int entry = 0; entry < size; entry++) {
+      int stays = (int) (-count(entry) >>> 63);
+      copy(entries, entry * stride, kept * stride);
+      kept += stays;
     }
     size = kept;
     entries[kept * stride] = NO_TAG;

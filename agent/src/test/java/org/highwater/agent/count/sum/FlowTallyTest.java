@@ -8,14 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.Totals;
-import org.highwater.agent.select.Deferred;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.junit.jupiter.api.Test;
 
 class FlowTallyTest {
-  private static final int ROOM = 50_000;
-
   private final SplittableRandom random = new SplittableRandom(1);
   private final FlowTally tally = new FlowTally(random);
   private final Totals totals = new Totals();
@@ -53,22 +50,21 @@ class FlowTallyTest {
 
   @Test
   void releasesEachFlowOnceWithAllOfItsTraffic() {
-    for (long recordsBefore : new long[] {0, 10_000, 1_000_000, 10_000}) {
-      boolean forAll = tally.open(30, recordsBefore) == Deferred.ALL;
-      assertThat(forAll).isEqualTo(recordsBefore == 10_000);
+    for (boolean forAll : new boolean[] {false, true, false}) {
+      tally.clear();
       // Filters see the flags, and nothing is thinned for them.
       tally.follow(forAll ? 1 << 20 : 0, forAll ? 1 << 10 : 0);
       Map<List<Long>, List<Long>> given = new HashMap<>();
       for (int i = 0; i < 40; i++) {
         RecordBatch batch = someRecords();
-        tally.add(batch, 0, batch.size);
+        tally.add(batch, 0, batch.size, !forAll);
         addUp(batch, forAll ? 0 : 0xffffL << Header.FLAGS_SHIFT, given);
       }
-      assertThat(tally.counters()).isEqualTo(given.size());
+      assertThat(tally.size()).isEqualTo(given.size());
 
       Map<List<Long>, List<Long>> released = new HashMap<>();
-      while (tally.counters() > 0) {
-        addUp(tally.release(), 0, released);
+      for (int first = 0; first < tally.size(); first += RecordBatch.CAPACITY) {
+        addUp(tally.flowsFrom(first), 0, released);
       }
       assertThat(released).isEqualTo(given);
     }
@@ -85,13 +81,14 @@ class FlowTallyTest {
     double[] squares = new double[errors.length];
     double[] truth = new double[errors.length];
     for (int run = 0; run < runs; run++) {
-      tally.open(30, 0);
+      tally.clear();
       Arrays.fill(truth, 0);
       for (int step = 0; step < batches; step++) {
         lastGates = new long[] {step, 900L * step};
         tally.follow(lastGates[1], lastGates[0]);
-        // Too few counters for all flows, so those that wait are thinned again and again.
-        assertThat(tally.accepts(totals, 0, 5_000)).isTrue();
+        if (tally.isWorthThinning()) {
+          tally.thin();
+        }
         RecordBatch batch = new RecordBatch();
         for (int kind = 0; !batch.isFull(); kind = (kind + 1) % kinds.length) {
           long flow = random.nextInt(kind == kinds.length - 1 ? 10 : 1_500);
@@ -99,11 +96,11 @@ class FlowTallyTest {
           truth[2 * kind] += kinds[kind][0];
           truth[2 * kind + 1] += kinds[kind][1];
         }
-        tally.add(batch, 0, batch.size);
+        tally.add(batch, 0, batch.size, true);
       }
       double[] error = Arrays.stream(truth).map(value -> -value).toArray();
-      while (tally.counters() > 0) {
-        RecordBatch flows = tally.release();
+      for (int first = 0; first < tally.size(); first += RecordBatch.CAPACITY) {
+        RecordBatch flows = tally.flowsFrom(first);
         for (int row = 0; row < flows.size; row++) {
           error[2 * (int) flows.header[row]] += flows.packets[row];
           error[2 * (int) flows.header[row] + 1] += flows.bytes[row];
@@ -124,21 +121,14 @@ class FlowTallyTest {
 
   @Test
   void declinesTrafficThatOneWordCouldNotHold() {
-    tally.open(30, 0);
-    assertThat(tally.accepts(totals, 0, ROOM)).isTrue();
+    tally.clear();
+    assertThat(tally.canAddUp(totals)).isTrue();
     totals.bytes = 1L << 38;
-    assertThat(tally.accepts(totals, 0, ROOM)).isFalse();
+    assertThat(tally.canAddUp(totals)).isFalse();
 
-    tally.open(30, 0);
+    tally.clear();
     totals.bytes = 0;
     totals.packets = 1L << 25;
-    assertThat(tally.accepts(totals, 0, ROOM)).isFalse();
-  }
-
-  @Test
-  void endsWellBeforeTheCloseAndStaysEnded() {
-    tally.open(30, 0);
-    assertThat(tally.accepts(totals, 4_400, ROOM)).isFalse();
-    assertThat(tally.accepts(totals, 0, ROOM)).isFalse();
+    assertThat(tally.canAddUp(totals)).isFalse();
   }
 }

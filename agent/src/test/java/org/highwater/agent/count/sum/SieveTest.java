@@ -24,7 +24,7 @@ class SieveTest {
         for (int entry = 0; ready && entry < entries; entry++) {
           int key = random.nextInt(lost.length);
           long count = 1 + random.nextLong(2 * usual);
-          lost[key] += sieve.pour(Hashing.scramble(key), count) ? count : 0;
+          lost[key] += count - sieve.pour(Hashing.scramble(key), count);
         }
         assertThat(sieve.counters()).isLessThanOrEqualTo(most);
         assertThat(Arrays.stream(lost).max().orElseThrow())
@@ -42,7 +42,7 @@ class SieveTest {
     for (int sweep = 1, key = 0; sweep <= 100; sweep++) {
       sieve.deepen(100L * sweep, 10_000, 10_000, 1_000);
       for (int entry = 0; entry < 10_000; entry++) {
-        refused += sieve.pour(Hashing.scramble(key++), 1) ? 0 : 1;
+        refused += (int) sieve.pour(Hashing.scramble(key++), 1);
       }
     }
     assertThat(refused).isZero();

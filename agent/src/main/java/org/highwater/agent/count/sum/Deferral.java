@@ -1,0 +1,140 @@
+package org.highwater.agent.count.sum;
+
+import java.util.SplittableRandom;
+import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.select.Criteria;
+import org.highwater.agent.select.Deferred;
+import org.highwater.agent.select.Gates;
+import org.highwater.agent.select.Selection;
+import org.highwater.agent.select.Selector;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Lets an epoch's records wait in the {@link FlowTally} until the gates of sums have risen.
+ *
+ * <p>Gates follow the traffic that the network is known to have had, so an epoch begins with all of
+ * them open, and a record would update every sum that it matches. It also begins with its counters
+ * free, so flows wait in those. Unlike a gate that is forecast, this loses nothing if the traffic
+ * stops.
+ *
+ * <p>Flows wait for all sums until the tally is full. If the gates of the unfiltered sums have
+ * risen by then, the others count what there is, and the flows are thinned and wait on for those.
+ */
+public final class Deferral {
+  /** With fewer unfiltered sums to stand in for, it would save no work. */
+  private static final int LEAST_SUMS = 4;
+
+  /** Each switch stops at some time in between, which spreads a fleet's work before the close. */
+  private static final int EARLIEST_END_MS = Epochs.LENGTH_MS * 3 / 5;
+
+  private static final int LATEST_END_MS = Epochs.LENGTH_MS * 7 / 8;
+
+  /** Of the counters. The rest is for the flows to be counted into. */
+  private static final double MOST_PART = 0.5;
+
+  private final CounterBudget budget;
+  private final Totals totals;
+  private final SumCounter sums;
+  private final Selector selector;
+  private final Selection selection;
+  private final SplittableRandom random;
+  private final FlowTally tally;
+
+  private Deferred deferred = Deferred.NONE;
+  private int endMs;
+
+  /** The first so many flows have been counted by the filtered sums, if those are deferred. */
+  private int shown;
+
+  /**
+   * @param selection working space, which holds nothing between calls
+   */
+  public Deferral(
+      CounterBudget budget,
+      Totals totals,
+      SumCounter sums,
+      Selector selector,
+      Selection selection,
+      SplittableRandom random) {
+    this.budget = budget;
+    this.totals = totals;
+    this.sums = sums;
+    this.selector = selector;
+    this.selection = selection;
+    this.random = random;
+    tally = new FlowTally(random);
+  }
+
+  public void open(Gates gates) {
+    tally.clear();
+    shown = 0;
+    endMs = random.nextInt(EARLIEST_END_MS, LATEST_END_MS);
+    int unfiltered = gates.unfiltered[0].length + gates.unfiltered[1].length;
+    deferred = unfiltered >= LEAST_SUMS ? Deferred.ALL : Deferred.NONE;
+  }
+
+  /** The sums that the last records were taken for, and which must not count them again. */
+  public Deferred deferred() {
+    return deferred;
+  }
+
+  /** Takes the records, which are in the totals already; or ends, and takes no more. */
+  public void offer(RecordBatch batch, int from, int to, Criteria criteria, int elapsedMs) {
+    if (deferred == Deferred.NONE) {
+      return;
+    }
+    if (elapsedMs < endMs && tally.canAddUp(totals) && makeRoom(criteria)) {
+      tally.add(batch, from, to, deferred == Deferred.UNFILTERED);
+      sums.lend(tally.size());
+    } else {
+      end(criteria);
+    }
+  }
+
+  private boolean makeRoom(Criteria criteria) {
+    tally.follow(criteria.gates.leastUnfiltered(0), criteria.gates.leastUnfiltered(1));
+    if (isFull() && tally.isWorthThinning() && showToFiltered(criteria)) {
+      tally.thin();
+    }
+    return !isFull() && sums.canLend(tally.size() + RecordBatch.CAPACITY);
+  }
+
+  private boolean isFull() {
+    return tally.size() + RecordBatch.CAPACITY > MOST_PART * (budget.pool() - budget.filters());
+  }
+
+  /** False if the filtered sums turn out to need the tally's counters. */
+  private boolean showToFiltered(Criteria criteria) {
+    while (deferred == Deferred.ALL && shown < tally.size()) {
+      if (!sums.canLend(tally.size())) {
+        return false;
+      }
+      shown += count(shown, Deferred.FILTERED, criteria);
+      sums.noteCounted((double) shown / tally.size(), 0);
+    }
+    deferred = Deferred.UNFILTERED;
+    return true;
+  }
+
+  /** Has the sums count all that waits. Flows come as they began, and so heavy ones early. */
+  public void end(Criteria criteria) {
+    for (int done = 0; deferred != Deferred.NONE && done < tally.size(); ) {
+      done += count(done, done < shown ? Deferred.UNFILTERED : deferred, criteria);
+      double filtered = deferred == Deferred.ALL ? Math.max(done, shown) : tally.size();
+      sums.noteCounted(filtered / tally.size(), (double) done / tally.size());
+      // Only now, as flows are state until they have been counted.
+      sums.lend(tally.size() - done);
+    }
+    sums.noteCounted(1, 1);
+    deferred = Deferred.NONE;
+  }
+
+  private int count(int firstFlow, Deferred which, Criteria criteria) {
+    RecordBatch flows = tally.flowsFrom(firstFlow);
+    selector.selectDeferred(flows, criteria, which, selection);
+    sums.count(flows, selection);
+    return flows.size;
+  }
+}
