@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.TraceException;
@@ -50,7 +51,7 @@ public final class SwitchHost implements AutoCloseable {
     return start(switches, threads, Clock.SYSTEM);
   }
 
-  /** Switches are dealt to the threads in turn, in the order given. */
+  /** Switches are dealt to the threads in turn, by their ids. */
   public static SwitchHost start(List<SwitchSettings> switches, int threads, Clock clock)
       throws IOException {
     List<SslContext> contexts = new ArrayList<>();
@@ -59,8 +60,9 @@ public final class SwitchHost implements AutoCloseable {
     }
     SwitchHost host = new SwitchHost(switches.size(), threads, clock);
     SecureRandom secrets = new SecureRandom();
+    List<EventLoop> loops = Stream.generate(host.threads::next).limit(threads).toList();
     for (int i = 0; i < switches.size(); i++) {
-      EventLoop thread = host.threads.next();
+      EventLoop thread = loops.get(switches.get(i).id() % threads);
       Switch node = host.create(switches.get(i), contexts.get(i), thread, secrets.nextLong());
       // Packed switches have one another to keep the cores busy.
       if (switches.size() == 1 && Runtime.getRuntime().availableProcessors() > HELPERS) {

@@ -40,9 +40,6 @@ public final class Publisher {
    */
   private static final int LEAVE_TO_CLOSE_MS = 1_000;
 
-  /** An epoch that still lacks answers is waiting for switches, and can be worked on meanwhile. */
-  private static final int WAITING_MS = 300;
-
   private final AnswerLog log;
   private final ReportStore store;
   private final Mesh mesh;
@@ -101,6 +98,10 @@ public final class Publisher {
       publish(epoch, epoch == current - 1, catalog, now);
       epoch = epoch == current - 2 ? Math.min(epoch, first + BACKLOG_EPOCHS) : epoch;
     }
+    if (first == current - 1) {
+      // What has come is merged while the last switches are awaited.
+      workAhead(first, catalog, Epochs.LENGTH_MS);
+    }
     if (now - slowTickMs >= SLOW_TICK_MS) {
       slowTickMs = now;
       epochs.headMap(settlement.windowStart()).clear();
@@ -110,9 +111,7 @@ public final class Publisher {
       if (first == current || (first == current - 1 && waitedEnough)) {
         workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
       }
-      if (first == current - 1 && clusterTime - Epochs.startMs(current) > WAITING_MS) {
-        workAhead(first, catalog, Epochs.LENGTH_MS);
-      }
+
       reviser.survey(revisableShards(current, catalog), catalog, now);
     }
     reviser.start(catalog, first == current, now);

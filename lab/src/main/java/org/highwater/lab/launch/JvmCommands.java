@@ -22,6 +22,7 @@ final class JvmCommands {
   private static final String CLOCK_OFFSET = "-Dhighwater.clock.offsetMs=";
   private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
   private static final int MANY_SWITCHES = 1_000;
+  private static final int THREADS_PER_CORE = 2;
   private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
 
   /** The agent's manifest names all that it needs, so a switch opens no coordinator's jar. */
@@ -76,7 +77,8 @@ final class JvmCommands {
       List<String> extraOptions)
       throws IOException {
     int cores = Runtime.getRuntime().availableProcessors();
-    int threads = Math.max(3, (cores + neighbours - 1) / neighbours);
+    // With one thread a core, the epoch would wait for whichever has two busy switches.
+    int threads = Math.max(3, THREADS_PER_CORE * cores / neighbours);
     // Generated traffic has a busy switch at every hundredth id, and they are dealt in turn.
     while (threads % 2 == 0 || threads % 5 == 0) {
       threads++;
@@ -85,7 +87,7 @@ final class JvmCommands {
     List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
     if (ids.size() > 1) {
       command.add("-Xmx" + (128 + HEAP_PER_PACKED_SWITCH_MB * ids.size()) + "m");
-      command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads + 1));
+      command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads / THREADS_PER_CORE + 2));
     }
     command.addAll(extraOptions);
     command.addAll(List.of("-cp", switchClassPath(ids.size() > 1), LabSwitch.class.getName()));

@@ -1,6 +1,7 @@
 package org.highwater.agent.count.sum;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.Entitlements;
 import org.highwater.agent.count.account.Reporter;
@@ -8,6 +9,7 @@ import org.highwater.agent.count.account.Totals;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.select.Gates;
 import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.flow.Hashing;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.Summary;
@@ -23,6 +25,13 @@ final class SumReports {
    */
   private static final int FEW_ENTRIES = 40;
 
+
+
+  /** One entry in so many tells whether the reports come anywhere near the uplink's room. */
+  private static final int GLANCE = 32;
+
+  /** SplitMix's step. */
+  private static final long NEXT_COIN = 0x9e3779b97f4a7c15L;
   private final SumTable v4;
   private final SumTable v6;
   private final SumCredit credit;
@@ -78,10 +87,10 @@ final class SumReports {
     roundAndReport(quanta, gates);
   }
 
-  private void fit(long[] quanta, long allowedBytes, boolean onlyBeyondEnvelope) {
-    while (v4.size() * 16L + v6.size() * 40L > allowedBytes) {
+private void fit(long[] quanta, long allowedBytes, boolean onlyBeyondEnvelope) {
+    while (2 * expectBytes(quanta, GLANCE, new int[slots.length]) > allowedBytes) {
       int[] bytes = new int[slots.length];
-      long over = expectBytes(v4, quanta, bytes) + expectBytes(v6, quanta, bytes) - allowedBytes;
+      long over = expectBytes(quanta, 1, bytes) - allowedBytes;
       if (onlyBeyondEnvelope) {
         over = Math.min(over, credit.spareThoseInside(bytes, allowedBytes));
       }
@@ -103,16 +112,19 @@ final class SumReports {
     return Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
   }
 
-  private long expectBytes(SumTable table, long[] quanta, int[] bytes) {
+  /** From every {@code step}th entry. Adds each slot's part to {@code bytes}. */
+  private long expectBytes(long[] quanta, int step, int[] bytes) {
     long sum = 0;
-    for (int entry = 0; entry < table.size(); entry++) {
-      int slot = table.slot(entry);
-      long quantum = quanta[slot];
-      double needs = quantum > 0 ? quantum : -quantum * random.nextDouble();
-      if (table.count(entry) >= needs) {
-        int size = slots[slot].key().bytes(table == v6) + 2;
-        bytes[slot] += size;
-        sum += size;
+    for (SumTable table : List.of(v4, v6)) {
+      for (int entry = 0; entry < table.size(); entry += step) {
+        int slot = table.slot(entry);
+        long quantum = quanta[slot];
+        double needs = quantum > 0 ? quantum : -quantum * random.nextDouble();
+        if (table.count(entry) >= needs) {
+          int size = step * (slots[slot].key().bytes(table == v6) + 2);
+          bytes[slot] += size;
+          sum += size;
+        }
       }
     }
     return sum;
@@ -146,13 +158,15 @@ final class SumReports {
   /** Turns counts into quanta, and chains those above 0. Returns each slot's first, plus 1. */
   private char[] round(SumTable table, long[] quanta, long[] lost) {
     char[] first = new char[slots.length];
+    long coin = random.nextLong();
     for (int entry = 0; entry < table.size(); entry++) {
       int slot = table.slot(entry);
       long quantum = quanta[slot];
       long count = table.count(entry);
       if (quantum < 0) {
         quantum = -quantum;
-        count += (long) (random.nextDouble() * quantum);
+        coin += NEXT_COIN;
+        count += Math.multiplyHigh(Hashing.scramble(coin) >>> 1, 2 * quantum);
       } else if (quantum > 0) {
         lost[slot] = Math.max(lost[slot], count < quantum ? count : count % quantum);
       }
