@@ -1,6 +1,7 @@
 package org.highwater.agent;
 
 import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.time.Epochs;
 
 /** How often a switch turns to its source: seldom, which is cheaper, but never so as to be late. */
 final class Cadence {
@@ -8,17 +9,27 @@ final class Cadence {
   static final int FASTEST_POLL_MS = 10;
   static final int LONGEST_REST_MS = 900;
 
-  /** The next epoch can wait this long, which leaves the processor to the close. */
-  private static final int OPEN_AFTER_MS = 60;
+  /** The next epoch waits between these times, which leaves the processor to the close. */
+  private static final int EARLIEST_OPEN_MS = 60;
+
+  private static final int LATEST_OPEN_MS = 260;
+
+  /** It lets no more records than this pile up meanwhile. */
+  private static final int RECORDS_BEFORE_OPEN = 60_000;
 
   private static final int RECORDS_A_REST = 3_000;
 
   /** Spreads the fleet's periodic work over time. */
   final int jitterMs;
 
+  private final boolean live;
   private long recordsLastEpoch;
 
-  Cadence(int jitterMs) {
+  /**
+   * @param live whether records are lost unless they are read soon
+   */
+  Cadence(int jitterMs, boolean live) {
+    this.live = live;
     this.jitterMs = jitterMs;
   }
 
@@ -34,8 +45,10 @@ final class Cadence {
     return Math.max(recordsLastEpoch, records) >= SwitchCensus.BUSY_RECORDS;
   }
 
-  int opensAfterMs(long records) {
-    return OPEN_AFTER_MS + (isBusy(records) ? 0 : jitterMs);
+  long opensAfterMs() {
+    long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
+    long latestMs = (live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS) + (isBusy(0) ? 0 : jitterMs);
+    return Math.max(EARLIEST_OPEN_MS, Math.min(latestMs, pileUpMs));
   }
 
   /**

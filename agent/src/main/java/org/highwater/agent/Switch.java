@@ -92,7 +92,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     plan = new HeldPlan(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
-    cadence = new Cadence(random.nextInt(200));
+    cadence = new Cadence(random.nextInt(200), source.isLive());
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, events);
     meter = new Meter(uplink::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
@@ -186,7 +186,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private long opensAtMs() {
-    return Epochs.startMs(epoch) + cadence.opensAfterMs(meter.records());
+    return Epochs.startMs(epoch) + cadence.opensAfterMs();
   }
 
   private boolean tryToOpen(long now) {

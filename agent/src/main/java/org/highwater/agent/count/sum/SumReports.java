@@ -25,13 +25,12 @@ final class SumReports {
    */
   private static final int FEW_ENTRIES = 40;
 
-
-
   /** One entry in so many tells whether the reports come anywhere near the uplink's room. */
   private static final int GLANCE = 32;
 
   /** SplitMix's step. */
   private static final long NEXT_COIN = 0x9e3779b97f4a7c15L;
+
   private final SumTable v4;
   private final SumTable v6;
   private final SumCredit credit;
@@ -87,7 +86,7 @@ final class SumReports {
     roundAndReport(quanta, gates);
   }
 
-private void fit(long[] quanta, long allowedBytes, boolean onlyBeyondEnvelope) {
+  private void fit(long[] quanta, long allowedBytes, boolean onlyBeyondEnvelope) {
     while (2 * expectBytes(quanta, GLANCE, new int[slots.length]) > allowedBytes) {
       int[] bytes = new int[slots.length];
       long over = expectBytes(quanta, 1, bytes) - allowedBytes;
