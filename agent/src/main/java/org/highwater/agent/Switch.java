@@ -150,7 +150,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     census.measuredUntil(feed.readUntilMs(), meter::census);
     boolean waiting = feed.isWaitingForLive(now);
     long restMs = waiting ? 0 : cadence.restMs(meter.records(), elapsedMs());
-    long dueMs = Epochs.startMs(epoch) + timetable.nextDueWhenLightMs() + cadence.jitterMs;
+    long dueMs =
+        Epochs.startMs(epoch)
+            + Math.min(meter.dueMs(), timetable.nextDueWhenLightMs() + cadence.jitterMs);
     restUntilMs = restMs == 0 ? 0 : Math.min(now + restMs, dueMs);
     return waiting ? Cadence.FASTEST_POLL_MS : cadence.pauseMs(meter.records(), closeMs - now);
   }

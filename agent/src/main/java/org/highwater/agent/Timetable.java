@@ -2,7 +2,7 @@ package org.highwater.agent;
 
 /** When in an epoch a switch tells its progress, and sends the reports that it has so far. */
 public final class Timetable {
-  private static final int[] PROGRESS_MS = {600, 2_500, 4_300};
+  private static final int[] PROGRESS_MS = {600, 2_900, 4_300};
   private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
 
   /**
@@ -13,7 +13,7 @@ public final class Timetable {
   };
 
   private static final int HEAVY_RECORDS = 600_000;
-  private static final int[] FLUSH_MS = {2_300, 4_600};
+  private static final int[] FLUSH_MS = {2_900, 4_600};
 
   private int[] whenBusy = BUSY_PROGRESS_MS;
   private int progressSent;

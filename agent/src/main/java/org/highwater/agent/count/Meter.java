@@ -24,6 +24,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.Fidelity;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.PairPacker;
@@ -62,7 +63,7 @@ public final class Meter {
   private Plan plan;
   private Program program;
   private long epoch;
-  private int elapsedMs;
+
   private long retuneAtRecords;
   private boolean overflowed;
 
@@ -106,7 +107,6 @@ public final class Meter {
     plan = newPlan;
     program = next;
 
-    elapsedMs = 0;
     retuneAtRecords = 0;
     overflowed = false;
     frames.open(epoch);
@@ -144,10 +144,7 @@ public final class Meter {
    * @param ahead a selection from the whole batch, which is used if it still holds; or null
    */
   public void measure(RecordBatch batch, int from, int to, Selection ahead) {
-    if (gated && totals.records >= retuneAtRecords) {
-      retuneAtRecords = totals.records * 3 / 2 + 4_096;
-      criteria = criteria.with(sums.raise(criteria.gates), criteria.deferred);
-    }
+    retune();
     long allBytes = 0;
     long allPackets = 0;
     long largest = 0;
@@ -165,7 +162,7 @@ public final class Meter {
     sample.offer(batch, from, to);
     flows.offer(batch, from, to);
 
-    deferral.offer(batch, from, to, criteria, elapsedMs);
+    deferral.offer(batch, from, to, criteria);
     if (criteria.deferred != deferral.deferred()) {
       criteria = criteria.with(criteria.gates, deferral.deferred());
     }
@@ -184,6 +181,13 @@ public final class Meter {
     pairs.filters.grow(sumsNeed, shrinkSums);
   }
 
+  private void retune() {
+    if (gated && totals.records >= retuneAtRecords) {
+      retuneAtRecords = totals.records * 3 / 2 + 4_096;
+      criteria = criteria.with(sums.raise(criteria.gates), criteria.deferred);
+    }
+  }
+
   private void shrinkSumsTo(int limit) {
     deferral.end(criteria);
     sums.shrinkTo(limit);
@@ -191,9 +195,19 @@ public final class Meter {
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
-    this.elapsedMs = elapsedMs;
     reporter.observe(elapsedMs, backlogBytes);
     outlook.observe(elapsedMs);
+    retune();
+    if (elapsedMs >= sums.advanceDueMs() && elapsedMs < Epochs.LENGTH_MS) {
+      deferral.end(criteria);
+      sums.reportInAdvance();
+      frames.flush();
+    }
+  }
+
+  /** When in the epoch it next wants to be told the time. */
+  public int dueMs() {
+    return sums.advanceDueMs();
   }
 
   /** The bytes that would be waiting on a link that never failed. */

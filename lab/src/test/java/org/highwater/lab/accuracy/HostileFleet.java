@@ -52,10 +52,14 @@ final class HostileFleet {
   private Plan lastPlan;
   private long epoch = Pipeline.EPOCH;
 
-  HostileFleet(int switches, long seed) {
+  /**
+   * @param enrolled at least {@code switches}. The others are silent
+   */
+  HostileFleet(int switches, int enrolled, long seed) {
     random = new SplittableRandom(seed);
     helper = new Selector(random.split());
-    plan = new Plan(1, 1, 0, random.nextLong(), switches, List.of());
+
+    plan = new Plan(1, 1, 0, random.nextLong(), enrolled, List.of());
     Arrays.setAll(hints, shard -> new ShardMerge.Hints(random.nextLong()));
     for (int id = 0; id < switches; id++) {
       int device = id;

@@ -25,7 +25,7 @@ class HostileFleetTest {
   private static final int RECORDS = 60_000;
 
   static LongStream seeds() {
-    return LongStream.range(0, Integer.getInteger("cases", 2));
+    return LongStream.range(0, Integer.getInteger("cases", 3));
   }
 
   /** A sweep once never ended. */
@@ -35,8 +35,9 @@ class HostileFleetTest {
   void answersHoldThroughEveryKindOfTraffic(long seed) throws UnknownHostException {
     Random random = new Random(seed);
     RandomCase forms = new RandomCase(seed, 1, 0);
-    int switches = seed % 2 == 0 ? 3 : 40;
-    HostileFleet fleet = new HostileFleet(switches, seed);
+    int switches = seed % 3 == 0 ? 3 : 40;
+    // Switches that take the fleet for large send their sums in advance.
+    HostileFleet fleet = new HostileFleet(switches, seed % 3 == 2 ? 60_000 : switches, seed);
     List<Query> shapes =
         Stream.generate(forms::shape)
             .map(shape -> random.nextInt(4) == 0 ? shape : unfiltered(shape))

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
@@ -139,6 +140,32 @@ class ObservedErrorTest {
     }
     Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.MATCHED, 0.005), 0.2, DELTA);
     assertHeldToBound("crowded sums", scene, trials(query, scene.shuffled(), TRIALS / 10));
+  }
+
+  @Test
+  void sumsThatALargeFleetSendsInAdvance() {
+    Scene scene = new Scene(150);
+    for (int key = 0; key < 20; key++) {
+      scene.addBytes(1 + key, key % 2 == 0 ? 2_402 : 1_598, 100);
+    }
+    for (int key = 0; key < 360_000; key++) {
+      scene.addBytes(1_000 + key, 1, 100);
+    }
+    Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.TOTAL, 0.005), 0.2, DELTA);
+    List<List<Row>> traffic = scene.shuffled().switches;
+    List<Pipeline.Result> results =
+        IntStream.range(0, TRIALS / 10)
+            .parallel()
+            .mapToObj(
+                seed ->
+                    Pipeline.run(
+                        List.of(query), any -> new Envelope(1, 1), traffic, 0, 60_000, seed))
+            .toList();
+
+    assertHeldToBound(
+        "sums in advance", scene, results.stream().map(each -> each.answers().get(0)).toList());
+    long allAtTheClose = Pipeline.run(List.of(query), traffic, 0).closingBytes();
+    assertThat(results).allMatch(each -> each.closingBytes() < 0.6 * allAtTheClose);
   }
 
   @Test

@@ -40,8 +40,12 @@ final class Pipeline {
 
   private static final int STEPS = 5;
 
-  /** What came out, and the most that any switch used of each budget. */
-  record Result(List<Answer> answers, int countersPeak, int reportBytes) {}
+  /**
+   * What came out, and the most that any switch used of each budget.
+   *
+   * @param closingBytes of all frames that were made at the close
+   */
+  record Result(List<Answer> answers, int countersPeak, int reportBytes, long closingBytes) {}
 
   private Pipeline() {}
 
@@ -63,8 +67,21 @@ final class Pipeline {
       List<List<Row>> traffic,
       long backlogBytes,
       long seed) {
+    return run(queries, envelopes, traffic, backlogBytes, traffic.size(), seed);
+  }
+
+  /**
+   * @param fleet how many switches are enrolled. Those without traffic are silent
+   */
+  static Result run(
+      List<Query> queries,
+      Function<Query, Envelope> envelopes,
+      List<List<Row>> traffic,
+      long backlogBytes,
+      int fleet,
+      long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    Plan plan = planOf(queries, envelopes, traffic.size(), random.nextLong());
+    Plan plan = planOf(queries, envelopes, fleet, random.nextLong());
     Program program = new PlanCompiler().compile(plan, EPOCH);
     EpochReports held = new EpochReports();
     List<Meter> meters = new ArrayList<>();
@@ -95,11 +112,13 @@ final class Pipeline {
       Tuning tuning = tuner.tuning(Epochs.startMs(EPOCH) + elapsedMs);
       meters.forEach(meter -> meter.tune(tuning));
     }
+    long bytesBefore = held.bytes();
     meters.forEach(meter -> meter.seal(Fidelity.EXACT));
     return new Result(
         answers(plan, held, random),
         meters.stream().mapToInt(meter -> meter.census().getCountersPeak()).max().orElseThrow(),
-        meters.stream().mapToInt(meter -> meter.census().getReportBytes()).max().orElseThrow());
+        meters.stream().mapToInt(meter -> meter.census().getReportBytes()).max().orElseThrow(),
+        held.bytes() - bytesBefore);
   }
 
   private static Plan planOf(

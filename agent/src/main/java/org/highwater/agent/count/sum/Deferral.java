@@ -9,7 +9,6 @@ import org.highwater.agent.select.Gates;
 import org.highwater.agent.select.Selection;
 import org.highwater.agent.select.Selector;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.time.Epochs;
 
 /**
  * Lets an epoch's records wait in the {@link FlowTally} until the gates of sums have risen.
@@ -26,11 +25,6 @@ public final class Deferral {
   /** With fewer unfiltered sums to stand in for, it would save no work. */
   private static final int LEAST_SUMS = 4;
 
-  /** Each switch stops at some time in between, which spreads a fleet's work before the close. */
-  private static final int EARLIEST_END_MS = Epochs.LENGTH_MS * 3 / 5;
-
-  private static final int LATEST_END_MS = Epochs.LENGTH_MS * 7 / 8;
-
   /** Of the counters. The rest is for the flows to be counted into. */
   private static final double MOST_PART = 0.5;
 
@@ -39,11 +33,10 @@ public final class Deferral {
   private final SumCounter sums;
   private final Selector selector;
   private final Selection selection;
-  private final SplittableRandom random;
+
   private final FlowTally tally;
 
   private Deferred deferred = Deferred.NONE;
-  private int endMs;
 
   /** The first so many flows have been counted by the filtered sums, if those are deferred. */
   private int shown;
@@ -63,14 +56,14 @@ public final class Deferral {
     this.sums = sums;
     this.selector = selector;
     this.selection = selection;
-    this.random = random;
+
     tally = new FlowTally(random);
   }
 
   public void open(Gates gates) {
     tally.clear();
     shown = 0;
-    endMs = random.nextInt(EARLIEST_END_MS, LATEST_END_MS);
+
     int unfiltered = gates.unfiltered[0].length + gates.unfiltered[1].length;
     deferred = unfiltered >= LEAST_SUMS ? Deferred.ALL : Deferred.NONE;
   }
@@ -81,11 +74,11 @@ public final class Deferral {
   }
 
   /** Takes the records, which are in the totals already; or ends, and takes no more. */
-  public void offer(RecordBatch batch, int from, int to, Criteria criteria, int elapsedMs) {
+  public void offer(RecordBatch batch, int from, int to, Criteria criteria) {
     if (deferred == Deferred.NONE) {
       return;
     }
-    if (elapsedMs < endMs && tally.canAddUp(totals) && makeRoom(criteria)) {
+    if (tally.canAddUp(totals) && makeRoom(criteria)) {
       tally.add(batch, from, to, deferred == Deferred.UNFILTERED);
       sums.lend(tally.size());
     } else {

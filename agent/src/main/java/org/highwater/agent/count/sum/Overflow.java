@@ -1,7 +1,6 @@
 package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
 import org.highwater.agent.count.account.Entitlements;
 import org.highwater.agent.count.account.Reporter;
@@ -18,14 +17,10 @@ import org.highwater.agent.plan.SumSlot;
  * </ol>
  */
 final class Overflow {
-  /** Early reports leave the rest of the credit for rounding at the close. */
-  private static final double EARLY_CREDIT = 0.96;
 
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int SPILL_PRIOR = 200;
 
-  private final SumTable v4;
-  private final SumTable v6;
   private final SumCredit credit;
   private final Sifter sifter;
   private final SumReports reports;
@@ -35,15 +30,8 @@ final class Overflow {
   private SumSlot[] slots;
   private int[] held;
 
-  Overflow(
-      SumTable v4,
-      SumTable v6,
-      SumCredit credit,
-      Sifter sifter,
-      SumReports reports,
-      Reporter reporter) {
-    this.v4 = v4;
-    this.v6 = v6;
+  Overflow(SumCredit credit, Sifter sifter, SumReports reports, Reporter reporter) {
+
     this.credit = credit;
     this.sifter = sifter;
     this.reports = reports;
@@ -117,27 +105,28 @@ final class Overflow {
 
   private void reportEarly(int target, long roomBytes, int[] removed) {
     int wanted = sifter.counters() - target;
-    BitSet early = new BitSet();
-    for (int slot; wanted > 0 && roomBytes > 0 && (slot = slowestToRefill(early, removed)) >= 0; ) {
-      early.set(slot);
+    long[] quanta = new long[slots.length];
+    boolean any = false;
+    for (int slot;
+        wanted > 0 && roomBytes > 0 && (slot = slowestToRefill(quanta, removed)) >= 0; ) {
+      quanta[slot] = credit.earlyQuantum(slot);
+      any = true;
       roomBytes -= (long) held[slot] * (slots[slot].key().bytes(false) + 2);
       wanted -= held[slot];
       counters.raiseTo(slot, held[slot]);
     }
-    if (!early.isEmpty()) {
-      reports.reportEarly(early, EARLY_CREDIT);
-      v4.keep(entry -> !early.get(v4.slot(entry)), held);
-      v6.keep(entry -> !early.get(v6.slot(entry)), held);
+    if (any) {
+      reports.reportEarly(quanta, held);
     }
   }
 
   /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
-  private int slowestToRefill(BitSet chosen, int[] removed) {
+  private int slowestToRefill(long[] chosen, int[] removed) {
     int best = -1;
     double most = 0;
     for (int slot = 0; slot < held.length; slot++) {
       double staying = held[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
-      if (staying > most && !chosen.get(slot)) {
+      if (staying > most && chosen[slot] == 0) {
         most = staying;
         best = slot;
       }

@@ -56,6 +56,7 @@ public final class SumCounter {
   private final Sifter sifter;
   private final SumReports reports;
   private final Overflow overflow;
+  private final Advance advance;
 
   private SumSlot[] slots = {};
   private long[] keyMasks;
@@ -84,7 +85,8 @@ public final class SumCounter {
     credit = new SumCredit(totals, outlook);
     sifter = new Sifter(v4, v6, credit, budget, random);
     reports = new SumReports(v4, v6, credit, totals, reporter, random);
-    overflow = new Overflow(v4, v6, credit, sifter, reports, reporter);
+    overflow = new Overflow(credit, sifter, reports, reporter);
+    advance = new Advance(credit, reports, reporter, random);
   }
 
   public void open(Program next, int[] previousSlot) {
@@ -94,6 +96,7 @@ public final class SumCounter {
     overflow.open(slots, previousSlot, held, budget.pool());
     credit.open(slots);
     reports.open(slots);
+    advance.open();
     removed = new int[slots.length];
     sifter.open(next);
 
@@ -232,6 +235,18 @@ public final class SumCounter {
     overflow.relieve(target, removed);
     sweepAtRoom =
         (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * LEAST_GROWTH));
+    budget.holdEntries(sifter.counters());
+  }
+
+  /** When in the epoch {@link #reportInAdvance} is due; beyond its end afterwards. */
+  public int advanceDueMs() {
+    return advance.dueMs();
+  }
+
+  /** Reports what would otherwise crowd the close. The tally has been released. */
+  public void reportInAdvance() {
+    budget.holdEntries(sifter.counters());
+    advance.make(held, outlook.switches());
     budget.holdEntries(sifter.counters());
   }
 

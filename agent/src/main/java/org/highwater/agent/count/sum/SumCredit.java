@@ -21,6 +21,9 @@ final class SumCredit {
   /** Enough to make any credit the largest there is. */
   private static final int MOST_DOUBLINGS = 100;
 
+  /** Early reports leave the rest of the credit for rounding at the close. */
+  private static final double EARLY_PART = 0.96;
+
   private final Totals totals;
   private final Outlook outlook;
 
@@ -140,6 +143,11 @@ final class SumCredit {
     long either = (long) SumAllowance.randomQuantum(credit, outlook.variancePrice(slot));
     // Rounding down reports nothing below the quantum, so it is worth more at the same size.
     return either > 1.5 * down ? -Math.min(either, 1L << 52) : down;
+  }
+
+  /** The same, for reports before the close. */
+  long earlyQuantum(int slot) {
+    return quantum(slot, EARLY_PART);
   }
 
   void spendOnSweep(int slot, long threshold) {

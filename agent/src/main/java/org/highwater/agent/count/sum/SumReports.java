@@ -1,6 +1,5 @@
 package org.highwater.agent.count.sum;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.Entitlements;
@@ -60,11 +59,11 @@ final class SumReports {
     slots = next;
   }
 
-  /** Reports these slots before the close, for this part of their credit. */
-  void reportEarly(BitSet early, double part) {
-    long[] quanta = new long[slots.length];
-    early.stream().forEach(slot -> quanta[slot] = credit.quantum(slot, part));
+  /** Reports the slots whose quantum is not 0 before the close, and frees their entries. */
+  void reportEarly(long[] quanta, int[] held) {
     roundAndReport(quanta, null);
+    v4.keep(entry -> quanta[v4.slot(entry)] == 0, held);
+    v6.keep(entry -> quanta[v6.slot(entry)] == 0, held);
   }
 
   /**
@@ -87,7 +86,7 @@ final class SumReports {
   }
 
   private void fit(long[] quanta, long allowedBytes, boolean onlyBeyondEnvelope) {
-    while (2 * expectBytes(quanta, GLANCE, new int[slots.length]) > allowedBytes) {
+    while (2 * roughBytes(quanta) > allowedBytes) {
       int[] bytes = new int[slots.length];
       long over = expectBytes(quanta, 1, bytes) - allowedBytes;
       if (onlyBeyondEnvelope) {
@@ -111,6 +110,11 @@ final class SumReports {
     return Math.max(0, reporter.uplink.claim(slot) - reporter.uplink.used(slot));
   }
 
+  /** What reports with these quanta would take, from a glance at the tables. */
+  long roughBytes(long[] quanta) {
+    return expectBytes(quanta, GLANCE, new int[slots.length]);
+  }
+
   /** From every {@code step}th entry. Adds each slot's part to {@code bytes}. */
   private long expectBytes(long[] quanta, int step, int[] bytes) {
     long sum = 0;
@@ -119,7 +123,7 @@ final class SumReports {
         int slot = table.slot(entry);
         long quantum = quanta[slot];
         double needs = quantum > 0 ? quantum : -quantum * random.nextDouble();
-        if (table.count(entry) >= needs) {
+        if (quantum != 0 && table.count(entry) >= needs) {
           int size = step * (slots[slot].key().bytes(table == v6) + 2);
           bytes[slot] += size;
           sum += size;
