@@ -79,11 +79,6 @@ public final class Admission implements AutoCloseable {
     return assessor.assess(query, catalog);
   }
 
-  /** As {@link #assess}, with nothing in place of a refusal and its offers. */
-  public Optional<Verdict.Admitted> admit(Query query, Catalog catalog) {
-    return assessor.admit(query, catalog);
-  }
-
   public Capacity capacity(Catalog catalog) {
     return assessor.capacity(catalog);
   }

@@ -36,24 +36,13 @@ public final class Assessor {
     }
   }
 
-  /** Nothing if it does not fit. Quicker than a refusal, which has to search for offers. */
-  public Optional<Verdict.Admitted> admit(Query query, Catalog catalog) {
-    Reservations standing = standing(catalog);
-    Fit fit = new Fit(query, standing, model, limits(catalog));
-    return fit.shortage(1) == null ? Optional.of(admitted(fit, standing)) : Optional.empty();
-  }
-
-  private static Verdict.Admitted admitted(Fit fit, Reservations standing) {
-    Booking booking = new Booking(standing.plan.version(), fit.added.highest(), fit.roomLeft());
-    return new Verdict.Admitted(fit.envelope, booking);
-  }
-
   public Verdict assess(Query query, Catalog catalog) {
     Reservations standing = standing(catalog);
     Fit fit = new Fit(query, standing, model, limits(catalog));
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
-      return admitted(fit, standing);
+      Booking booking = new Booking(standing.plan.version(), fit.added.highest(), fit.roomLeft());
+      return new Verdict.Admitted(fit.envelope, booking);
     }
     Offers offers = new Offers(query, fit);
     OptionalDouble epsilon = offers.epsilon();

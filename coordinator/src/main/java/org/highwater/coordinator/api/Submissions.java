@@ -29,13 +29,13 @@ final class Submissions {
     this.backend = backend;
     reassessed =
         Counter.builder("highwater.submissions.reassessed")
-            .description("Submissions assessed again because others took the room first")
+            .description("Submissions assessed again because the plan changed meanwhile")
             .register(backend.metrics());
   }
 
   /**
-   * An admission may rest on a stale plan, since the ledger checks the booking. A refusal may not:
-   * room may have been freed, or this may be a retry of a query that is already saved.
+   * A verdict may rest on a stale plan, since the ledger checks that it still holds. So either kind
+   * usually takes one trip through the log.
    */
   Reply submit(Call call) {
     Query query = QueryBody.parse(call);
@@ -47,25 +47,30 @@ final class Submissions {
       if (earlier.isPresent()) {
         return repeated(earlier.get(), query);
       }
-      Admission admission = backend.surveyed();
-      Verdict verdict =
-          round == 0
-              ? admission.admit(query, catalog).orElse(null)
-              : admission.assess(query, catalog);
-      if (verdict instanceof Verdict.Admitted admitted) {
-        double share = share(call.token(), admitted.cost(), catalog);
-        Outcome outcome = backend.request(call, Bookings.submit(query, admitted, key, share));
-        if (outcome.getCode() != Outcome.Code.OVERBOOKED) {
-          return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
-        }
-        reassessed.increment();
-      } else if (verdict instanceof Verdict.Refused refused) {
-        return refuse(call, query, key, refused);
+      long version = catalog.plan().version();
+      Verdict verdict = backend.surveyed().assess(query, catalog);
+      Outcome outcome =
+          verdict instanceof Verdict.Admitted admitted
+              ? book(call, query, key, admitted, catalog)
+              : confirmRefusal(call, query, key, version);
+      if (outcome.getCode() == Outcome.Code.REFUSED && verdict instanceof Verdict.Refused refused) {
+        throw refusal(query, refused);
+      } else if (outcome.getCode() != Outcome.Code.OVERBOOKED) {
+        return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
       }
-      backend.catchUp();
+      reassessed.increment();
+      if (backend.ledger().catalog().plan().version() == version) {
+        backend.catchUp();
+      }
     }
     throw new Problem(
         Problem.Kind.UNAVAILABLE, "nothing was saved: other queries kept taking the room");
+  }
+
+  private Outcome book(
+      Call call, Query query, String key, Verdict.Admitted admitted, Catalog catalog) {
+    double share = share(call.token(), admitted.cost(), catalog);
+    return backend.request(call, Bookings.submit(query, admitted, key, share));
   }
 
   Reply explain(Call call) {
@@ -102,14 +107,15 @@ final class Submissions {
   }
 
   /** A client that is told 422 must not find that an earlier attempt was saved after all. */
-  private Reply refuse(Call call, Query query, String key, Verdict.Refused refused) {
+  private Outcome confirmRefusal(Call call, Query query, String key, long planVersion) {
     if (!key.isEmpty()) {
-      Outcome outcome = backend.request(call, Bookings.refuse(query, key));
-      if (outcome.getCode() != Outcome.Code.REFUSED) {
-        return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
-      }
+      return backend.request(call, Bookings.refuse(query, key, planVersion));
     }
-    throw refusal(query, refused);
+    backend.catchUp();
+    boolean stale = backend.ledger().queries().hasFreedRoomSince(planVersion);
+    return Outcome.newBuilder()
+        .setCode(stale ? Outcome.Code.OVERBOOKED : Outcome.Code.REFUSED)
+        .build();
   }
 
   private Problem refusal(Query query, Verdict.Refused refused) {

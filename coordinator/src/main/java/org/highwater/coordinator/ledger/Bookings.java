@@ -38,13 +38,17 @@ public final class Bookings {
                 .addAllRoomLeft(amounts(verdict.booking().roomLeft())));
   }
 
-  /** Makes a refusal final for its key, unless another attempt with that key got in first. */
-  public static Command.Builder refuse(Query query, String idempotencyKey) {
+  /**
+   * Makes a refusal final for its key, unless another attempt with that key got in first, or room
+   * has been freed since that version of the plan.
+   */
+  public static Command.Builder refuse(Query query, String idempotencyKey, long planVersion) {
     return Command.newBuilder()
         .setSubmit(
             Submit.newBuilder()
                 .setQueryJson(json(query))
                 .setReceipt(Receipt.newBuilder().setIdempotencyKey(idempotencyKey))
+                .setAssessedPlanVersion(planVersion)
                 .setRefused(true));
   }
 

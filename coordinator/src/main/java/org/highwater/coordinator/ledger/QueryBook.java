@@ -78,6 +78,12 @@ public final class QueryBook {
     return number <= lastNumber && !byNumber.containsKey(number);
   }
 
+  /** Whether a refusal that rests on this version of the plan may be out of date. */
+  public boolean hasFreedRoomSince(long planVersion) {
+    return byNumber.values().stream()
+        .anyMatch(query -> !query.isStanding() && query.planned().changedVersion() > planVersion);
+  }
+
   /** By rising number, with the cancelled ones that are still kept. */
   public List<StoredQuery> all() {
     return List.copyOf(byNumber.values());
@@ -135,6 +141,10 @@ public final class QueryBook {
       return earlier.get();
     }
     if (submit.getRefused()) {
+      if (!refused.containsKey(RetryKey.of(receipt))
+          && hasFreedRoomSince(submit.getAssessedPlanVersion())) {
+        throw new Refusal(Code.OVERBOOKED, "room has been freed");
+      }
       refused.putIfAbsent(RetryKey.of(receipt), receipt);
       if (refused.size() > MOST_REFUSED_KEYS) {
         refused.remove(refused.keySet().iterator().next());

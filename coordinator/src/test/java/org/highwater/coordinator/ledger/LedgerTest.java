@@ -91,12 +91,26 @@ class LedgerTest {
   void ofAnAttemptAndARefusalWithOneKeyTheFirstIsFinal() {
     PlannedQuery saved =
         StoredQuery.load(replica.request(replica.submission("a", 99)).getQuery()).planned();
-    assertThat(replica.request(Bookings.refuse(saved.query(), "a")).getNumber())
+    assertThat(replica.request(Bookings.refuse(saved.query(), "a", 0)).getNumber())
         .isEqualTo(saved.number());
 
-    assertThat(replica.request(Bookings.refuse(saved.query(), "b")).getCode())
+    assertThat(replica.request(Bookings.refuse(saved.query(), "b", 0)).getCode())
         .isEqualTo(Outcome.Code.REFUSED);
     assertThat(replica.request(replica.submission("b", 99)).getCode())
+        .isEqualTo(Outcome.Code.REFUSED);
+  }
+
+  @Test
+  void aRefusalDoesNotHoldOnceRoomHasBeenFreed() {
+    PlannedQuery standing = replica.submit();
+    long before = ledger.catalog().plan().version();
+    replica.cancel(standing.number());
+    long after = ledger.catalog().plan().version();
+
+    assertThat(replica.request(Bookings.refuse(standing.query(), "a", before)).getCode())
+        .isEqualTo(Outcome.Code.OVERBOOKED);
+    assertThat(replica.request(replica.submission("a", 99)).getCode()).isEqualTo(Outcome.Code.DONE);
+    assertThat(replica.request(Bookings.refuse(standing.query(), "b", after)).getCode())
         .isEqualTo(Outcome.Code.REFUSED);
   }
 
