@@ -3,7 +3,6 @@ package org.highwater.coordinator.admit;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.ToLongFunction;
 import org.highwater.coordinator.catalog.Catalog;

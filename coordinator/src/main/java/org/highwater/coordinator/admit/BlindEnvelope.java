@@ -11,11 +11,14 @@ import org.highwater.core.query.Query;
  * the worst case, where every packet is as small as can be and has a key of its own.
  *
  * <p>No number of such queries may be refused or overbook, so the reservation shrinks as the plan
- * grows. With {@code n} standing it is {@code K / ((n + K)(n + K + 1))} of a switch, and these add
- * up to less than one.
+ * grows. The {@code n}th gets one part in {@code 9n} of a switch. These add up to less than one for
+ * as many measurements as a switch can hold.
  */
 final class BlindEnvelope {
-  private static final double K = 512;
+  private static final double HARMONIC_SUM = 9;
+
+  /** Beside real traffic, which needs the room, the first query is taken for a later one. */
+  private static final int FIRST_BESIDE_TRAFFIC = 64;
 
   /** Five seconds of a 100 Gbps link. */
   private static final double LINK_BYTES = 62.5e9;
@@ -33,9 +36,10 @@ final class BlindEnvelope {
 
   private BlindEnvelope() {}
 
-  static Envelope of(Query query, CostModel model, Limits limits, int standing, int enrolled) {
-    double part = K / ((standing + K) * (standing + K + 1));
-    int switches = Math.max(1, enrolled);
+  static Envelope of(Query query, CostModel model, Limits limits, Reservations standing) {
+    int place = standing.queries() + (standing.survey.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
+    double part = 1 / (HARMONIC_SUM * place);
+    int switches = Math.max(1, standing.plan.switches());
     double reportBytes = new KeyShape(query.key()).bytes(1) + VALUE_BYTES;
     double reports = part * limits.of(Budget.UPLINK) / reportBytes;
     double entries = Math.min(reports, part * SPARE_PART * limits.of(Budget.COUNTERS));

@@ -82,7 +82,7 @@ final class Fit {
     if (matching.seen) {
       envelope = surveyed;
     } else {
-      Envelope blind = BlindEnvelope.of(query, model, limits, standing.queries(), enrolled);
+      Envelope blind = BlindEnvelope.of(query, model, limits, standing);
       envelope = blind.busiestSwitch() > surveyed.busiestSwitch() ? blind : surveyed;
     }
     double growth = Math.max(survey.growth, matching.growthWithin(envelope));

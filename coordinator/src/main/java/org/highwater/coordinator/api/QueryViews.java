@@ -15,12 +15,6 @@ import org.highwater.language.QueryText;
 final class QueryViews {
   private QueryViews() {}
 
-  /** Loads the parsers and printers, which the first request would otherwise wait for. */
-  static void warmUp() {
-    Query query = QueryText.parse("SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%");
-    QueryJson.parse(Json.bytes(forms(query).get("query")));
-  }
-
   /** Only what never changes, so that a retry gets the same bytes. */
   static ObjectNode admitted(StoredQuery stored) {
     Query query = stored.planned().query();

@@ -3,7 +3,6 @@ package org.highwater.coordinator.api;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
-import org.highwater.coordinator.admit.Admission;
 import org.highwater.coordinator.admit.Capacity;
 import org.highwater.coordinator.admit.Cost;
 import org.highwater.coordinator.admit.Verdict;

@@ -68,6 +68,12 @@ class AssessorTest {
   }
 
   @Test
+  void theFirstQueriesOnAnIdleNetworkGetEnvelopesWorthHaving() {
+    assertThat(network.assess(heavy("", 0.01)).envelope().busiestSwitch()).isGreaterThan(6e10);
+    assertThat(network.assess(spreaders(0.25)).envelope().busiestSwitch()).isGreaterThan(2 * 2_000);
+  }
+
+  @Test
   void anExpectedLoadRefusesBeforeThereIsTraffic() {
     ExpectedLoad fullLinks = new ExpectedLoad(1.6e12, 1e11);
     Network expecting = new Network(new AdmissionSettings(2, fullLinks, 40_000_000));
