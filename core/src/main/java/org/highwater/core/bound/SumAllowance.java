@@ -78,6 +78,10 @@ public class SumAllowance {
     };
   }
 
+  public boolean isAbsolute() {
+    return !threshold.isShare();
+  }
+
   /** Whether {@link #thresholdAtLeast} looks at the matching traffic. */
   public boolean isShareOfMatched() {
     return threshold.basis() == Threshold.Basis.MATCHED;

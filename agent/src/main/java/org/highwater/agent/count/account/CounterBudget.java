@@ -24,6 +24,8 @@ public final class CounterBudget {
             + sampleCounters
             // A sweep marks, with a bit each, the sums that it reports early.
             + program.sums.length / Long.SIZE
+            // An EnvelopeWatch keeps half a word of each. Distinct counts have that to spare.
+            + (program.sums.length + 1) / 2
             // A class has three totals, and a byte for each of its two least gates.
             + (13 * program.classes + 3) / 4
             + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);

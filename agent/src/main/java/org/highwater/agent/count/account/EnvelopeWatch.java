@@ -20,8 +20,9 @@ public final class EnvelopeWatch {
 
   private final IntToDoubleFunction used;
   private final IntToLongFunction traffic;
-  private float[] usedBefore = {};
-  private float[] trafficBefore = {};
+
+  /** If it was clearly beyond in the last epoch, the part of its envelope that a unit of traffic took. */
+  private float[] partEach = {};
 
   /**
    * @param used by slot, the part of its envelope that it has used in this epoch, at least
@@ -34,30 +35,24 @@ public final class EnvelopeWatch {
 
   /** Remembers the epoch that ends. */
   public void close() {
-    for (int slot = 0; slot < usedBefore.length; slot++) {
-      usedBefore[slot] = (float) used.applyAsDouble(slot);
-      trafficBefore[slot] = (float) traffic.applyAsLong(slot);
+    for (int slot = 0; slot < partEach.length; slot++) {
+      double part = used.applyAsDouble(slot) / CLEARLY_BEYOND;
+      partEach[slot] = part > 1 ? (float) (part / Math.max(1, traffic.applyAsLong(slot))) : 0;
     }
   }
 
   public void open(int[] previousSlot) {
-    usedBefore = carried(usedBefore, previousSlot);
-    trafficBefore = carried(trafficBefore, previousSlot);
-  }
-
-  private static float[] carried(float[] last, int[] previousSlot) {
-    float[] next = new float[previousSlot.length];
-    for (int slot = 0; slot < next.length; slot++) {
-      next[slot] = previousSlot[slot] < 0 ? 0 : last[previousSlot[slot]];
+    float[] last = partEach;
+    partEach = new float[previousSlot.length];
+    for (int slot = 0; slot < partEach.length; slot++) {
+      partEach[slot] = previousSlot[slot] < 0 ? 0 : last[previousSlot[slot]];
     }
-    return next;
   }
 
   /** How much of its envelope the evidence says that it will use. Above 1 it is beyond. */
   public double part(int slot, int elapsedMs) {
     double scale = (double) Epochs.LENGTH_MS / Math.max(LEAST_ELAPSED_MS, elapsedMs);
     double pace = scale * traffic.applyAsLong(slot);
-    double again = usedBefore[slot] * Math.min(1, pace / Math.max(1, trafficBefore[slot]));
-    return Math.max(used.applyAsDouble(slot), again / CLEARLY_BEYOND);
+    return Math.max(used.applyAsDouble(slot), pace * partEach[slot]);
   }
 }

@@ -13,6 +13,7 @@ final class Loan {
 
   private final Totals own;
   private Lending terms = Lending.NONE;
+  private long shortBytes;
   private boolean light;
   private boolean swept;
   private boolean wasShort;
@@ -56,7 +57,8 @@ final class Loan {
   void hear(Tuning tuning) {
     settle();
     // Coordinators that have restarted know only part of what was told. This switch knows its own.
-    terms = Lending.between(tuning.getLightBytes(), Math.max(toldShort, tuning.getShortBytes()));
+    shortBytes = Math.max(toldShort, tuning.getShortBytes());
+    terms = Lending.between(tuning.getLightBytes(), shortBytes);
   }
 
   /** Adds how its forecast for the epoch has changed since it last told. */
@@ -82,6 +84,19 @@ final class Loan {
     }
     settle();
     return own.bytes > 0 ? weightedBytes / own.bytes : 1;
+  }
+
+  /**
+   * The same for an absolute threshold. Its credit follows the matching traffic, of which lenders
+   * may have none. So a borrower takes no more than if every switch lent, and the borrowers shared
+   * that out by their whole traffic, which adds up to one wherever the matching traffic enters.
+   *
+   * @param part of the credit, that this switch has earned before any loan
+   */
+  double factorFor(double part) {
+    double keeps = terms.lenderKeeps();
+    double dealt = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
+    return part > 0 ? Math.min(factor(), Math.max(1, keeps + dealt / part)) : 1;
   }
 
   private static double scaleAt(int elapsedMs) {

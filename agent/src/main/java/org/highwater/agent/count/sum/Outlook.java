@@ -212,8 +212,11 @@ public final class Outlook {
       boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope().total();
       double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, unreckoned);
       double earned = allowance.credit(matched, own.whole(sum), expected, switches);
-      boolean lends = allowance.takesLoans() && !allowance.standsAlone(switches);
-      least = Math.min(least, lends ? earned * loan.factor() : earned);
+      if (allowance.takesLoans() && !allowance.standsAlone(switches)) {
+        double part = matched / Math.max(allowance.envelope().total(), expected);
+        earned *= allowance.isAbsolute() ? loan.factorFor(part) : loan.factor();
+      }
+      least = Math.min(least, earned);
     }
     return least;
   }

@@ -1,5 +1,7 @@
 package org.highwater.agent.count.sum;
 
+import org.highwater.core.bound.Lending;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.highwater.agent.count.account.Totals;
@@ -19,6 +21,24 @@ class LoanTest {
     assertThat(loan.factor()).isEqualTo(1);
     totals.bytes = 2_000;
     assertThat(loan.factor()).isBetween(0.64, 0.66);
+  }
+
+  /** It has half of the network's bytes, and lenders have the rest. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.5, 0.7, 1})
+  void anAbsoluteThresholdIsNotOverspentWhereverItsTrafficEnters(double atBorrower) {
+    Totals totals = new Totals();
+    Loan loan = new Loan(totals);
+    loan.open();
+    totals.records = 1_000_000;
+    loan.noteSweep(100);
+    loan.noteShortOfCounters();
+    loan.hear(Tuning.newBuilder().setLightBytes(1_000).setShortBytes(1_000).build());
+    totals.bytes = 1_000;
+
+    double atLenders = (1 - atBorrower) * Lending.between(1_000, 1_000).lenderKeeps();
+    assertThat(atBorrower * loan.factorFor(atBorrower) + atLenders).isLessThan(1.000_001);
+    assertThat(loan.factorFor(0.5)).isEqualTo(loan.factor()).isGreaterThan(1.6);
   }
 
   /** As after coordinators have restarted, and lost some of what it told them. */
