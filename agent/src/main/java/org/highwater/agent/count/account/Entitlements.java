@@ -68,15 +68,6 @@ public final class Entitlements {
     return committed;
   }
 
-  /** What is claimed and unused, counting no more than this part of any claim. */
-  long stillClaimed(double part) {
-    long sum = 0;
-    for (int i = 0; i < claim.length; i++) {
-      sum += Math.max(0, Math.min(claim[i] - used[i], (int) (part * claim[i])));
-    }
-    return sum;
-  }
-
   public long total() {
     return Arrays.stream(used).asLongStream().sum();
   }

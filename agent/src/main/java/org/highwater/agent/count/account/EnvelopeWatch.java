@@ -21,7 +21,10 @@ public final class EnvelopeWatch {
   private final IntToDoubleFunction used;
   private final IntToLongFunction traffic;
 
-  /** If it was clearly beyond in the last epoch, the part of its envelope that a unit of traffic took. */
+  /**
+   * If it was clearly beyond in the last epoch, the part of its envelope that a unit of traffic
+   * took.
+   */
   private float[] partEach = {};
 
   /**

@@ -92,11 +92,6 @@ public final class Reporter {
     return (long) DRAIN_RATE * remainingMs + WAITING_AT_CLOSE - backlog;
   }
 
-  /** What measurements may still send before the close within their claims. */
-  public long claimedUntilClose() {
-    return uplink.stillClaimed((double) remainingMs / Epochs.LENGTH_MS);
-  }
-
   /** Bytes that could still be added and leave in time. */
   public long timely() {
     return (long) DRAIN_RATE * (remainingMs + GRACE_MS) - backlog;

@@ -77,7 +77,7 @@ final class PairThrottle {
     double least = (EnvelopeWatch.LEAST_PART * drained + 2 * NOTABLE_BYTES) / windows;
     double before = recentTotal;
     long room = reporter.roomUntilClose();
-    if (room < Math.max(WAITS_UNTIL * drained, reporter.claimedUntilClose())) {
+    if (room < WAITS_UNTIL * drained) {
       thin(slots, slot -> slots.envelopePart(slot) > 1 ? 1 : 0, room / windows, least);
     }
     if (reporter.lastRoom() < LAST_RESORT * drained) {

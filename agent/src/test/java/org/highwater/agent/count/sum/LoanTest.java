@@ -1,10 +1,9 @@
 package org.highwater.agent.count.sum;
 
-import org.highwater.core.bound.Lending;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.highwater.agent.count.account.Totals;
+import org.highwater.core.bound.Lending;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Test;
