@@ -7,6 +7,8 @@ import org.highwater.core.bound.Lending;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoanTest {
   @Test
