@@ -23,8 +23,13 @@ import org.highwater.traffic.RecordSource;
  * <p>Whoever holds the lock may use the source. Everything else is for the switch's thread.
  */
 final class Lookahead {
-  /** As many records as a live source queues. */
-  private static final int SLOTS = 32;
+  /** As many records as a file's read buffer holds, so that this too is a small input buffer. */
+  private static final int SLOTS = 8;
+
+  /**
+   * So few slots empty faster than a thread wakes, so a helper waits this long before it sleeps.
+   */
+  private static final long PATIENCE_NS = 200_000;
 
   /** One batch on its way. */
   static final class Slot {
@@ -87,7 +92,7 @@ final class Lookahead {
     while (!closed) {
       Slot slot = fill();
       if (slot == null) {
-        LockSupport.park(this);
+        awaitRoom();
         continue;
       }
       try {
@@ -96,6 +101,17 @@ final class Lookahead {
         slot.failure = e;
       }
       slot.ready = true;
+    }
+  }
+
+  private void awaitRoom() {
+    long sinceNs = System.nanoTime();
+    while (!closed && (dry || filled - freed == SLOTS)) {
+      if (dry || System.nanoTime() - sinceNs > PATIENCE_NS) {
+        LockSupport.park(this);
+      } else {
+        Thread.yield();
+      }
     }
   }
 
