@@ -7,16 +7,18 @@ import org.highwater.wire.frame.KeyLayout;
 
 /** Reads a sum's reports: a key, and exactly how much to add to it. */
 final class SumReader extends ReportReader {
-  private long quantum;
+  private Block block;
+  private int report;
 
   SumReader(KeyLayout layout) {
     super(layout);
   }
 
   @Override
-  void open(Block block) {
-    super.open(block);
-    quantum = block.scale();
+  void open(Block next) {
+    super.open(next);
+    block = next;
+    report = 0;
   }
 
   @Override
@@ -29,7 +31,8 @@ final class SumReader extends ReportReader {
     for (int done = 8; done < keyBytes; done += 8) {
       key[done / 8] = ByteSource.fixedAt(source.array(), at + done, Math.min(8, keyBytes - done));
     }
-    long count = source.varint();
+    long count = block.count(report++);
+    long quantum = block.scale();
     amount = count * quantum;
     // One that wrapped around would take from what other switches reported for the key.
     if ((Math.multiplyHigh(count, quantum) | amount >>> 62) != 0) {

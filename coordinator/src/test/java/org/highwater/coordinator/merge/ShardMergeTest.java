@@ -2,6 +2,7 @@ package org.highwater.coordinator.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -140,17 +141,18 @@ class ShardMergeTest {
         } else {
           layout.writeV4(keys, rank / 3 << 32 | rank % 2, 0);
         }
+        byte[] packed = Arrays.copyOfRange(keys.array(), at, keys.size());
+        long[] words = new long[ReportReader.MOST_KEY_WORDS];
+        ByteBuffer.wrap(Arrays.copyOf(packed, Long.BYTES * words.length)).asLongBuffer().get(words);
         long value = distinct ? coupon(level) : 1 + random.nextInt(5);
         if (distinct) {
-          block
-              .reportPair(v6, keys.array(), at, layout.bytes(v6))
-              .fixed(value, sampling.couponBytes(level));
+          block.startPair(v6, words, layout.bytes(v6)).fixed(value, sampling.couponBytes(level));
         } else if (v6) {
-          block.reportV6(layout, rank % 5, rank / 3, 0, rank % 2, 0).varint(value);
+          block.addV6(layout, rank % 5, rank / 3, 0, rank % 2, 0, value);
         } else {
-          block.reportV4(layout, rank / 3 << 32 | rank % 2, 0).varint(value);
+          block.addV4(layout, rank / 3 << 32 | rank % 2, 0, value);
         }
-        byte[] packed = Arrays.copyOfRange(keys.array(), at, keys.size());
+
         reports.add(new Report(device, layout.read(v6, packed), value));
         if (block.size() > BlockBuilder.FULL_BYTES) {
           frames.add(ID, block, distinct ? level : 1, null);

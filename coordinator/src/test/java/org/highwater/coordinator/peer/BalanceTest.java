@@ -61,7 +61,7 @@ class BalanceTest {
             new FrameBuilder((epoch, frame, last) -> balance.weigh(Frame.fromSwitch(frame, 0, 1)));
         BlockBuilder block = new BlockBuilder();
         while (block.size() < 1_000) {
-          block.reportV4(KEY, 0, 0).varint(1);
+          block.addV4(KEY, 0, 0, 2);
         }
         frames.add(shard, block, 1, null);
         frames.flush();

@@ -69,19 +69,19 @@ final class Victims {
     SplittableRandom random = new SplittableRandom(1);
     for (PlannedQuery planned : PLAN.queries()) {
       KeyLayout layout = new KeyLayout(planned.query().key());
-      byte[] zeros = new byte[layout.bytes(false)];
+
       BlockBuilder block = new BlockBuilder();
       boolean distinct = planned.query().measure().isDistinct();
       for (int i = 0; i < (distinct ? HEAVY : 1); i++) {
 
         if (distinct) {
           block
-              .reportPair(false, zeros, 0, zeros.length)
+              .startPair(false, new long[2], layout.bytes(false))
               .fixed(
                   PairSampling.COMPACT.coupon(random.nextLong()),
                   PairSampling.COMPACT.couponBytes(0));
         } else {
-          block.reportV4(layout, 0, 0).varint(HEAVY);
+          block.addV4(layout, 0, 0, HEAVY);
         }
       }
       builder.add(

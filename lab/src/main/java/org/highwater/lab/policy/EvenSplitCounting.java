@@ -155,11 +155,16 @@ final class EvenSplitCounting implements Counting {
       long count = entry.getValue()[0];
       lost = Math.max(lost, count % quantum);
       if (count >= quantum && Header.isV6(key.header)) {
-        block
-            .reportV6(sum.key(), key.srcHigh, key.srcLow, key.dstHigh, key.dstLow, key.header)
-            .varint(count / quantum);
+        block.addV6(
+            sum.key(),
+            key.srcHigh,
+            key.srcLow,
+            key.dstHigh,
+            key.dstLow,
+            key.header,
+            count / quantum);
       } else if (count >= quantum) {
-        block.reportV4(sum.key(), key.srcLow, key.header).varint(count / quantum);
+        block.addV4(sum.key(), key.srcLow, key.header, count / quantum);
       }
     }
     return frames.add(

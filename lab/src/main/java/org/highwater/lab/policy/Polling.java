@@ -152,7 +152,7 @@ final class Polling {
             long word = reports.fixed(Math.min(left, Long.BYTES));
             key = Hashing.mix(key ^ 0xa0761d6478bd642fL, word ^ 0xe7037ed1a0b428dbL);
           }
-          counts.addTo(key << 1 | (v6 ? 1 : 0), reports.varint() * block.scale());
+          counts.addTo(key << 1 | (v6 ? 1 : 0), block.count(report) * block.scale());
         }
       }
     }

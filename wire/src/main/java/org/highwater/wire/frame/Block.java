@@ -14,7 +14,8 @@ import org.highwater.wire.codec.Messages;
  * byte    flags                         varint  scale: a sum's quantum, or a sampling level
  * [varint mass] [varint slack] [varint deviation] [byte gate] [byte floor] [varint start level]
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
- * of a sum: a packed key, then a varint count of quanta
+ * [varint the first report that has no count, and varint how many in a row have none]
+ * of a sum: a packed key, then a varint count of quanta. Most counts are 1, and are left out
  * of a distinct count: a byte with, in its upper half, how many leading bytes the key shares with
  *         the one before, and in its lower half the number of coupons less 1; the rest of the key;
  *         the fixed-size coupons
@@ -34,6 +35,7 @@ public final class Block {
   static final int GATE = 16;
   static final int START_LEVEL = 32;
   static final int FLOOR = 64;
+  static final int ONES = 128;
 
   private final ByteSource section = new ByteSource(new byte[0]);
   private final ByteSource body = new ByteSource(new byte[0]);
@@ -41,6 +43,8 @@ public final class Block {
   private long measurement;
   private long scale;
   private int v4Reports;
+  private int firstOne;
+  private int ones;
   private Summary summary;
 
   /** Starts on one shard's section of a frame. */
@@ -66,6 +70,8 @@ public final class Block {
     scale = body.varint();
     summary = (flags & MASS) == 0 ? null : readSummary(flags);
     v4Reports = body.varintUpTo(length);
+    firstOne = (flags & ONES) == 0 ? 0 : body.varintUpTo(length);
+    ones = (flags & ONES) == 0 ? 0 : body.varintUpTo(length);
     return true;
   }
 
@@ -100,6 +106,11 @@ public final class Block {
 
   public int v4Reports() {
     return v4Reports;
+  }
+
+  /** Reads the count of a sum's report, whose key has just been read. The first report is 0. */
+  public long count(int report) {
+    return report >= firstOne && report - firstOne < ones ? 1 : body.varint();
   }
 
   /** Positioned at the first report. */

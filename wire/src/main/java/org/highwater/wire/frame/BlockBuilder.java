@@ -1,6 +1,5 @@
 package org.highwater.wire.frame;
 
-import java.util.Arrays;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
 
@@ -11,74 +10,121 @@ public final class BlockBuilder {
 
   private final ByteSink v4 = new ByteSink();
   private final ByteSink v6 = new ByteSink();
-  private int v4Reports;
 
-  /**
-   * The last report of a distinct count: where it is, and where its key is in the caller's bytes.
-   */
+  /** A sum's keys whose count is 1. They go between the others, so that they are in one row. */
+  private final ByteSink v4Ones = new ByteSink();
+
+  private final ByteSink v6Ones = new ByteSink();
+  private int v4Reports;
+  private int firstOne;
+  private int ones;
+
+  /** The last report of a distinct count: where it is, and its key. */
   private ByteSink lastSink;
 
   private int lastReportAt;
-  private int lastKeyAt;
+  private long[] lastKey = {};
 
-  /** Starts a report with an IPv4 key; the caller adds the count or the coupon. */
-  public ByteSink reportV4(KeyLayout layout, long addresses, long header) {
+  /** Adds a count of quanta for an IPv4 key. */
+  public void addV4(KeyLayout layout, long addresses, long header, long count) {
     v4Reports++;
-    layout.writeV4(v4, addresses, header);
-    return v4;
+    layout.writeV4(count == 1 ? v4Ones : v4, addresses, header);
+    if (count == 1) {
+      ones++;
+    } else {
+      firstOne++;
+      v4.varint(count);
+    }
   }
 
-  public ByteSink reportV6(
-      KeyLayout layout, long srcHigh, long srcLow, long dstHigh, long dstLow, long header) {
-    layout.writeV6(v6, srcHigh, srcLow, dstHigh, dstLow, header);
-    return v6;
+  public void addV6(
+      KeyLayout layout,
+      long srcHigh,
+      long srcLow,
+      long dstHigh,
+      long dstLow,
+      long header,
+      long count) {
+    layout.writeV6(count == 1 ? v6Ones : v6, srcHigh, srcLow, dstHigh, dstLow, header);
+    if (count == 1) {
+      ones++;
+    } else {
+      v6.varint(count);
+    }
   }
 
   /**
-   * Adds a pair, whose packed key is in {@code keys}; the caller adds the coupon. A block's keys
-   * must all be in that array, and it pays to give them in order.
+   * Starts a pair, to which the caller adds the coupon. It pays to give keys in order.
+   *
+   * @param key packed, from each word's highest byte on, and 0 beyond its length in bytes
    */
-  public ByteSink reportPair(boolean isV6, byte[] keys, int at, int length) {
+  public ByteSink startPair(boolean isV6, long[] key, int length) {
     ByteSink sink = isV6 ? v6 : v4;
-    int shared = 0;
-    if (sink == lastSink) {
-      shared = Arrays.mismatch(keys, lastKeyAt, lastKeyAt + length, keys, at, at + length);
-      if (shared < 0 && (sink.array()[lastReportAt] & Block.NIBBLE) < Block.NIBBLE) {
-        sink.array()[lastReportAt]++;
-        return sink;
-      }
-      shared = Math.min(Block.NIBBLE, shared < 0 ? length : shared);
+    int shared = sink == lastSink && lastKey.length >= key.length ? shared(key, length) : -1;
+    if (shared == length && (sink.array()[lastReportAt] & Block.NIBBLE) < Block.NIBBLE) {
+      sink.array()[lastReportAt]++;
+      return sink;
     }
+    shared = Math.max(0, Math.min(Block.NIBBLE, shared));
     v4Reports += isV6 ? 0 : 1;
     lastSink = sink;
     lastReportAt = sink.size();
-    lastKeyAt = at;
-    return sink.oneByte(shared << 4).append(keys, at + shared, length - shared);
+    lastKey = lastKey.length < key.length ? new long[key.length] : lastKey;
+    lastKey[0] = key[0];
+    for (int word = 1; 8 * word < length; word++) {
+      lastKey[word] = key[word];
+    }
+    sink.oneByte(shared << 4);
+    for (int at = shared; at < length; at = (at | 7) + 1) {
+      sink.fixed(Long.reverseBytes(key[at >> 3] << 8 * at), Math.min(length, (at | 7) + 1) - at);
+    }
+    return sink;
+  }
+
+  /** How many leading bytes it has in common with the last key. */
+  private int shared(long[] key, int length) {
+    int word = 0;
+    while (8 * word + 8 < length && key[word] == lastKey[word]) {
+      word++;
+    }
+    return Math.min(length, 8 * word + Long.numberOfLeadingZeros(key[word] ^ lastKey[word]) / 8);
   }
 
   public int size() {
-    return v4.size() + v6.size();
+    return v4.size() + v4Ones.size() + v6Ones.size() + v6.size();
   }
 
   /** Writes the block, and is then empty. {@code head} is scratch space. */
   void writeTo(ByteSink section, long measurement, long scale, Summary summary, ByteSink head) {
     head.clear();
+    int flags = ones > 0 ? Block.ONES : 0;
     if (summary == null) {
-      head.oneByte(0).varint(scale);
+      head.oneByte(flags).varint(scale);
     } else {
-      writeSummary(head, scale, summary);
+      writeSummary(head, flags, scale, summary);
     }
     head.varint(v4Reports);
+    if (ones > 0) {
+      head.varint(firstOne).varint(ones);
+    }
     section.varint(measurement / Measurement.SHARDS).varint(head.size() + size());
-    section.append(head).append(v4).append(v6);
+    section.append(head).append(v4);
+    if (ones > 0) {
+      section.append(v4Ones).append(v6Ones);
+      v4Ones.clear();
+      v6Ones.clear();
+    }
+    section.append(v6);
     v4.clear();
     v6.clear();
     v4Reports = 0;
+    firstOne = 0;
+    ones = 0;
     lastSink = null;
   }
 
-  private static void writeSummary(ByteSink head, long scale, Summary summary) {
-    int flags = Block.MASS;
+  private static void writeSummary(ByteSink head, int flags, long scale, Summary summary) {
+    flags |= Block.MASS;
     if (summary.variance() > 0) {
       flags |=
           summary.variance() == Block.roundedOnce(scale) ? Block.ROUNDED_ONCE : Block.DEVIATION;

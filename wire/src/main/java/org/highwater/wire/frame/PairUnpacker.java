@@ -1,8 +1,6 @@
 package org.highwater.wire.frame;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
@@ -18,18 +16,20 @@ final class PairUnpacker {
   private final Huffman huffman = new Huffman();
   private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
   private final ByteSink scratch = new ByteSink();
-  private final List<BlockBuilder> blocks = new ArrayList<>();
+  private final BlockBuilder[] blocks = new BlockBuilder[PairPack.MOST_REPORTS];
   private final long[] ids = new long[PairPack.MOST_REPORTS];
   private final int[] levels = new int[PairPack.MOST_REPORTS];
   private final long[] cuts = new long[PairPack.MOST_REPORTS];
   private final int[] couponBytes = new int[PairPack.MOST_REPORTS];
   private final int[] sameCoupon = new int[PairPack.MOST_REPORTS];
 
-  /** Every key so far, each after its kind. */
-  private final ByteSink keys = new ByteSink();
+  /** The last key, from its highest bit on. */
+  private final long[] key = new long[PairPack.LENGTH / Long.BYTES + 1];
 
   private int measurements;
-  private int keyAt;
+
+  /** Of the last key; -1 before the first. */
+  private int kind;
 
   private PairUnpacker() {
     Arrays.setAll(sections, shard -> new ByteSink());
@@ -52,9 +52,9 @@ final class PairUnpacker {
     int end = keyCount + pack.varintUpTo(PairPack.MOST_REPORTS);
     byte[] symbols = huffman.decode(pack, end);
     BitSource bits = new BitSource(pack);
-    keys.clear();
-    for (int key = 0, report = keyCount; key < keyCount; key++) {
-      readKey(symbols[key] & 0xff, bits);
+    kind = -1;
+    for (int i = 0, report = keyCount; i < keyCount; i++) {
+      readKey(symbols[i] & 0xff, bits);
       report = readReports(symbols, report, end, bits);
     }
     for (ByteSink section : sections) {
@@ -62,7 +62,7 @@ final class PairUnpacker {
     }
     for (int place = 0; place < measurements; place++) {
       ByteSink section = sections[(int) (ids[place] % Measurement.SHARDS)];
-      blocks.get(place).writeTo(section, ids[place], levels[place], null, scratch);
+      blocks[place].writeTo(section, ids[place], levels[place], null, scratch);
     }
     return sections;
   }
@@ -81,41 +81,32 @@ final class PairUnpacker {
       levels[place] = code / 2;
       cuts[place] = sampling.cut(code / 2);
       couponBytes[place] = sampling.couponBytes(code / 2);
-      if (place == blocks.size()) {
-        blocks.add(new BlockBuilder());
+      if (blocks[place] == null) {
+        blocks[place] = new BlockBuilder();
       }
     }
   }
 
   private void readKey(int shared, BitSource bits) {
-    int lastAt = keyAt;
-    keyAt = keys.size();
-    keys.reserve(1 + PairPack.LENGTH);
-    int bit = 8;
+    int bit = shared;
     if (shared == PairPack.NEW_KIND) {
-      int kind = (int) bits.bits(8);
-      keys.oneByte(kind).append(keys.array(), 0, kind & PairPack.LENGTH);
-    } else if (keyAt == 0 || shared >= 8 * keyLength(lastAt)) {
+      kind = (int) bits.bits(8);
+      bit = 0;
+    } else if (kind < 0 || shared >= 8 * (kind & PairPack.LENGTH)) {
       throw new BadFrameException("a key shares bits that the one before does not have");
-    } else {
-      keys.append(keys.array(), lastAt, 1 + keyLength(lastAt));
-      bit += shared;
-      if (shared < PairPack.MOST_SHARED) {
-        keys.array()[keyAt + bit / 8] ^= (byte) (0x80 >>> bit % 8);
-        bit++;
-      }
+    } else if (shared < PairPack.MOST_SHARED) {
+      key[bit >> 6] ^= Long.MIN_VALUE >>> bit++;
     }
-    byte[] bytes = keys.array();
-    for (int end = 8 + 8 * keyLength(keyAt); bit < end; bit = (bit | 7) + 1) {
-      int count = 8 - bit % 8;
-      bytes[keyAt + bit / 8] = (byte) (bytes[keyAt + bit / 8] & -1 << count | bits.bits(count));
+    for (int end = 8 * (kind & PairPack.LENGTH); bit < end; bit = (bit | 63) + 1) {
+      int stop = Math.min(end, (bit | 63) + 1);
+      key[bit >> 6] = key[bit >> 6] & ~(-1L >>> bit) | bits.bits(stop - bit) << -stop;
     }
   }
 
   /** Reads the reports of the last key, and returns the next one's first symbol. */
   private int readReports(byte[] symbols, int first, int end, BitSource bits) {
-    boolean v6 = (keys.array()[keyAt] & PairPack.V6) != 0;
-    PairSampling sampling = PairSampling.of((keys.array()[keyAt] & PairPack.EXACT) != 0);
+    boolean v6 = (kind & PairPack.V6) != 0;
+    PairSampling sampling = PairSampling.of((kind & PairPack.EXACT) != 0);
     int rounds = PairPack.rounds(measurements);
     long limit = Long.MAX_VALUE;
     int waiting = 0;
@@ -134,10 +125,7 @@ final class PairUnpacker {
       long coupon = PairPack.readCoupon(bits, sampling, limit);
       for (; waiting > 0; waiting--) {
         place = sameCoupon[waiting - 1];
-        blocks
-            .get(place)
-            .reportPair(v6, keys.array(), keyAt + 1, keyLength(keyAt))
-            .fixed(coupon, couponBytes[place]);
+        blocks[place].startPair(v6, key, kind & PairPack.LENGTH).fixed(coupon, couponBytes[place]);
       }
       if (symbol % PairPack.WHAT_NEXT == PairPack.NEW_KEY) {
         return at + 1;
@@ -145,9 +133,5 @@ final class PairUnpacker {
       limit = coupon;
     }
     throw new BadFrameException("fewer reports than its keys need");
-  }
-
-  private int keyLength(int at) {
-    return keys.array()[at] & PairPack.LENGTH;
   }
 }

@@ -5,7 +5,6 @@ import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.KeyLayout;
 
@@ -291,11 +290,11 @@ final class SumTable {
   void report(int entry, KeyLayout key, BlockBuilder block) {
     long[] all = entries;
     int at = entry * stride;
-    ByteSink sink =
-        stride == 3
-            ? block.reportV4(key, all[at + 1], all[at])
-            : block.reportV6(key, all[at + 1], all[at + 2], all[at + 3], all[at + 4], all[at]);
-    sink.varint(count(entry));
+    if (stride == 3) {
+      block.addV4(key, all[at + 1], all[at], count(entry));
+    } else {
+      block.addV6(key, all[at + 1], all[at + 2], all[at + 3], all[at + 4], all[at], count(entry));
+    }
   }
 
   /** Lists those of the entries from {@code first} on that are not above their slots' limits. */

@@ -97,9 +97,9 @@ class FloorTest {
     for (block.open(Frame.fromSwitch(message, 0, 1), 0); block.next(); ) {
       summary = block.summary();
       ByteSource reports = block.reports();
-      while (reports.remaining() > 0) {
+      for (int report = 0; reports.remaining() > 0; report++) {
         int key = Integer.reverseBytes((int) reports.fixed(4));
-        long amount = reports.varint() * block.scale();
+        long amount = block.count(report) * block.scale();
         if (key < WATCHED) {
           errors[key] += amount;
         }
