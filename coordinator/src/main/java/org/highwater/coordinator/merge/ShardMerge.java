@@ -104,12 +104,14 @@ public final class ShardMerge {
     included.addAll(within);
     lanes.run(
         within,
+        searches.values(),
         (search, reading, block, device) -> {
           reading.reports += reading.sketch(block, search.watched);
           reading.declare(block, device);
         });
     lanes.run(
         without,
+        searches.values(),
         (search, reading, block, device) ->
             reading.reports += reading.sketch(block, search.unwatched));
   }
@@ -121,7 +123,7 @@ public final class ShardMerge {
     return Buckets.none(
         Sketch.sizeFor(
             measurement.measure().isDistinct()
-                ? (double) Lanes.bytes(pieces, shard) / BYTES_PER_FIRST_BUCKET
+                ? (double) Lanes.roughBytes(pieces, shard) / BYTES_PER_FIRST_BUCKET
                 : FIRST_SUM_BUCKETS));
   }
 
@@ -144,7 +146,10 @@ public final class ShardMerge {
         search.unwatch();
         search.readings.forEach(reading -> reading.declared = new Declared());
       }
-      lanes.run(included, (search, reading, block, device) -> reading.declare(block, device));
+      lanes.run(
+          included,
+          searches.values(),
+          (search, reading, block, device) -> reading.declare(block, device));
     }
     searches.values().forEach(Search::addUpDeclarations);
     return contributions.stream().filter(each -> wanted.get(each.index())).toList();
@@ -166,22 +171,18 @@ public final class ShardMerge {
               .filter(search -> !search.narrow(cutoffs.get(search.measurement.id())))
               .toList();
       lanes.run(
-          outgrown.isEmpty() ? List.of() : sketched,
-          (search, reading, block, device) -> {
-            if (outgrown.contains(search)) {
-              reading.reportsReadAgain += reading.sketch(block, search.unwatched);
-            }
-          });
+          sketched,
+          outgrown,
+          (search, reading, block, device) ->
+              reading.reportsReadAgain += reading.sketch(block, search.unwatched));
       unsettled = outgrown;
     }
     lanes.run(
-        searches.values().stream().anyMatch(search -> search.missed != null) ? included : List.of(),
-        (search, reading, block, device) -> {
-          if (search.missed != null) {
+        included,
+        searches.values().stream().filter(search -> search.missed != null).toList(),
+        (search, reading, block, device) ->
             reading.reportsReadAgain +=
-                reading.count(block, search.missed, search.declared.level());
-          }
-        });
+                reading.count(block, search.missed, search.declared.level()));
     cutoffs.forEach((id, cutoff) -> searches.get(id).gather(cutoff, threads));
   }
 

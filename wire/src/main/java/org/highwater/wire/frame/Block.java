@@ -55,6 +55,15 @@ public final class Block {
 
   /** Moves to the next block; false at the section's end. */
   public boolean next() {
+    if (!skipToNext()) {
+      return false;
+    }
+    readHead();
+    return true;
+  }
+
+  /** The same, but only {@link #measurement} is known until {@link #readHead}. */
+  public boolean skipToNext() {
     if (section.remaining() == 0) {
       return false;
     }
@@ -66,13 +75,17 @@ public final class Block {
     int length = section.varintUpTo(Messages.MAX_UPSTREAM_BYTES);
     int start = section.skip(length);
     body.reset(section.array(), start, start + length);
+    return true;
+  }
+
+  public void readHead() {
+    int length = body.remaining();
     int flags = body.oneByte();
     scale = body.varint();
     summary = (flags & MASS) == 0 ? null : readSummary(flags);
     v4Reports = body.varintUpTo(length);
     firstOne = (flags & ONES) == 0 ? 0 : body.varintUpTo(length);
     ones = (flags & ONES) == 0 ? 0 : body.varintUpTo(length);
-    return true;
   }
 
   private Summary readSummary(int flags) {

@@ -28,6 +28,9 @@ public final class Frame {
 
   static final long HAS_PACK = 1L << 63;
 
+  /** Most sections have no more cache lines. */
+  private static final int TOUCHED_LINES = 6;
+
   /** A switch sends far fewer frames in one epoch. */
   public static final int MAX_SEQUENCE = 1023;
 
@@ -204,7 +207,11 @@ public final class Frame {
   public int touch(int shard) {
     int index = indexOf(shard);
     int last = starts[index + 1] - 1;
-    return bytes[starts[index]] + bytes[Math.min(starts[index] + 64, last)] + bytes[last];
+    int sum = bytes[last];
+    for (int line = 0; line < TOUCHED_LINES; line++) {
+      sum += bytes[Math.min(starts[index] + 64 * line, last)];
+    }
+    return sum;
   }
 
   private int indexOf(int shard) {
