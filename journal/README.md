@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 ## Merging and publishing
 
 - [Mergers keep frames, and the second one waits](merge-from-frames.md)
+- [The close: less to do in the first quarter of a second](the-close.md)
 - [Merging faster](merging.md)
 - [Merging through a sieve](merge-through-a-sieve.md)
 - [An overload that fed itself](overload-feeds-itself.md)

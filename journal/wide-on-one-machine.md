@@ -32,5 +32,5 @@ degraded and says so. A switch that is on time presumes nothing.
 ## What is left
 
 Over 300 epochs at `26e776e` the median wait was 486 ms, but the p99 1,778. The slow epochs come in stretches, in which the same work takes a fifth more CPU and a
-busy switch runs into the cutoff. That may be the VM's host, or a milder form of the same loop; it was not traced. A storm of three times the traffic is more than the
+busy switch runs into the cutoff. That was [traced later](the-close.md) to a thread with two busy switches. A storm of three times the traffic is more than the
 machine can measure in time.
