@@ -24,8 +24,6 @@ import org.highwater.lab.traffic.Workload;
  * collapse. Each epoch is also merged without a third of the switches.
  */
 public final class EnvelopeStudy {
-  private static final int OUTAGE_EPOCHS = 12;
-
   /** After the first storm only the first part of the mix is kept. */
   private static final int KEPT_ONE_IN = 10;
 
@@ -76,7 +74,7 @@ public final class EnvelopeStudy {
     runEpochs("as admitted", usual);
     renewed.stream().filter(query -> !envelopes.containsKey(query)).forEach(this::submit);
     runEpochs("refilled", usual);
-    simulation.holdUp(OUTAGE_EPOCHS);
+    simulation.holdUp();
     runEpochs("storm after an outage", usual.with(stormNow(Event.Kind.STORM_UP)));
     runEpochs("as admitted", usual);
     runEpochs("storm, a fifth", usual.with(stormNow(Event.Kind.STORM_DOWN)));

@@ -133,9 +133,9 @@ public final class PolicyRun {
     localPart = part;
   }
 
-  /** Leaves every switch with the backlog of an outage of so many epochs. */
-  void holdUp(int epochs) {
-    switches.forEach(each -> each.holdUp(epochs));
+  /** Leaves every switch with the backlog of a long outage. */
+  void holdUp() {
+    switches.forEach(VirtualSwitch::holdUp);
   }
 
   /** The last epoch's answers, had these switches failed at its close. */

@@ -69,10 +69,9 @@ final class VirtualSwitch {
     backlog += message.length;
   }
 
-  /** As if nobody had taken its reports for so many epochs like the last. */
-  void holdUp(int epochs) {
-    lateBytes =
-        Math.min(Budgets.SEND_BUFFER_BYTES, lateBytes + (long) epochs * census.reportBytes());
+  /** As if an outage had filled its send buffer. */
+  void holdUp() {
+    lateBytes = Budgets.SEND_BUFFER_BYTES;
   }
 
   void open(Workload workload, long newEpoch, Plan plan, Program program) {
