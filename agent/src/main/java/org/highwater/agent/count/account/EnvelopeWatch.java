@@ -13,13 +13,11 @@ public final class EnvelopeWatch {
   /** Those beyond their envelope keep this part of a budget between them, whatever others take. */
   public static final double LEAST_PART = 0.15;
 
-  /** Allows for noise in the pace. */
-  private static final double CLEARLY_BEYOND = 1.15;
-
   private static final int LEAST_ELAPSED_MS = 500;
 
   private final IntToDoubleFunction used;
   private final IntToLongFunction traffic;
+  private final double margin;
 
   /**
    * If it was clearly beyond in the last epoch, the part of its envelope that a unit of traffic
@@ -30,8 +28,10 @@ public final class EnvelopeWatch {
   /**
    * @param used by slot, the part of its envelope that it has used in this epoch, at least
    * @param traffic by slot, anything that grows evenly with its traffic through the epoch
+   * @param margin times its envelope that it must have used, for that to count in the next epoch
    */
-  public EnvelopeWatch(IntToDoubleFunction used, IntToLongFunction traffic) {
+  public EnvelopeWatch(IntToDoubleFunction used, IntToLongFunction traffic, double margin) {
+    this.margin = margin;
     this.used = used;
     this.traffic = traffic;
   }
@@ -39,7 +39,7 @@ public final class EnvelopeWatch {
   /** Remembers the epoch that ends. */
   public void close() {
     for (int slot = 0; slot < partEach.length; slot++) {
-      double part = used.applyAsDouble(slot) / CLEARLY_BEYOND;
+      double part = used.applyAsDouble(slot) / margin;
       partEach[slot] = part > 1 ? (float) (part / Math.max(1, traffic.applyAsLong(slot))) : 0;
     }
   }

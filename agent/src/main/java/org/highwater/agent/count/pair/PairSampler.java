@@ -57,7 +57,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     this.reporter = reporter;
     this.random = random;
     throttle = new PairThrottle(reporter);
-    watch = new EnvelopeWatch(gauge::used, this::matchedRecords);
+    // The gauge reads low, which is margin enough.
+    watch = new EnvelopeWatch(gauge::used, this::matchedRecords, 1);
   }
 
   /**

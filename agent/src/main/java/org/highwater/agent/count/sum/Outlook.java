@@ -37,6 +37,9 @@ public final class Outlook {
   /** With more records an epoch, a switch needs the gates that the others' traffic allows. */
   private static final int FAST_RECORDS = 2_000_000;
 
+  /** A few large records can make a pace this much too high. */
+  private static final double PACE_ERROR = 1.15;
+
   final Loan loan;
   final EnvelopeWatch watch;
 
@@ -72,7 +75,8 @@ public final class Outlook {
   public Outlook(Totals own) {
     this.own = own;
     loan = new Loan(own);
-    watch = new EnvelopeWatch(this::envelopeUsed, slot -> own.matched(program.sums[slot]));
+    watch =
+        new EnvelopeWatch(this::envelopeUsed, slot -> own.matched(program.sums[slot]), PACE_ERROR);
   }
 
   /** Call before the totals are reset, as it keeps their size from the last epoch. */

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 /** The envelope is 1,000. */
 class EnvelopeWatchTest {
   private long traffic;
-  private final EnvelopeWatch watch = new EnvelopeWatch(slot -> traffic / 1000.0, slot -> traffic);
+  private final EnvelopeWatch watch =
+      new EnvelopeWatch(slot -> traffic / 1000.0, slot -> traffic, 1.15);
 
   @Test
   void aFastStartIsNoEvidence() {
