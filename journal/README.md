@@ -38,6 +38,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [The promises, checked again after the last fix](final-check.md)
 - [What the final check found, traced and mended](storms-and-double-failures.md)
 - [A query saved at the last moment](plan-delivery.md)
+- [Keeping a query `ok` inside its own envelope](inside-the-envelope.md)
 - [Tests that were changed after they failed](test-changes.md)
 - [How a client notices a silent coordinator](client-failover.md)
 
