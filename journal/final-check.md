@@ -26,7 +26,7 @@ The longest wait was 2,555 ms (`no-majority-minute`). Broken: `CONTRIBUTORS`, 2 
 
 **Both failures are one answer each, of a query saved just before an outage.** In both, the query got its 201 about 0.1 s before the majority was lost, and the
 first coordinator was caught up again 0.3 s before the epoch began, in a storm. So some switches probably began that epoch without the plan, and had nothing to report.
-This is the known failure of [seed 105 below](#1-seed-105-a-cut-just-after-an-outage-in-a-storm), which neither mend addressed.
+This is the known failure of [seed 105 below](#1-seed-105-a-cut-just-after-an-outage-in-a-storm), which neither mend addressed. It was [traced and mended](plan-delivery.md) later.
 
 - Seed 103, after `empty-disk-while-away`: in epoch 359818662, the query's fourth, it lacked switch 20 for good. So did its three earlier answers, which the outage excuses.
 - Seed 108, after `kill-all`: in epoch 359818733, the query's first, it lacked switches 18 and 24 for good.
