@@ -72,6 +72,8 @@ final class BloomPairFilter implements PairFilter {
     if (risk > riskLimit && !crowded) {
       crowded = true;
       openWords = Math.max(1, words.length / BLOCK_WORDS / TRIAL_ONE_IN) * BLOCK_WORDS;
+      // The closed blocks must be within the limit by themselves, as they are never wiped.
+      nextToWipe = block;
     }
     while (risk > riskLimit) {
       risk -= riskOf(nextToWipe);

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.highwater.core.bound.PairSampling;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class BloomPairFilterTest {
   @Test
@@ -22,6 +23,19 @@ class BloomPairFilterTest {
     double limit = PairSampling.COMPACT.falseSuppression() * pairs;
     assertThat(filter.isCrowded()).isTrue();
     assertThat((double) heldBack).isBetween(0.9 * limit, limit + 4 * Math.sqrt(limit));
+  }
+
+  /** Wiping only the blocks of the trial once never ended, where those held too little. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void makesRoomHoweverUnevenlyItFilled() {
+    SplittableRandom random = new SplittableRandom(8);
+    BloomPairFilter filter = new BloomPairFilter();
+    for (int trial = 0; trial < 50_000; trial++) {
+      filter.reset(BloomPairFilter.BLOCK_WORDS * (1 + trial % 4));
+      random.longs(300).forEach(filter::add);
+      assertThat(filter.isCrowded()).isTrue();
+    }
   }
 
   @Test
