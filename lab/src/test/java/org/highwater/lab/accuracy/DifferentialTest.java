@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.flow.Header;
 import org.highwater.core.plan.Budgets;
@@ -87,6 +88,21 @@ class DifferentialTest {
     Answer answer = Pipeline.run(List.of(query), List.of(rows), 1).answers().get(0);
 
     check(query, new NaiveCount(query, rows), answer);
+  }
+
+  /** A report with neither a key nor a count would take no room, and so not be there. */
+  @Test
+  void aKeyOfNoBytesCountsAlsoWhereItsCountIsOne() throws UnknownHostException {
+    List<Row> rows =
+        List.of(Row.v4(1, 1, 100), new Row(1, 1, 1, 1, Header.of(true, 1, 2, 17, 0), 1, 100));
+    List<KeyPart> family = List.of(KeyPart.prefix(Field.SRC_IP, 0, 0));
+    Query query =
+        new Query("", family, Measure.PACKETS, Filter.ALL, Threshold.absolute(1), 0.1, 1e-9);
+
+    Answer answer = Pipeline.run(List.of(query), List.of(rows, rows), 1).answers().get(0);
+
+    List<Row> all = Stream.concat(rows.stream(), rows.stream()).toList();
+    check(query, new NaiveCount(query, all), answer);
   }
 
   private static Query bytes(Threshold threshold, double epsilon) {

@@ -28,8 +28,9 @@ public final class BlockBuilder {
   /** Adds a count of quanta for an IPv4 key. */
   public void addV4(KeyLayout layout, long addresses, long header, long count) {
     v4Reports++;
-    layout.writeV4(count == 1 ? v4Ones : v4, addresses, header);
-    if (count == 1) {
+    boolean bare = isBare(layout, false, count);
+    layout.writeV4(bare ? v4Ones : v4, addresses, header);
+    if (bare) {
       ones++;
     } else {
       firstOne++;
@@ -45,12 +46,18 @@ public final class BlockBuilder {
       long dstLow,
       long header,
       long count) {
-    layout.writeV6(count == 1 ? v6Ones : v6, srcHigh, srcLow, dstHigh, dstLow, header);
-    if (count == 1) {
+    boolean bare = isBare(layout, true, count);
+    layout.writeV6(bare ? v6Ones : v6, srcHigh, srcLow, dstHigh, dstLow, header);
+    if (bare) {
       ones++;
     } else {
       v6.varint(count);
     }
+  }
+
+  /** Whether the count is left out. Every report must take a byte, and a key of /0 has none. */
+  private static boolean isBare(KeyLayout layout, boolean isV6, long count) {
+    return count == 1 && layout.bytes(isV6) > 0;
   }
 
   /**
