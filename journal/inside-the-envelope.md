@@ -20,7 +20,7 @@ every epoch again without a third of the switches.
 | A share had spent error against traffic that then went missing | the study without a third, on three fleets of 25 and one of 200, with 27 epochs each | 7 answers, and 17 at 200 switches, one at 1.6 times its epsilon | 0, and 4 that are at most 1% over |
 | An absolute threshold borrowed from lenders that had little of its traffic | `LoanTest` only | up to 1.67 times the credit | at most all of it |
 
-The last is my reading of the sums that healthy runs degrade just inside their envelope. **No study run showed one**, at up to 200 switches, so it is not confirmed.
+The last is my reading of the sums that healthy runs degrade just inside their envelope. **No study run showed one**, at up to 1,000 switches, with this mend or without, so it is not confirmed.
 
 ## One rule for who is coarsened
 
@@ -72,12 +72,18 @@ Neither had any answer degraded without a third of the switches. Random errors c
 Switches now stand alone in a fleet of up to 100, and for a share of matching traffic that enters at a few switches, which were 15 of the 17 failures at 200.
 The processor's cost of the lower gates was not measured, so a switch with over 2 million records an epoch keeps the network's gates.
 
-In a larger fleet a share can still be degraded when most of its traffic is missing. The envelope does not excuse that, and neither do `lab check` and the study:
-[the guarantees](../docs/guarantees.md#5-refused-not-quietly-degraded) list it as a limit.
+**In a large fleet the promise is still broken when many switches are missing.** There nearly all credit goes on random errors, which shrink only as the root of
+the traffic that is left. `lab study envelope --workload wide,seed=1,switches=1000 --epochs 2 --unchecked` admits 462 queries, and none is degraded inside its envelope
+while all switches contribute. Without a third of them, 30 to 47 shares are in each calm epoch, by up to 16%. The envelope does not excuse that, and neither do `lab check` and the study.
+
+Counting on only 0.6 of the lower bound (`Outlook.thresholdAtLeast`) cured it in all nine epochs of one run. It cost 13% more reports at the admitted traffic and 23% more at twice that, in every
+healthy epoch, and would lower the gates too. It was not adopted: one failure is allowed for, and a third of a large fleet is rare.
 
 Taking the loan out of admission's model too cut `wide,seed=107,switches=25,load=0.25` from 299 admitted to 259, though the study gave the same figures there with and without loans. So the model was left.
 
 ## On real processes
+
+`lab sim --seeds 1-1000` passed on the final rule.
 
 `lab chaos --isolate --workload wide,switches=25,load=0.25 --seed S --coordinators N`, three at a time, with every kind of fault once. The last two had
 `--kinds pause-third,cut-third --faults 30 --oracle-epochs 10`, to hold busy switches up in storms.
