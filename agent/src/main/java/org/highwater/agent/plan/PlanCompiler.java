@@ -1,6 +1,7 @@
 package org.highwater.agent.plan;
 
 import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,10 @@ public final class PlanCompiler {
   private record Step(long baseVersion, long version) {}
 
   private final Map<Step, Plan> plans = new LinkedHashMap<>();
-  private final Map<List<Long>, Program> programs = new LinkedHashMap<>();
+
+  /** A program takes over a megabyte, so an old one lasts only while some switch still runs it. */
+  private final Map<List<Long>, WeakReference<Program>> programs = new LinkedHashMap<>();
+
   private final PairLevels levels = new PairLevels();
   private long compiledBaseVersion;
   private Plan lastPlan;
@@ -72,10 +76,12 @@ public final class PlanCompiler {
       return lastProgram;
     }
     List<PlannedQuery> active = plan.activeIn(epoch);
-    lastProgram =
-        programs.computeIfAbsent(
-            active.stream().map(PlannedQuery::number).toList(),
-            unused -> new Program(active, levels.within(active)));
+    List<Long> numbers = active.stream().map(PlannedQuery::number).toList();
+    lastProgram = programs.containsKey(numbers) ? programs.get(numbers).get() : null;
+    if (lastProgram == null) {
+      lastProgram = new Program(active, levels.within(active));
+      programs.put(numbers, new WeakReference<>(lastProgram));
+    }
     lastPlan = plan;
     lastEpoch = epoch;
     keepNewest(programs, PROGRAMS_KEPT);

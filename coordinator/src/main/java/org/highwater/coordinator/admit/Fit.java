@@ -28,12 +28,6 @@ final class Fit {
   /** What is held is mostly heavy keys, which are back at once. */
   private static final double LEAST_BYTES_A_COUNTER = 40;
 
-  /**
-   * Once distinct counts hold half of an uplink, another gets at most this part of what is left.
-   * Their costs differ a hundredfold, so one large one would keep out dozens.
-   */
-  private static final double RATION = 0.1;
-
   /** With no traffic to go by, a share that needs more counters than this is refused. */
   private static final double MOST_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
 
@@ -153,11 +147,9 @@ final class Fit {
 
   /** What this one query may take of the free room. */
   private double available(Budget budget, int place) {
-    boolean rationed =
-        budget == Budget.UPLINK
-            && query.measure().isDistinct()
-            && standing.pairs.at(budget, place) > limits.of(budget) / 2.0;
-    return free(budget, place) * (rationed ? RATION : 1);
+    boolean rationed = budget == Budget.UPLINK && query.measure().isDistinct();
+    double free = free(budget, place);
+    return rationed ? Ration.of(free, standing, limits, place) : free;
   }
 
   /** Sharing a measurement is free, but no use while a switch has to coarsen that measurement. */

@@ -70,7 +70,7 @@ public final class ApiServer implements AutoCloseable {
             .register(backend.metrics());
     new Health(backend).registerGauges();
     workers.allowCoreThreadTimeOut(true);
-    workers.execute(Rehearsal::run);
+    workers.execute(WarmUp::run);
   }
 
   public static ApiServer start(Backend backend) throws IOException {

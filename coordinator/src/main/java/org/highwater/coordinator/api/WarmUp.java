@@ -25,7 +25,7 @@ import org.highwater.wire.codec.PlanCodec;
  * Takes a few queries most of the way in, against made-up traffic, and saves nothing. The first
  * real requests would otherwise wait half a second for hundreds of classes to load.
  */
-final class Rehearsal {
+final class WarmUp {
   private static final List<String> QUERIES =
       List.of(
           "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 10%",
@@ -36,7 +36,7 @@ final class Rehearsal {
 
   private static final long RECORDS = 1_000_000;
 
-  private Rehearsal() {}
+  private WarmUp() {}
 
   static List<Verdict> run() {
     Catalog catalog = new Catalog(Plan.NONE, DeviceSet.parse("0"), List.of(), Set.of());

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.highwater.coordinator.admit.Verdict;
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class WarmUpTest {
   @Test
   void goesThroughBothKindsOfVerdict() {
-    assertThat(Rehearsal.run())
+    assertThat(WarmUp.run())
         .hasExactlyElementsOfTypes(
             Verdict.Refused.class, Verdict.Admitted.class, Verdict.Admitted.class);
   }

@@ -1,0 +1,31 @@
+package org.highwater.coordinator.admit;
+
+/**
+ * How much of a switch's free uplink one distinct count may take. Their costs differ a hundredfold
+ * and a sum's is smaller still, so on a crowded uplink one large count would keep out dozens.
+ */
+final class Ration {
+  /** Once distinct counts hold half of an uplink, another gets this part of what is left. */
+  private static final double PART = 0.1;
+
+  /** What is left is reckoned as if sums went on coming until they had this part of the counters. */
+  private static final double SUMS_COUNTERS = 0.65;
+
+  /** A few sums say little of those to come, so no more of the uplink than this waits for them. */
+  private static final double MOST_AWAITED = 0.22;
+
+  private Ration() {}
+
+  static double of(double free, Reservations standing, Limits limits, int place) {
+    double uplink = limits.of(Budget.UPLINK);
+    double pairBytes = standing.pairs.at(Budget.UPLINK, place);
+    if (pairBytes <= uplink / 2) {
+      return free;
+    }
+    double sumBytes = standing.held.uplinkBytes[place] - pairBytes;
+    double sumCounters = standing.held.counters[place] - standing.pairs.counters[place];
+    double growth = SUMS_COUNTERS * limits.of(Budget.COUNTERS) / Math.max(1, sumCounters);
+    double awaited = Math.min(MOST_AWAITED * uplink, sumBytes * growth);
+    return PART * Math.max(0, Math.min(free, uplink - pairBytes - awaited));
+  }
+}
