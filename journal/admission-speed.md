@@ -44,3 +44,25 @@ spread over the log, the ledger and the API, with no part above a fifth of the w
 bisects. A study still costs every measurement again. With nearly 500 of them it was 43% of a coordinator's
 Java samples on `wide`, so a study that takes over a third of a second now comes every second or third epoch, unless traffic
 changes. That gain is by arithmetic, and was not measured. The price is that the model's error is corrected up to 10 s later.
+
+## The slowest replies
+
+Later the 99th percentile of a reply was 241 to 404 ms in short runs of `wide`, and 284 ms on `kestrel`, with 40 ms between sites. The verdict
+was not the cause. Against a survey of 4,000 switches it took 1.3 to 2.3 ms at the median and 7 to 13 at p99, refusals with their offers included.
+
+**The first requests.** With 8 clients, the p99 of 500 requests is set by the first eight. They waited while some 450 classes were loaded, most of
+them the address library's and lambdas. A warm-up existed, but its one query had no prefix and was never assessed. `WarmUp` now takes three
+through a made-up survey. On 3 coordinators and 50 `wide` switches, all on 4 cores of the overloaded machine, one run each:
+
+| | the slowest 201 | p99 | median of the 201s |
+| --- | ---: | ---: | ---: |
+| before, two runs | 917 and 829 ms, among the first eight | 634 and 657 ms | 101 and 125 ms |
+| warmed up | 326 ms, not among them | 326 ms | 110 ms |
+
+What is left there is the wait for a core, so this does not show that 200 ms is met.
+
+**Trips through the log.** A refusal was assessed, made current by a round with the leader, assessed again, and then written to the log to make
+it final for its idempotency key. At a follower each of the two trips is two round trips, and a caller could wait for another's round first:
+160 to 240 ms at 40 ms. Now the refusal carries its plan version, and the ledger turns it back only if a query was cancelled since. A booking
+that loses a race no longer asks the leader either, if the winner has been applied here already. This is by counting: the kernel here cannot
+delay packets, and `kestrel` was not run again.

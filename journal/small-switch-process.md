@@ -85,3 +85,34 @@ The packet path was not the cause. Single compilations of class loading, TLS, Ne
 At the usual threshold, with 500 queries for 100 s, each switch was run both ways. Peaks were 86 to 95 MB before and 82 to 90
 after. CPU outside the compiler was 7% higher in sum, but single switches differed by up to a third either way on the overloaded
 machine, so that may be noise. This has not been repeated on 4,000 processes.
+
+## The peaks again
+
+On 4,000 processes with the whole mix, nearly all still peaked above 96 MiB, at 104 in the median. So we ran five `kestrel` switches at equal rates,
+with 500 queries submitted before the traffic and churn, and laid resident memory beside the compiler's log again. Figures here are in 10⁶ bytes,
+in which the limit of 96 MiB is 100.7. Each is one process.
+
+Of about 90 MB at rest, 20 were the heap, 16 class metadata, 14 the JVM's library, 12 its class archive, 10 the C heap and 6 code. The largest steps on top
+were compilations of `Meter.measure` with all its stages inlined (7 to 11 MB), and of the classifier's builders (4 to 7), which churn makes hot after some minutes.
+
+| for 150 s, with `-XX:CompileThreshold=2000` | at rest | peak | JMH `PacketPath`, 500 queries, million a second |
+| --- | ---: | ---: | ---: |
+| as before | 88 | 96 | 6.1 |
+| A: old programs held weakly, and the class archive not moved | 85 | 92 | |
+| old programs held weakly, and no class archive | 84 | 90 | |
+| A, a 1 MB young generation, a tighter heap, no escape analysis | 82 | 89 | |
+| B: A, a tighter heap, no type profiles of arguments | 83 | 93 | |
+| B, with less inlining everywhere | 84 | 87 | 5.8 |
+| B, no inlining of whole classes near the packet path | 84 | 89 | 5.4 |
+| the same, with less inlining and fewer loop transformations | 83 | 86 | 5.8 |
+
+The last three cost speed, or seemed to: JMH's errors were 0.2 to 0.5. We kept A and the tighter heap, and named only methods that are called once for
+a batch, a block or a plan. Two JMH runs each way gave 6.0 and 5.3 with that, and 6.1 and 5.5 without, which is within their errors.
+
+| for 7 minutes, at 150,000 records a second (one switch 105,000) | at rest | peak |
+| --- | ---: | ---: |
+| the old options, at the usual and the low threshold | 84, 86 | 94, 94 |
+| **the new, twice at the usual threshold and once at the low** | **82, 82, 84** | **86, 86, 88** |
+
+Both rows hold old programs weakly. The peak is now 4 MB above the rest, where it was 8 to 10. **The fleet's 104 MiB was never reproduced here**: the highest
+was 100 MB, or 95 MiB. That the same compilations made it, later in a 25-minute run, is a guess. `JvmOptionsTest` fails if a method named in the options is renamed.

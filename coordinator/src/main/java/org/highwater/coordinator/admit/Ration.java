@@ -8,7 +8,9 @@ final class Ration {
   /** Once distinct counts hold half of an uplink, another gets this part of what is left. */
   private static final double PART = 0.1;
 
-  /** What is left is reckoned as if sums went on coming until they had this part of the counters. */
+  /**
+   * What is left is reckoned as if sums went on coming until they had this part of the counters.
+   */
   private static final double SUMS_COUNTERS = 0.65;
 
   /** A few sums say little of those to come, so no more of the uplink than this waits for them. */

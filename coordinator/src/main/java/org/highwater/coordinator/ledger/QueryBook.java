@@ -140,17 +140,17 @@ public final class QueryBook {
       }
       return earlier.get();
     }
-    if (submit.getRefused()) {
-      if (!refused.containsKey(RetryKey.of(receipt))
-          && hasFreedRoomSince(submit.getAssessedPlanVersion())) {
+    boolean refusedBefore = refused.containsKey(RetryKey.of(receipt));
+    if (submit.getRefused() && !refusedBefore) {
+      if (hasFreedRoomSince(submit.getAssessedPlanVersion())) {
         throw new Refusal(Code.OVERBOOKED, "room has been freed");
       }
-      refused.putIfAbsent(RetryKey.of(receipt), receipt);
+      refused.put(RetryKey.of(receipt), receipt);
       if (refused.size() > MOST_REFUSED_KEYS) {
         refused.remove(refused.keySet().iterator().next());
       }
     }
-    if (submit.getRefused() || refused.containsKey(RetryKey.of(receipt))) {
+    if (submit.getRefused() || refusedBefore) {
       throw new Refusal(
           Code.REFUSED,
           "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.");
