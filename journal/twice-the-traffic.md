@@ -33,7 +33,8 @@ records, and those that come late have little time to come again. Reports sent, 
 | **try both, and follow the better** | **1.20 (1.07)** | **1.33 (1.13)** | **1.13 (1.10)** | **1.01 (1.02)** |
 
 Stopping alone would have won on the lab's traffic and failed on brief flows. So a sixteenth of the blocks go on being wiped, and the rest join them once they have let more through.
-The chance of holding back a new pair is tracked as before, so the bound is untouched. The lab's traffic flatters this, since its busy flows have a record early in
+The chance of holding back a new pair is tracked as before, so the bound is untouched. My first version could loop for ever when a small filter filled, which the
+proof's reviewer found. The lab's traffic flatters this, since its busy flows have a record early in
 the epoch. Admission books the lab's figure, and learns of any other from the census.
 
 A counter is then worth less to the filter, and sums that lack one pay about three times as much. With 30% of the pool for the filter, eight busy `wide` switches sent 754 kB of pairs and 255 of sums on average,
@@ -76,13 +77,14 @@ I had meant to remove the ration, since it refuses some counts that fit. But eac
 | workload | admitted before | now | booked, kB | sent at twice the traffic, kB | not `ok` there, in three epochs |
 | --- | ---: | ---: | ---: | ---: | --- |
 | `wide,seed=2`, all 4,000 | 479 | 483 | 970 | 953 to 989 | none |
-| `kestrel,seed=2` | | 487 | 1,046 | KESTREL |
-| `wide,seed=101,switches=25,load=0.25` | about 240 | 335 | 896 | 915 to 1,002 | none |
-| `wide,seed=3,switches=200` | | 346 | 895 | 928 to 968 | one, twice, at 1.1 times its epsilon; its envelope was not recounted |
-| `demo,seed=1` | 496 | 495 | 860 | 726 to 860 | none |
+| `kestrel,seed=2`, the 8 fullest | 308 | 487 | 1,046 | 864 to 1,051; in another run two of them 1,120 | nothing coarsened; answers were not made |
+| `wide,seed=101,switches=25,load=0.25` | 238 | 335 | 896 | 915 to 1,002 | none |
+| `wide,seed=3,switches=200` | 304 | 346 | 895 | 928 to 968 | one, twice, at 1.1 times its epsilon; its envelope was not recounted |
+| `demo,seed=1` | 493 | 495 | 860 | 726 to 860 | none |
 
-**The target of 500 is missed on both, and `kestrel,seed=1` fell from 499 to 484.** The 499 rested on a refusal that was wrong: that query fits, and it takes the room of a dozen others.
-At a headroom of 1.2 the two admit 498 and 499, and at 1.5, 494 and 496 (before the ration's last change). Fleets of 1, 16, 20 and 500 switches that were filled with greedy sums stayed `ok` at 1.9 times the traffic.
+**The target of 500 is missed on both, and `kestrel,seed=1` fell from 499 to 484.** The 499 rested on a refusal that was wrong: that query fits, and it takes the room of a dozen others. Where the old
+model did admit it, on seed 2, it locked out 192.
+At a headroom of 1.2 the two admit 498 and 499, and at 1.5, 494 and 495. Fleets of 1, 16, 20 and 500 switches that were filled with greedy sums stayed `ok` at 1.9 times the traffic.
 
 ## Only reasoned about
 
