@@ -52,14 +52,14 @@ was not the cause. Against a survey of 4,000 switches it took 1.3 to 2.3 ms at t
 
 **The first requests.** With 8 clients, the p99 of 500 requests is set by the first eight. They waited while some 450 classes were loaded, most of
 them the address library's and lambdas. A warm-up existed, but its one query had no prefix and was never assessed. `WarmUp` now takes three
-through a made-up survey. On 3 coordinators and 50 `wide` switches, all on 4 cores of the overloaded machine, one run each:
+through a made-up survey. On 3 coordinators and 50 `wide` switches, all on 4 cores of the overloaded machine:
 
 | | the slowest 201 | p99 | median of the 201s |
 | --- | ---: | ---: | ---: |
 | before, two runs | 917 and 829 ms, among the first eight | 634 and 657 ms | 101 and 125 ms |
-| warmed up | 326 ms, not among them | 326 ms | 110 ms |
+| warmed up, two runs | 326 and 399 ms, not among them | 326 and 410 ms | 110 and 158 ms |
 
-What is left there is the wait for a core, so this does not show that 200 ms is met.
+Refusals are now the slowest, at up to 768 ms. We take what is left for the wait for a core, but did not prove it, and this does not show that 200 ms is met.
 
 **Trips through the log.** A refusal was assessed, made current by a round with the leader, assessed again, and then written to the log to make
 it final for its idempotency key. At a follower each of the two trips is two round trips, and a caller could wait for another's round first:
