@@ -147,8 +147,8 @@ final class Sifter implements SumTable.Door {
   private void clearOut(int[] held) {
     long[] light = new long[held.length];
     int[] entries = new int[held.length];
-    v4.addLight(lightUpTo, light, entries);
-    v6.addLight(lightUpTo, light, entries);
+    addLight(v4, light, entries);
+    addLight(v6, light, entries);
     for (int slot = 0; slot < held.length; slot++) {
       if (credit.floor(slot) > 0) {
         continue;
@@ -165,6 +165,16 @@ final class Sifter implements SumTable.Door {
     }
     clearOut(v4, held);
     clearOut(v6, held);
+  }
+
+  /** Adds up, by slot, the counts that may go, and how many they are. */
+  private void addLight(SumTable table, long[] light, int[] entries) {
+    for (int entry = 0; entry < table.size(); entry++) {
+      int slot = table.slot(entry);
+      long isLight = ~(lightUpTo[slot] - table.count(entry) >> 63);
+      light[slot] += table.count(entry) & isLight;
+      entries[slot] -= (int) isLight;
+    }
   }
 
   private boolean deepen(int slot, long light, int entries) {
@@ -187,7 +197,7 @@ final class Sifter implements SumTable.Door {
   /** Which entries go is as good as random, so no branch depends on it. */
   private void clearOut(SumTable table, int[] held) {
     for (int first = 0; first < table.size(); first += listed.length) {
-      int count = table.listLight(first, lightUpTo, listed);
+      int count = listLight(table, first);
       for (int i = 0; i < count; i++) {
         int slot = table.slot(listed[i]);
         boolean dropsAll = credit.floor(slot) == 0 && sieves[slot] == null;
@@ -197,5 +207,15 @@ final class Sifter implements SumTable.Door {
       }
     }
     table.dropZeros();
+  }
+
+  private int listLight(SumTable table, int first) {
+    int end = Math.min(table.size(), first + listed.length);
+    int count = 0;
+    for (int entry = first; entry < end; entry++) {
+      listed[count] = entry;
+      count += (int) (table.count(entry) - lightUpTo[table.slot(entry)] - 1 >>> 63);
+    }
+    return count;
   }
 }

@@ -11,6 +11,7 @@ import org.highwater.core.bound.SumAllowance;
 import org.highwater.core.flow.Hashing;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
 
 /**
@@ -62,8 +63,18 @@ final class SumReports {
   /** Reports the slots whose quantum is not 0 before the close, and frees their entries. */
   void reportEarly(long[] quanta, int[] held) {
     roundAndReport(quanta, null);
-    v4.keep(entry -> quanta[v4.slot(entry)] == 0, held);
-    v6.keep(entry -> quanta[v6.slot(entry)] == 0, held);
+    forgetReported(v4, quanta, held);
+    forgetReported(v6, quanta, held);
+  }
+
+  private static void forgetReported(SumTable table, long[] quanta, int[] held) {
+    for (int entry = 0; entry < table.size(); entry++) {
+      if (quanta[table.slot(entry)] != 0) {
+        table.setCount(entry, 0);
+        held[table.slot(entry)]--;
+      }
+    }
+    table.dropZeros();
   }
 
   /**
@@ -184,10 +195,27 @@ final class SumReports {
 
   private void report(SumTable table, int first, int slot, long quantum) {
     for (int entry = first; entry >= 0; entry = table.next(entry)) {
-      table.report(entry, slots[slot].key(), block);
+      addToBlock(table, entry, slots[slot].key());
       if (block.size() >= BlockBuilder.FULL_BYTES) {
         reporter.report(slot, slots[slot].id(), block, quantum, null);
       }
+    }
+  }
+
+  private void addToBlock(SumTable table, int entry, KeyLayout key) {
+    long tag = table.word(entry, 0);
+    long first = table.word(entry, 1);
+    if (table == v4) {
+      block.addV4(key, first, tag, table.count(entry));
+    } else {
+      block.addV6(
+          key,
+          first,
+          table.word(entry, 2),
+          table.word(entry, 3),
+          table.word(entry, 4),
+          tag,
+          table.count(entry));
     }
   }
 }

@@ -2,11 +2,8 @@ package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
-import org.highwater.wire.frame.BlockBuilder;
-import org.highwater.wire.frame.KeyLayout;
 
 /**
  * Counts of one address family, for all sum measurements together. Entries lie back to back as
@@ -175,14 +172,11 @@ final class SumTable {
   }
 
   private int addV6(int count) {
-    long[] all = entries;
     int missed = 0;
     for (int update = 0; update < count; update++) {
-      int at = found[update];
-      int from = 6 * update;
-      long difference = difference(at, from);
+      long difference = difference(found[update], 6 * update);
       long other = (difference | -difference) >> 63;
-      all[at + 5] += staged[from + 5] & ~other;
+      entries[found[update] + 5] += staged[6 * update + 5] & ~other;
       found[missed] = update;
       missed -= (int) other;
     }
@@ -259,16 +253,6 @@ final class SumTable {
     entries[entry * stride + stride - 1] = count;
   }
 
-  /** Adds up, by slot, the counts that are not above its limit, and how many they are. */
-  void addLight(long[] limits, long[] light, int[] lightEntries) {
-    for (int entry = 0; entry < size; entry++) {
-      int slot = slot(entry);
-      long isLight = ~(limits[slot] - count(entry) >> 63);
-      light[slot] += count(entry) & isLight;
-      lightEntries[slot] -= (int) isLight;
-    }
-  }
-
   /** The same for a key throughout the epoch. */
   long keyHash(int entry) {
     return hash(entries, entry * stride);
@@ -276,7 +260,7 @@ final class SumTable {
 
   /**
    * Chains an entry to another, or to -1, in the index's space: the index is of no use again until
-   * {@link #keep} or {@link #clear}.
+   * {@link #dropZeros} or {@link #clear}.
    */
   void link(int entry, int next) {
     index[entry] = (char) (next + 1);
@@ -286,45 +270,12 @@ final class SumTable {
     return index[entry] - 1;
   }
 
-  /** Adds the entry to the block, with its count. */
-  void report(int entry, KeyLayout key, BlockBuilder block) {
-    long[] all = entries;
-    int at = entry * stride;
-    if (stride == 3) {
-      block.addV4(key, all[at + 1], all[at], count(entry));
-    } else {
-      block.addV6(key, all[at + 1], all[at + 2], all[at + 3], all[at + 4], all[at], count(entry));
-    }
-  }
-
-  /** Lists those of the entries from {@code first} on that are not above their slots' limits. */
-  int listLight(int first, long[] limits, int[] list) {
-    int count = 0;
-    for (int entry = first, end = Math.min(size, first + list.length); entry < end; entry++) {
-      list[count] = entry;
-      count += (int) (count(entry) - limits[slot(entry)] - 1 >>> 63);
-    }
-    return count;
-  }
-
-  /** Forgets the other entries, and takes them off {@code held}. */
-  void keep(IntPredicate wanted, int[] held) {
-    for (int entry = 0; entry < size; entry++) {
-      if (!wanted.test(entry)) {
-        setCount(entry, 0);
-        held[slot(entry)]--;
-      }
-    }
-    dropZeros();
-  }
-
   /** Forgets the entries whose count is 0. */
   void dropZeros() {
     int kept = 0;
     for (int entry = 0; entry < size; entry++) {
-      int stays = (int) (-count(entry) >>> 63);
       copy(entries, entry * stride, kept * stride);
-      kept += stays;
+      kept += (int) (-count(entry) >>> 63);
     }
     size = kept;
     entries[kept * stride] = NO_TAG;
