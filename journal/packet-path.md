@@ -5,7 +5,7 @@
 A 100 Gbps link is 12 million packets a second, so a core has 83 ns for each. With the standard mix, a record of a
 `kestrel` switch matches 5.7 filters, 38 sums and 11 distinct counts. The first version took about 930 ns
 (`PacketPathBenchmark`, 4-core AMD EPYC VM). [Performance](../docs/performance.md) has the final figures. **The target is
-missed by a wide margin.**
+missed:** after the third round a record takes 127 ns.
 
 ## First round: the loops
 
@@ -88,7 +88,7 @@ switch's time is mostly its sockets: status messages alone are an eighth.
 - **A forecast gate** was not built for a switch that keeps up. Dividing it by a tolerated collapse is not enough: when a trace or an attack
   ends early in an epoch, traffic falls by any factor, inside the envelope. Only waiting loses nothing.
 - **A priority sample of records** would wait longer than the tally. But when a record is released would depend on its own coin, and
-  we had no proof for that. **A cache of recent flows** would hit about a third of the lab's records. Both were only reasoned.
+  we had no proof for that until the third round. **A cache of recent flows** would hit about a third of the lab's records. Both were only reasoned.
 
 ### Wrong guesses
 
@@ -115,3 +115,80 @@ says that it has little to spare. The last run failed one of the scenario's crit
 
 What is left to try: give the gate a larger part of the error where the processor is scarcer than counters. On `kestrel`, twice the
 present gate took another 9% off the time for 6% more bytes.
+
+## Third round: waiting longer
+
+A 32-core AMD EPYC VM, shared with other work (load about 30). Millions of records a second, as the median and range of three alternating runs.
+The old code read 2.64 in the second round and 4.16 here, so compare only within this table.
+
+| queries | `bc1538f` | `949d0b0` | allocated in an epoch of 250,000 records |
+| ---: | ---: | ---: | ---: |
+| 1 | 43.6 (43.3 to 44.0) | 43.8 (41.9 to 44.2) | 0.1 MB |
+| 50 | 12.2 (11.8 to 12.6) | 11.9 (11.0 to 12.9) | 0.3 MB |
+| 500 | 4.16 (3.70 to 4.30) | **7.87** (7.63 to 7.99) | 1.2 MB |
+| 2,000 | 1.00 (1.00 to 1.02) | 1.27 (1.04 to 1.27) | 18 MB |
+
+```
+java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -wi 5 -i 3 -prof gc
+```
+
+**The standard mix is 1.9 times as fast, and still a third short of the target.** With the compiler options of `deploy/jvm/switch.options`, which save memory
+by giving up vector instructions and deep inlining, one run read 6.2. The benchmark itself was not changed.
+
+### What a record really needs
+
+We counted table updates a record, by kind of sum, in a throwaway harness around `Meter` that runs the coordinators' tuner. The counts are exact.
+
+| switch, with 500 queries | unfiltered | filtered | at the epoch's last gates | now: unfiltered | now: filtered |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `kestrel`, 250,000 single packets | 2.10 | 0.92 | 0.28 and 0.39 | **0.31** | **0.63** |
+| `wide`, light: 10,000 records | 3.19 | 2.35 | 3.7 and 1.7, without the tally | 3.68 | **1.29** |
+| `wide`, busy: a million | 10.6 | 2.53 | 4.8 and 2.0 | 10.1 | 2.48 |
+
+So on `kestrel` nearly four fifths of the updates came only from gates that had not yet risen. They also left entries that sweeps had to clear out again.
+
+### What was kept
+
+| change | what it did |
+| --- | --- |
+| **Thinning the tally** (`46ae4cb`). A waiting flow is sampled up to the lowest gate, again and again as that rises, so the tally lasts the epoch | unfiltered updates on `kestrel`: 2.10 to 0.34. Sweeps an epoch: 20 to 3. Counters needed: 55,000 to 38,000. Pairs sent fell from 32,000 to 23,000, probably as their duplicate filter had more room |
+| **A proof that it is free.** Below the last gate, e^(ty) lies under its chord, and unbiased steps do not move a straight line's mean | no change to the bound. Gates must not depend on coins, so coarsening no longer raises them |
+| **Waiting for all sums at first** (`Deferral`, `a352210`) | the last column above. A light switch touches its table of sums only in one burst |
+| **A hash of IPv4 pairs without a wide product,** which C2 vectorises; gates compared as the bits of doubles; sweeps and the pairs' sort without branches | not separated from the rest. In the profile, the hash and the sort each fell by half or more |
+| **8 batches of lookahead, not 32.** Helpers spin for 0.2 ms before they sleep | 68 ns a record, against 67 for `bc1538f`, on a full link with 125 queries. It is now as small as a file's read buffer |
+
+In the same harness, old and new taking turns an epoch at a time, a light `wide` switch went from 411 to 336 ns a record, and a busy one from 486 to 445.
+On real processes we could not tell them apart. `lab bench --profile wide --seed 7 --switches 300 --queries 300 --coordinators 1 --no-churn --epochs 6 --warm-up 5`, on three cores,
+gave switches 4.9 and 5.7 CPU-seconds an epoch before, and 4.3 and 5.9 after, with 256 to 281 queries admitted. The later commit also has other changes.
+
+### What lost
+
+- **Higher gates on thin spreads.** They are nearly free on a usual `kestrel` switch, but the busiest one decides what is admitted (one epoch each):
+
+  | the gate's part of the error | updates a record, usual switch | its kB | updates, busiest switch | its kB |
+  | ---: | ---: | ---: | ---: | ---: |
+  | **0.08** | 1.32 | 162 | 2.52 | 677 |
+  | 0.16 | 0.90 | 163 | 1.80 | 801 |
+  | 0.24 | 0.73 | 170 | 1.52 | 1,087 |
+
+- **An index of one-byte marks,** as in Swiss tables (`614dafd`). A miss is cheaper, but a hit has one more cache miss. It was no faster on a busy `wide` switch
+  (547 ns against 526), and on a light one the runs disagreed.
+- **Staging a sum's updates in one run,** with its masks in registers: 505 ns against 496. **Applying 32 or 96 updates at a time,** not 256: 411 and 415 against 405.
+- **Waiting for the unfiltered sums only,** unless the switch was light (`46ae4cb`). A busy `kestrel` switch then sent 735 kB where it had sent 663. It sends 662 again.
+- **Two fifths of the counters for the tally.** It then filled just before the gates' next rise in six epochs of nine, and 1.23 unfiltered updates were left. It has half.
+- Only reasoned: one class for all fields (the second round's 927 classes for services alone), sampling before classifying (every filter's total must be exact, so every record is classified anyway), and
+  generated decoders (decoding is 11% in all, and a third of that is reading the file).
+
+### Wrong guesses
+
+- **That thinning alone would do.** It changed nothing at first. Filtered sums, with open gates, had filled the counters before the first useful gate came. They are now sifted to make room.
+- **That a switch on a full link would find the mix easier,** since its gates are higher. It cannot wait: its tally is full within milliseconds. With 240 queries on `dense` we counted
+  5.1 updates a record, against 1.4 at the last gates. So the benchmark's switch, with 50,000 records a second, is the easier one.
+
+### What is left
+
+The profile is flat, with no method above 4.4%. Selecting takes 33%, sums about 30%, pairs 15% and decoding 11%.
+
+**Full links are no faster, and `Effort` is unchanged.** Counters and uplink would admit 240 of the mix on `dense` (in virtual time, with `Effort` switched off), and the processor admits 65. One `dense` switch with its helpers, alone on three cores, took
+47 to 58 ns a record with those 65, 68 with 125, and 143 to 157 with 240, where it has 83. That suggests that `Effort` is cautious. But all eight switches together collapsed at 112 in the second round,
+and we did not run them again. Getting to 240 needs gates that count on the last epoch's traffic, which would cost answers their `ok` when traffic stops, or counting on two threads.

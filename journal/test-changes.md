@@ -154,3 +154,12 @@ These await their second reader.
 | `PairThrottleTest`: `anOverloadLeavesLittleAtTheClose` and `soDoesOneThatBeginsInMidEpoch` keep their loads and limits, but their counts are now beyond their envelopes from the start | Six cases failed, with 129 to 331 kB waiting for limits of 100 and 150. Their envelopes filled the uplink, and the old throttle met the limits by thinning counts that were still inside. The old cases with the old envelopes are now `aStormsFirstEpochStillMakesTheFirstAnswer`, with a **looser** limit of 350 kB |
 | `BacklogTest` | A new signature; it had not failed |
 | `StudiesTest`, through `EnvelopeStudy`; `CheckerTest` | Stricter: an outage, and a third of the switches failing; the new check `ENVELOPE` |
+
+## With the thinned tally
+
+None of these had failed. They await their second reader.
+
+| change | why |
+| --- | --- |
+| `FlowTallyTest` | New signatures, and a new test of thinning. `endsWellBeforeTheCloseAndStaysEnded` is gone, since the tally no longer decides when it ends. `DeferralTest` is new, and checks each way of ending against the truth, but not the time |
+| `SieveTest` | `pour` returns what is left, not whether it took all |

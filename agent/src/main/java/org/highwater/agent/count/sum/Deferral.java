@@ -33,7 +33,6 @@ public final class Deferral {
   private final SumCounter sums;
   private final Selector selector;
   private final Selection selection;
-
   private final FlowTally tally;
 
   private Deferred deferred = Deferred.NONE;
@@ -56,14 +55,12 @@ public final class Deferral {
     this.sums = sums;
     this.selector = selector;
     this.selection = selection;
-
     tally = new FlowTally(random);
   }
 
   public void open(Gates gates) {
     tally.clear();
     shown = 0;
-
     int unfiltered = gates.unfiltered[0].length + gates.unfiltered[1].length;
     deferred = unfiltered >= LEAST_SUMS ? Deferred.ALL : Deferred.NONE;
   }

@@ -209,14 +209,13 @@ final class SumTable {
     int slot = (int) (staged[from] >>> SLOT_SHIFT);
     long weight = staged[from + stride - 1];
     weight = door == null ? weight : door.admit(slot, hashes[update], weight);
-    if (weight == 0) {
-      return;
-    }
-    copy(staged, from, size * stride);
-    setCount(size, weight);
-    cells[cell] = (char) ++size;
-    if (held != null) {
-      held[slot]++;
+    if (weight != 0) {
+      copy(staged, from, size * stride);
+      setCount(size, weight);
+      cells[cell] = (char) ++size;
+      if (held != null) {
+        held[slot]++;
+      }
     }
   }
 
@@ -284,8 +283,7 @@ final class SumTable {
 
   void clear() {
     size = 0;
-    entries[0] = NO_TAG;
-    indexed = false;
+    dropZeros();
   }
 
   private void reindex() {
