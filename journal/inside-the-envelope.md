@@ -72,12 +72,23 @@ Neither had any answer degraded without a third of the switches. Random errors c
 Switches now stand alone in a fleet of up to 100, and for a share of matching traffic that enters at a few switches, which were 15 of the 17 failures at 200.
 The processor's cost of the lower gates was not measured, so a switch with over 2 million records an epoch keeps the network's gates.
 
-**In a large fleet the promise is still broken when many switches are missing.** There nearly all credit goes on random errors, which shrink only as the root of
+## A third of a large fleet
+
+That left the promise broken when many switches of a large fleet are missing. There nearly all credit goes on random errors, which shrink only as the root of
 the traffic that is left. `lab study envelope --workload wide,seed=1,switches=1000 --epochs 2 --unchecked` admits 462 queries, and none is degraded inside its envelope
-while all switches contribute. Without a third of them, 30 to 47 shares are in each calm epoch, by up to 16%. The envelope does not excuse that, and neither do `lab check` and the study.
+while all switches contribute. Without a third of them, 30 to 47 shares were in each calm epoch, by up to 16%. The envelope does not excuse that, and neither do `lab check` and the study.
 
 Counting on only 0.6 of the lower bound (`Outlook.thresholdAtLeast`) cured it in all nine epochs of one run. It cost 13% more reports at the admitted traffic and 23% more at twice that, in every
-healthy epoch, and would lower the gates too. It was not adopted: one failure is allowed for, and a third of a large fleet is rare.
+healthy epoch, and would lower the gates too. But the gates need not follow, as they have only a twelfth of the error. Pricing variance alone, with the same command and `--epochs 1`:
+
+| part counted on | degraded without a third, in the nine epochs | million reports: as admitted, twice |
+| ---: | ---: | ---: |
+| 1 | 182 | 9.9, 18.9 |
+| 0.75 | 0 | 10.5, 19.6 |
+| 0.65 | 0 | 10.7, 20.1 |
+| 0.55 | 0 | 11.1, 20.5 |
+
+We took **0.7** (`SumAllowance.surviving`), and admission costs sums by it too: a promise is worth 6% more reports. `MissingSwitchesTest` fails without it.
 
 Taking the loan out of admission's model too cut `wide,seed=107,switches=25,load=0.25` from 299 admitted to 259, though the study gave the same figures there with and without loans. So the model was left.
 

@@ -84,7 +84,7 @@ final class SumCost {
     // A larger share of the total is cheaper, so the rest of the traffic is not taken to follow.
     double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
     double threshold = allowance.thresholdAtLeast(total, wholeTotal);
-    price = allowance.variancePrice(threshold);
+    price = allowance.variancePrice(allowance.surviving(threshold, matching.survey.switches()));
     gate = allowance.gate(threshold);
     double doubt = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - DOUBT_PART * doubt);

@@ -34,6 +34,12 @@ public class SumAllowance {
   /** Traffic enters at few switches if its busiest has more than one part in so many. */
   private static final int FEW_SWITCHES = 8;
 
+  /**
+   * A share's threshold falls with the traffic that goes missing, but random errors fall only as
+   * its root. This much is counted on, which allows for the loss of a third of the switches.
+   */
+  private static final double SURVIVING_PART = 0.7;
+
   /** Sweeps may spend this much of the credit. The rest is left for rounding the reports. */
   public static final double SWEEP_PART = 0.95;
 
@@ -117,6 +123,13 @@ public class SumAllowance {
   public boolean standsAlone(int switches) {
     return switches <= SMALL_FLEET
         || (isShareOfMatched() && envelope.total() <= FEW_SWITCHES * envelope.busiestSwitch());
+  }
+
+  /** What to price variance by, so that the answer stays within epsilon if switches fail. */
+  public double surviving(double thresholdAtLeast, int switches) {
+    return isAbsolute() || standsAlone(switches)
+        ? thresholdAtLeast
+        : SURVIVING_PART * thresholdAtLeast;
   }
 
   /** Whether {@link Lending} applies to its credit, unless it {@link #standsAlone}. */

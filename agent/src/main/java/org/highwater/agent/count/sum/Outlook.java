@@ -228,7 +228,8 @@ public final class Outlook {
   double variancePrice(int slot) {
     double most = 0;
     for (SumAllowance allowance : program.sums[slot].allowances()) {
-      most = Math.max(most, allowance.variancePrice(thresholdAtLeast(slot, allowance, false)));
+      double threshold = allowance.surviving(thresholdAtLeast(slot, allowance, false), switches);
+      most = Math.max(most, allowance.variancePrice(threshold));
     }
     return most;
   }
