@@ -53,6 +53,14 @@ class ObservedErrorTest {
       truth.put(text(source), (long) records * bytesEach);
     }
 
+    /** One packet each, and on the first switch. Most come twice. */
+    void addFlows(long source, int packets) {
+      for (int i = 0; i < packets; i++) {
+        switches.get(0).add(Row.v4(source, random.nextInt(packets / 2), 1));
+      }
+      truth.put(text(source), (long) packets);
+    }
+
     /** Every pair enters twice, often at two switches. */
     void addDestinations(long source, int count) {
       for (int i = 0; i < 2 * count; i++) {
@@ -166,6 +174,28 @@ class ObservedErrorTest {
         "sums in advance", scene, results.stream().map(each -> each.answers().get(0)).toList());
     long allAtTheClose = Pipeline.run(List.of(query), traffic, 0).closingBytes();
     assertThat(results).allMatch(each -> each.closingBytes() < 0.6 * allAtTheClose);
+  }
+
+  /** So few keys are reported exactly, which leaves only the errors of thinning and of the gate. */
+  @Test
+  void sumsWhoseFlowsAreThinnedWhileTheyWait() {
+    Scene scene = new Scene(1);
+    for (int key = 0; key < 20; key++) {
+      scene.addFlows(1 + key, key % 2 == 0 ? 22_000 : 18_000);
+    }
+    List<Query> queries = new ArrayList<>();
+    for (int length = 32; length > 28; length--) {
+      List<KeyPart> key = length == 32 ? SOURCE : List.of(KeyPart.prefix(Field.SRC_IP, length, 0));
+      Threshold threshold = Threshold.absolute(20_000);
+      queries.add(new Query("", key, Measure.PACKETS, Filter.ALL, threshold, 0.9, DELTA));
+    }
+    List<List<Row>> traffic = scene.shuffled().switches;
+    List<Answer> answers =
+        IntStream.range(0, TRIALS / 3)
+            .parallel()
+            .mapToObj(seed -> Pipeline.run(queries, traffic, seed).answers().get(0))
+            .toList();
+    assertHeldToBound("thinned sums", scene, answers);
   }
 
   @Test
