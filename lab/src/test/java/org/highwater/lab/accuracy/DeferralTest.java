@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.plan.Program;
+import org.highwater.agent.select.Deferred;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.flow.Header;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
@@ -14,6 +20,8 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.lab.accuracy.Pipeline.Row;
+import org.highwater.traffic.Fidelity;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -39,13 +47,7 @@ class DeferralTest {
       long header = Header.of(v6, port, port, Header.TCP, flow % 10 == 0 ? 0 : SYN);
       rows.add(new Row(0, flow, 0, 1, header, 1, 500 + random.nextInt(500)));
     }
-    List<Query> queries = new ArrayList<>();
-    for (Measure measure : List.of(Measure.BYTES, Measure.PACKETS)) {
-      for (Field port : List.of(Field.SRC_PORT, Field.DST_PORT)) {
-        Threshold share = new Threshold(Threshold.Basis.TOTAL, 0.3);
-        queries.add(query(port, measure, Filter.ALL, share, epsilon));
-      }
-    }
+    List<Query> queries = unfilteredSums(epsilon);
     queries.add(query(Field.SRC_PORT, Measure.PACKETS, SYNS, Threshold.absolute(1), 0.1));
     if (crowded) {
       queries.add(query(Field.SRC_IP, Measure.PACKETS, SYNS, Threshold.absolute(2), 0.1));
@@ -68,6 +70,35 @@ class DeferralTest {
       }
     }
     assertThat(answers.get(4).keys()).allMatch(key -> key.lower() == key.upper());
+  }
+
+  /** What still waited at the close would hold up every answer. */
+  @Test
+  void endsWellBeforeTheCloseAndStaysEnded() {
+    Plan plan = Pipeline.planOf(unfilteredSums(0.1), any -> new Envelope(1, 1), 1, 1);
+    Program program = new PlanCompiler().compile(plan, Pipeline.EPOCH);
+    Meter meter = new Meter((epoch, frame, last) -> {}, new SplittableRandom(1), false);
+    for (int epoch = 0; epoch < 100; epoch++) {
+      meter.open(Pipeline.EPOCH + epoch, plan, program);
+      for (int elapsedMs : new int[] {0, 3_800, 4_550, 4_900}) {
+        meter.observe(elapsedMs, 0);
+        Pipeline.measure(meter, List.of(Row.v4(1, 1, 100)), null);
+        assertThat(meter.criteria().deferred)
+            .isEqualTo(elapsedMs < 4_000 ? Deferred.ALL : Deferred.NONE);
+      }
+      meter.seal(Fidelity.EXACT);
+    }
+  }
+
+  private static List<Query> unfilteredSums(double epsilon) {
+    List<Query> queries = new ArrayList<>();
+    for (Measure measure : List.of(Measure.BYTES, Measure.PACKETS)) {
+      for (Field port : List.of(Field.SRC_PORT, Field.DST_PORT)) {
+        Threshold share = new Threshold(Threshold.Basis.TOTAL, 0.3);
+        queries.add(query(port, measure, Filter.ALL, share, epsilon));
+      }
+    }
+    return queries;
   }
 
   private static Query query(

@@ -121,7 +121,7 @@ final class Pipeline {
         held.bytes() - bytesBefore);
   }
 
-  private static Plan planOf(
+  static Plan planOf(
       List<Query> queries, Function<Query, Envelope> envelopes, int switches, long secret) {
     List<PlannedQuery> planned = new ArrayList<>();
     for (Query query : queries) {

@@ -22,8 +22,6 @@ public final class CounterBudget {
     setAside =
         BASE
             + sampleCounters
-            // A sweep marks, with a bit each, the sums that it reports early.
-            + program.sums.length / Long.SIZE
             // An EnvelopeWatch keeps half a word of each. Distinct counts have that to spare.
             + (program.sums.length + 1) / 2
             // A class has three totals, and a byte for each of its two least gates.

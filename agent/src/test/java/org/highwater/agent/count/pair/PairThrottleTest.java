@@ -49,9 +49,17 @@ class PairThrottleTest {
 
   /** Nothing is thinned before the envelopes, which fill the uplink, have been used up. */
   @ParameterizedTest
-  @CsvSource({"0, 1.2", "0, 2", "0, 5", "0, 100", "1000, 20", "3000, 20", "4500, 20"})
-  void aStormsFirstEpochStillMakesTheFirstAnswer(int startMs, double load) {
-    assertThat(backlogAtClose(ms -> ms < startMs ? 0.8 : load)).isLessThan(350_000);
+  @CsvSource({
+    "0, 1.2, 100000",
+    "0, 2, 150000",
+    "0, 5, 200000",
+    "0, 100, 150000",
+    "1000, 20, 250000",
+    "3000, 20, 300000",
+    "4500, 20, 350000"
+  })
+  void aStormsFirstEpochStillMakesTheFirstAnswer(int startMs, double load, int mostBytes) {
+    assertThat(backlogAtClose(ms -> ms < startMs ? 0.8 : load)).isLessThan(mostBytes);
   }
 
   /** As in a storm, when an outage has left more than the epoch can send. */
