@@ -74,11 +74,12 @@ public final class Forwarder {
     // Only whoever made an answer is sure to hold enough to revise it, and that may have been a
     // stand-in. Full links do without that, and leave it to the first merger to ask.
     boolean toAll = frame.epoch() < urgency.firstOpen() && !isCongested();
+    boolean kept = outcome == ReportStore.Outcome.KEPT;
     for (Peer peer : peers) {
-      boolean news = outcome == ReportStore.Outcome.KEPT || !peer.outbox.isCongested(now);
+      boolean news = kept || !peer.outbox.isCongested(now);
       long shards = toAll ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
       if (peer.reachable && news) {
-        receipt.await(peer, peer.outbox.add(frame, shards));
+        receipt.await(peer, peer.outbox.add(frame, shards, kept));
       }
     }
     return receipt;
@@ -212,7 +213,7 @@ public final class Forwarder {
   private void repeat(Peer peer, Frame frame, long shards) {
     if (shards != 0) {
       repeatedFrames.increment();
-      peer.outbox.add(frame, shards);
+      peer.outbox.add(frame, shards, true);
     }
   }
 }

@@ -68,10 +68,16 @@ final class Outbox {
     this.wire = wire;
   }
 
-  Copy add(Frame frame, long shards) {
+  /**
+   * @param stored whether the store has this frame. Any other is forgotten once it is delivered,
+   *     since no limit counts it
+   */
+  Copy add(Frame frame, long shards, boolean stored) {
     Epoch epoch = epochs.computeIfAbsent(frame.epoch(), unused -> new Epoch());
     Copy copy = new Copy(frame, shards);
-    epoch.given.put(frame, epoch.given.getLong(frame) | shards);
+    if (stored) {
+      epoch.given.put(frame, epoch.given.getLong(frame) | shards);
+    }
     epoch.fresh.add(copy);
     return copy;
   }
@@ -222,7 +228,7 @@ final class Outbox {
   private void giveUp(Copy copy, long shards) {
     copy.unacknowledged &= ~shards;
     Epoch epoch = epochs.get(copy.frame.epoch());
-    if (epoch != null) {
+    if (epoch != null && epoch.given.containsKey(copy.frame)) {
       epoch.given.put(copy.frame, epoch.given.getLong(copy.frame) & ~shards);
     }
   }

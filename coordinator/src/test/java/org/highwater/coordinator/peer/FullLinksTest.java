@@ -2,10 +2,12 @@ package org.highwater.coordinator.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import java.util.List;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.Frame;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +62,25 @@ class FullLinksTest {
     assertThat(network.count("highwater.peers.lost")).isEqualTo(20);
     assertThat(wholeAtFirstMergers(epoch)).isEqualTo(SWITCHES);
     assertThat(network.count("highwater.frames", "outcome", "repeated")).isZero();
+  }
+
+  /** The store's limits count only what it keeps, so a switch could fill the heap with these. */
+  @Test
+  void aRepeatedFrameIsLetGoOnceItHasBeenPassedOn() {
+    network = new NarrowMesh(100 * URGENT_BYTES_PER_MS);
+    long epoch = Epochs.at(network.nowMs);
+    Forwarder home = network.nodes.get(0).mesh.forwarder();
+    home.forward(NarrowMesh.frame(0, epoch, 0, false));
+    Frame[] again = {NarrowMesh.frame(0, epoch, 0, false)};
+    WeakReference<Frame> repeated = new WeakReference<>(again[0]);
+    home.forward(again[0]);
+    again[0] = null;
+
+    network.runUntil(network.nowMs + 500);
+    System.gc();
+
+    assertThat(network.count("highwater.frames", "outcome", "repeated")).isGreaterThan(1);
+    assertThat(repeated.get()).isNull();
   }
 
   /** Returns how many switches the answers of the epoch before it could have. */
