@@ -56,6 +56,13 @@ final class AnswerChecks {
         "%s was read %d ms before the close",
         name,
         answer.closeMs() - answer.firstReadMs);
+    findings.check(
+        Promise.PUBLISHED_AT,
+        answer.firstReadMs >= answer.publishedAtMs - Conditions.CLOCK_TOLERANCE_MS,
+        "%s was read at %d, and says %d",
+        name,
+        answer.firstReadMs,
+        answer.publishedAtMs);
     if (name.revision() > 0) {
       Published before = history.answer(name.withRevision(name.revision() - 1));
       findings.check(

@@ -25,6 +25,7 @@ public final class Checker {
     List<EpochChecks.Outcome> outcomes = new EpochChecks(history, conditions, findings).run();
     new ServiceChecks(history, conditions, findings).run();
     new MajorityChecks(history, conditions, findings).run();
+    new OutageChecks(history, conditions, findings).run();
     new EnvelopeChecks(history, conditions, findings).run();
     new TruthChecks(history, conditions, findings).run(oracleEpochs);
 

@@ -19,6 +19,7 @@ final class Published {
   final DeviceSet contributors;
   final String status;
   final String reason;
+  final long publishedAtMs;
 
   /** When the reader that stays with a coordinator first had it. */
   final Map<String, Long> readAtMs = new HashMap<>(4);
@@ -33,6 +34,7 @@ final class Published {
     contributors = DeviceSet.parse(json.path("contributors").asText());
     status = json.path("status").asText().intern();
     reason = json.path("reason").asText("");
+    publishedAtMs = json.path("published_at_ms").asLong();
     text = body.text();
   }
 

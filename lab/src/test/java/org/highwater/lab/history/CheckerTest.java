@@ -152,6 +152,31 @@ class CheckerTest {
   }
 
   @Test
+  void anAnswerThatIsReadBeforeItWasProposed() throws IOException {
+    publish(1, ANSWER.replace("5005100", "5005400"), 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.PUBLISHED_AT);
+  }
+
+  @Test
+  void anOverdueAnswerThatDawdles() throws IOException {
+    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    publish(1, ANSWER, 14_100, 14_100, 14_100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.OVERDUE);
+  }
+
+  @Test
+  void noLaterOutageExcusesASwitchThatNeverHeardOfAQuery() throws IOException {
+    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    String older = SAVED.replace("q-1", "q-0").replace("1000", "999");
+    call(Ask.SUBMIT, "a", "older", CLOSE_MS - 13_000, 201, older);
+    call(Ask.CANCEL, "a", "q-0", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
+    publish(1, ANSWER.replace("q-1", "q-0").replace("': 1000", "': 999"), 2_000, 2_000, 2_000);
+    publish(2, ANSWER.replace("q-1", "q-0"), 2_000, 2_000, 2_000);
+    publish(3, PARTIAL, 2_000, 2_000, 2_000);
+    assertThat(check().broken()).containsKey(Promise.NEW_QUERY).doesNotContainKey(Promise.OVERDUE);
+  }
+
+  @Test
   void aGapInAStream() throws IOException {
     publish(1, ANSWER, 100, 100, 100);
     call(Ask.FOLLOW, "a", "roaming", CLOSE_MS, 200, "{}");
@@ -170,6 +195,11 @@ class CheckerTest {
         100,
         100);
     assertThat(check().broken()).containsOnlyKeys(Promise.EXACT_TOTAL, Promise.BOUND);
+  }
+
+  private void loseTheMajorityUntil(long endMs) {
+    faults.add(new Fault(1, "kill-all", CLOSE_MS - 6_000, endMs, COORDINATORS, null, null));
+    COORDINATORS.forEach(coordinator -> call(Ask.READY, coordinator, "", endMs, 200, "{}"));
   }
 
   private void publish(long digest, String answer, long... waitsMs) {
