@@ -217,6 +217,7 @@ public final class Meter {
 
   /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */
   public void tune(Tuning tuning) {
+    reporter.setRation(tuning.getRationBytes());
     if (tuning.getEpoch() == epoch) {
       outlook.hear(tuning);
       retuneAtRecords = 0;

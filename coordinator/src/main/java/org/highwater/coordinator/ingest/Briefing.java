@@ -33,6 +33,7 @@ final class Briefing {
   private final Tuner tuner;
   private final Lag lag;
   private final LateCredit lateCredit;
+  private final Ration ration = new Ration();
   private final PlanHandout plan = new PlanHandout();
   private final Map<Long, ByteString> lateTunings = new HashMap<>();
   private List<String> coordinators = List.of();
@@ -52,8 +53,16 @@ final class Briefing {
     coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
 
-  void setTuning(Tuning next) {
-    tuning = next.toByteString();
+  void received(int frameBytes) {
+    ration.received(frameBytes);
+  }
+
+  /**
+   * @param switches how many have their home here
+   */
+  void setTuning(Tuning next, int switches) {
+    ration.observe(Epochs.at(mesh.clusterTimeMs()), lag.isShort() || mesh.forwarder().isShort(), switches);
+    tuning = rationed(next);
     lateTunings.clear();
   }
 
@@ -116,7 +125,15 @@ final class Briefing {
     }
     long reachedMs =
         (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
-    return lateTunings.computeIfAbsent(reachedMs, at -> tuner.lateTuning(at).toByteString());
+    return lateTunings.computeIfAbsent(reachedMs, at -> rationed(tuner.lateTuning(at)));
+  }
+
+  private ByteString rationed(Tuning plain) {
+    return plain.toBuilder().setRationBytes(ration.bytes()).build().toByteString();
+  }
+
+  int rationBytes() {
+    return ration.bytes();
   }
 
   /** The last tuning before the close sets the quanta of most reports. */

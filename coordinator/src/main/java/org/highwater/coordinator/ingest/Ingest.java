@@ -2,6 +2,7 @@ package org.highwater.coordinator.ingest;
 
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -71,6 +72,7 @@ public final class Ingest implements Connection.Listener {
         Counter.builder("highwater.ingest.received.bytes")
             .description("Received from switches")
             .register(metrics);
+    Gauge.builder("highwater.ingest.ration.bytes", briefing, Briefing::rationBytes).description("The most that switches are asked to send in an epoch; 0 unless overloaded").register(metrics);
   }
 
   public void setCatalog(Catalog next) {
@@ -90,7 +92,7 @@ public final class Ingest implements Connection.Listener {
   }
 
   public void setTuning(Tuning next) {
-    briefing.setTuning(next);
+    briefing.setTuning(next, (int) sessions.values().stream().filter(Session::isHome).count());
   }
 
   /** Tells how long a message from a switch now waits before it gets here. */
@@ -189,6 +191,7 @@ public final class Ingest implements Connection.Listener {
     }
     try {
       receivedBytes.increment(sentBytes);
+      briefing.received(sentBytes);
       admit(session, bytes);
       reading.accept(session);
     } catch (BadFrameException e) {

@@ -34,6 +34,11 @@ final class Lag {
     return nowMs < strainedUntilMs;
   }
 
+  /** Whether it is so far behind that switches miss their answers. */
+  boolean isShort() {
+    return ms() >= UNSEEN_MS;
+  }
+
   boolean isStrained(long nowMs) {
     return overloaded || isBehind(nowMs);
   }

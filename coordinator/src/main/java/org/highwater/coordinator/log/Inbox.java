@@ -19,6 +19,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.highwater.core.time.Clock;
 import org.highwater.coordinator.log.link.Kind;
 import org.highwater.coordinator.log.recovery.Position;
 
@@ -28,6 +29,7 @@ import org.highwater.coordinator.log.recovery.Position;
  */
 final class Inbox implements AutoCloseable {
   private final RaftNode node;
+  private final Loyalty loyalty = new Loyalty();
   private final ExecutorService raftThread = thread("log-inbox");
   private final ExecutorService proposalThread = thread("log-submit");
 
@@ -62,6 +64,7 @@ final class Inbox implements AutoCloseable {
             reply -> {
               boolean accepted = reply.getResult() != AppendResult.NOT_LEADER;
               if (accepted) {
+ loyalty.heardLeader(reply.getTerm(), Clock.SYSTEM.monotonicMs());
                 node.touch().record(heartbeat.touchedNanos(), heartbeat.commit());
               }
               return new Heartbeat.Reply(accepted, reply.getTerm(), System.nanoTime()).encode();
@@ -114,7 +117,11 @@ final class Inbox implements AutoCloseable {
     if (!node.mayElect(request)) {
       throw new IOException("may not vote for that log before it has caught up");
     }
+    if (request.getPreVote() && loyalty.withholdsTrialVote(Clock.SYSTEM.monotonicMs())) {
+      throw new IOException("there have been several elections, so the last winner gets more time");
+    }
     RequestVoteReplyProto reply = node.server().requestVote(request);
+    loyalty.sawTerm(reply.getTerm(), Clock.SYSTEM.monotonicMs());
     return node.promise(reply.getTerm(), Position.NONE).thenApply(told -> reply.toByteArray());
   }
 

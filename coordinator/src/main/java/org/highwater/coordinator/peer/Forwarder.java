@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.highwater.coordinator.catalog.Member;
 import org.highwater.coordinator.merge.EpochReports;
 import org.highwater.coordinator.merge.ReportStore;
@@ -95,6 +96,11 @@ public final class Forwarder {
     return clock.monotonicMs() - congestedMs < CONGESTION_LASTS_MS;
   }
 
+  /** Whether most links cannot even carry what answers need. */
+  public boolean isShort() {
+    return mostLinks(outbox -> outbox.isShort(clock.monotonicMs()));
+  }
+
   /** Sends each peer what it has room for. */
   void send(long firstOpenEpoch, long clusterTimeMs) {
     long now = clock.monotonicMs();
@@ -102,13 +108,15 @@ public final class Forwarder {
     boolean closing = firstTimely < Epochs.at(clusterTimeMs + CLOSING_MS);
     urgency = new Outbox.Urgency(firstOpenEpoch, firstTimely, closing);
     int mostBehind = peers.stream().mapToInt(peer -> peer.outbox.behind(urgency)).max().orElse(0);
-    int congestedLessClear = 0;
     for (Peer peer : peers) {
       peer.outbox.keepOnly(store.epochs().keySet());
       sentBytes.increment(peer.sendFrames(urgency, mostBehind, now));
-      congestedLessClear += !peer.reachable ? 0 : peer.outbox.isCongested(now) ? 1 : -1;
     }
-    congestedMs = congestedLessClear > 0 ? now : congestedMs;
+    congestedMs = mostLinks(outbox -> outbox.isCongested(now)) ? now : congestedMs;
+  }
+
+  private boolean mostLinks(Predicate<Outbox> are) {
+    return peers.stream().filter(peer -> peer.reachable).mapToInt(peer -> are.test(peer.outbox) ? 1 : -1).sum() > 0;
   }
 
   int rank(int shard) {

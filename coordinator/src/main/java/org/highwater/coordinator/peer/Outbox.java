@@ -20,6 +20,9 @@ final class Outbox {
   /** A healthy close keeps a link full for less. */
   private static final int CONGESTED_AFTER_MS = 800;
 
+  /** By now, frames that came at the close have missed the first answer or are about to. */
+  private static final int SHORT_AFTER_MS = 1_500;
+
   /** A link is ahead if its backlog is less than this part of the longest. */
   private static final double IN_STEP = 0.97;
 
@@ -62,6 +65,7 @@ final class Outbox {
   private long number;
   private long inFlightBytes;
   private long deliveredBytes;
+  private long caughtUpMs = Long.MAX_VALUE;
   private long emptyMs = Long.MAX_VALUE;
 
   Outbox(Wire wire) {
@@ -124,8 +128,10 @@ final class Outbox {
     Map<Long, Epoch> timely = epochs.tailMap(urgency.firstTimely(), true);
     timely.values().forEach(epoch -> sendUrgent(epoch, urgentWindow, nowMs));
     if (behind(urgency) == 0) {
+      caughtUpMs = nowMs;
       sendRest(urgency, nowMs);
     }
+    caughtUpMs = Math.min(caughtUpMs, nowMs);
     boolean empty = epochs.values().stream().allMatch(epoch -> epoch.waiting() == 0);
     emptyMs = empty ? nowMs : Math.min(emptyMs, nowMs);
   }
@@ -194,6 +200,11 @@ final class Outbox {
     return emptyMs < nowMs - CONGESTED_AFTER_MS;
   }
 
+  /** Whether the link cannot even carry what answers need. */
+  boolean isShort(long nowMs) {
+    return caughtUpMs < nowMs - SHORT_AFTER_MS;
+  }
+
   /** Forgets the other epochs, which are of no more use to anyone. */
   void keepOnly(Set<Long> held) {
     epochs.forEach(
@@ -209,6 +220,7 @@ final class Outbox {
   void giveUpWaiting() {
     epochs.values().forEach(this::giveUpWaiting);
     emptyMs = Long.MAX_VALUE;
+    caughtUpMs = Long.MAX_VALUE;
   }
 
   private void giveUpWaiting(Epoch epoch) {

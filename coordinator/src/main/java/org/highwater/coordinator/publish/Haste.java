@@ -18,7 +18,7 @@ final class Haste {
   private static final int LONGEST_COMMIT_MS = 500;
 
   /** Any earlier, and the switches would still be sending. */
-  private static final int EARLIEST_MS = 1_000;
+  static final int EARLIEST_MS = 1_000;
 
   /** What every merge costs, as so many more bytes. */
   private static final int FIXED_BYTES = 4 << 20;

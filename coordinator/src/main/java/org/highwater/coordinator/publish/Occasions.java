@@ -13,7 +13,7 @@ final class Occasions {
   private final Rivals rivals;
   private final Haste haste = new Haste();
   private long lateArrivalMs = Long.MIN_VALUE / 2;
-  private long startByMs;
+  private long startByMs = Cutoffs.LAST_MS;
   private boolean ownUnfinished;
 
   Occasions(Mesh mesh, Mergers mergers, Rivals rivals) {
@@ -44,6 +44,11 @@ final class Occasions {
       haste.note(shards.get(0).epoch, proposedBytes, undecided, mergers.load() > 0, now);
     }
     startByMs = haste.startByMs(ownBytes);
+  }
+
+  /** Whether this node's merges need all the time that they can be given. */
+  boolean isPressed() {
+    return startByMs <= Haste.EARLIEST_MS;
   }
 
   /** Why this node should propose now; null if it should not. */
@@ -102,7 +107,7 @@ final class Occasions {
             ? now - work.overdueSinceMs < Cutoffs.LAST_OVERDUE_MS
             : sinceClose < lastMs(mesh.rank(work.shard));
     if (mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
-      return (overdue && mayWait) || mergers.load() >= 1 || ownUnfinished;
+      return (overdue && mayWait) || mergers.load() >= 1 || ownUnfinished || isPressed();
     }
     boolean complete = occasion.equals("complete") || occasion.equals("hedge");
     return mayWait && !complete && rivals.mostHeld(work, now) > own;

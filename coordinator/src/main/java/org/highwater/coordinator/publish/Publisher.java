@@ -53,6 +53,7 @@ public final class Publisher {
   private final Occasions occasions;
   private final NavigableMap<Long, EpochWork> epochs = new TreeMap<>();
   private long slowTickMs;
+  private boolean overloaded;
 
   private static final class EpochWork {
     /** Largest first, so that the longest merge starts first. */
@@ -114,7 +115,20 @@ public final class Publisher {
 
       reviser.survey(revisableShards(current, catalog), catalog, now);
     }
-    reviser.start(catalog, first == current, now);
+    // Each revision would make the next first answers poorer, and so call for more.
+    if (!overloaded) {
+      reviser.start(catalog, first == current, now);
+    }
+  }
+
+  /** Whether this node's merges need all the time that they can be given. */
+  public boolean isPressed() {
+    return occasions.isPressed();
+  }
+
+  public void setOverloaded(boolean clusterOverloaded) {
+    overloaded = clusterOverloaded;
+    rivals.setPatient(overloaded);
   }
 
   private List<ShardWork> revisableShards(long current, Catalog catalog) {

@@ -15,6 +15,12 @@ final class Rivals {
   private record Said(List<Holding> holdings, long heardMs) {}
 
   private final Map<String, Said> byPeer = new HashMap<>();
+  private int believedMs = BELIEVED_MS;
+
+  /** In an overload heartbeats are irregular, and a merge that is repeated costs most. */
+  void setPatient(boolean patient) {
+    believedMs = patient ? 3 * BELIEVED_MS : BELIEVED_MS;
+  }
 
   void hear(String peer, List<Holding> holdings, long nowMs) {
     byPeer.put(peer, new Said(holdings, nowMs));
@@ -23,7 +29,7 @@ final class Rivals {
   /** Whether some peer sees answers missing from the epoch. */
   boolean await(long epoch, long nowMs) {
     return byPeer.values().stream()
-        .filter(said -> nowMs - said.heardMs() < BELIEVED_MS)
+        .filter(said -> nowMs - said.heardMs() < believedMs)
         .flatMap(said -> said.holdings().stream())
         .anyMatch(holding -> holding.getEpoch() == epoch);
   }
@@ -42,7 +48,7 @@ final class Rivals {
     int most = -1;
     for (Said said : byPeer.values()) {
       for (Holding holding : said.holdings()) {
-        if (nowMs - said.heardMs() < BELIEVED_MS
+        if (nowMs - said.heardMs() < believedMs
             && holding.getEpoch() == work.epoch
             && work.shard < holding.getSwitchesCount()
             && (!onlyMerging || (holding.getMerging() >>> work.shard & 1) != 0)) {

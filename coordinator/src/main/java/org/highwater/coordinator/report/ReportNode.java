@@ -179,9 +179,11 @@ public final class ReportNode {
     if (mesh.hasMajority()) {
       overload.observe(now, mesh.steadyForMs(), publisher.isUnanswered(current - 1));
     }
-    boolean overloaded = overload.isOn(now);
-    mesh.setPatient(overloaded);
+    // Peers get more time only after a missed deadline, since a dead one would then cost the next.
+    mesh.setPatient(overload.isOn(now));
+    boolean overloaded = overload.isOn(now) || publisher.isPressed();
     ingest.setOverloaded(overloaded);
+    publisher.setOverloaded(overloaded);
   }
 
   private void hear(String peer, PeerHeartbeat heartbeat) {

@@ -30,13 +30,21 @@ public final class Reporter {
   private final FrameBuilder frames;
   private long backlog;
   private long ownBacklog;
+  private long epochBytes;
+  private int rationBytes;
   private int remainingMs;
 
   public Reporter(FrameBuilder frames) {
     this.frames = frames;
   }
 
+  /** What coordinators can take of this switch in an epoch; 0 if all that it may send. */
+  public void setRation(int bytes) {
+    rationBytes = bytes;
+  }
+
   public void open() {
+    epochBytes = 0;
     observe(Epochs.LENGTH_MS, 0);
     remainingMs = Epochs.LENGTH_MS;
   }
@@ -71,6 +79,7 @@ public final class Reporter {
   public void queue(int bytes) {
     backlog += bytes;
     ownBacklog += bytes;
+    epochBytes += bytes;
   }
 
   /** What would be waiting on a link that never failed. Time is that of the records. */
@@ -87,9 +96,10 @@ public final class Reporter {
     return remainingMs;
   }
 
-  /** Bytes that could still be added before the close, and be all but gone by then. */
+  /** Bytes that could still be added before the close, within the ration and all but gone by then. */
   public long roomUntilClose() {
-    return (long) DRAIN_RATE * remainingMs + WAITING_AT_CLOSE - backlog;
+    long room = (long) DRAIN_RATE * remainingMs + WAITING_AT_CLOSE - backlog;
+    return rationBytes > 0 ? Math.min(room, rationBytes - epochBytes) : room;
   }
 
   /** Bytes that could still be added and leave in time. */

@@ -20,6 +20,8 @@ class PairThrottleTest {
 
   private final int[] levels = new int[SLOTS];
 
+  private int rationBytes;
+
   /** Bytes that each would have sent at its planned level. */
   private final double[] demand = new double[SLOTS];
 
@@ -95,6 +97,15 @@ class PairThrottleTest {
     assertThat(backlogAtClose(ms -> load)).isLessThan(350_000);
   }
 
+  @Test
+  void aRationThinsOnlyThoseBeyondTheirEnvelope() {
+    rationBytes = 400_000;
+    backlogAtClose((ms, slot) -> slot == 0 ? 50 : 0.2, 0);
+
+    assertThat(levels[0]).isGreaterThanOrEqualTo(PairSampling.LEVELS_PER_HALVING);
+    assertThat(Arrays.copyOfRange(levels, 1, SLOTS)).containsOnly(0);
+  }
+
   private final class Counts implements PairThrottle.Slots {
     @Override
     public boolean isCoarsened(int slot) {
@@ -125,6 +136,7 @@ class PairThrottleTest {
     PairThrottle throttle = new PairThrottle(reporter);
     throttle.open(SLOTS);
     reporter.open();
+    reporter.setRation(rationBytes);
     double[] batch = new double[SLOTS];
 
     for (int ms = 0; ms < Epochs.LENGTH_MS; ms++) {
