@@ -61,7 +61,8 @@ final class Briefing {
    * @param switches how many have their home here
    */
   void setTuning(Tuning next, int switches) {
-    ration.observe(Epochs.at(mesh.clusterTimeMs()), lag.isShort() || mesh.forwarder().isShort(), switches);
+    ration.observe(
+        Epochs.at(mesh.clusterTimeMs()), lag.isShort() || mesh.forwarder().isShort(), switches);
     tuning = rationed(next);
     lateTunings.clear();
   }
@@ -86,9 +87,8 @@ final class Briefing {
     long nextMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
     session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
     boolean serving = mesh.hasMajority() && (!home || lag.silenceMs(session, now) < UNHEARD_MS);
-    boolean congested = mesh.forwarder().isCongested();
     Downstream.Builder news =
-        Downstream.newBuilder().setServing(serving).setStrained(congested || lag.isStrained(now));
+        Downstream.newBuilder().setServing(serving).setStrained(lag.isStrained(now));
     plan.addTo(session, serving, now, news);
     if (serving) {
       while (!session.unacknowledged.isEmpty()
@@ -106,7 +106,9 @@ final class Briefing {
       long majorityForMs = mesh.majorityForMs();
       news.setMajorityForMs(majorityForMs < LONG_MAJORITY_MS ? 1 + (int) majorityForMs : 0);
       news.setLateCredit(
-          congested ? 0 : lateCredit.grant(session.lateBytes, lag.isBehind(now), now));
+          mesh.forwarder().isCongested()
+              ? 0
+              : lateCredit.grant(session.lateBytes, lag.isBehind(now), now));
       session.lateBytes -= news.getLateCredit();
       if (session.busy || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS || closeIsNear()) {
         session.tunedMs = now;

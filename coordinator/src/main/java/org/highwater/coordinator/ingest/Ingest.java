@@ -72,7 +72,9 @@ public final class Ingest implements Connection.Listener {
         Counter.builder("highwater.ingest.received.bytes")
             .description("Received from switches")
             .register(metrics);
-    Gauge.builder("highwater.ingest.ration.bytes", briefing, Briefing::rationBytes).description("The most that switches are asked to send in an epoch; 0 unless overloaded").register(metrics);
+    Gauge.builder("highwater.ingest.ration.bytes", briefing, Briefing::rationBytes)
+        .description("The most that switches are asked to send in an epoch; 0 unless overloaded")
+        .register(metrics);
   }
 
   public void setCatalog(Catalog next) {
@@ -101,7 +103,7 @@ public final class Ingest implements Connection.Listener {
   }
 
   public void setOverloaded(boolean overloaded) {
-    lag.setOverloaded(overloaded);
+    lag.setOverloaded(overloaded, mesh.forwarder().isCrowded());
   }
 
   /** Sends what is due. */

@@ -14,6 +14,7 @@ final class Lag {
 
   private long lagMs;
   private boolean overloaded;
+  private boolean crowded;
   private long strainedUntilMs = Long.MIN_VALUE;
 
   void set(long newLagMs, long nowMs) {
@@ -21,12 +22,13 @@ final class Lag {
     strainedUntilMs = lagMs > STRAIN_MS ? nowMs + STRAIN_LASTS_MS : strainedUntilMs;
   }
 
-  void setOverloaded(boolean clusterOverloaded) {
+  void setOverloaded(boolean clusterOverloaded, boolean linksCrowded) {
     overloaded = clusterOverloaded;
+    crowded = linksCrowded;
   }
 
   long ms() {
-    return overloaded ? Math.max(lagMs, UNSEEN_MS) : lagMs;
+    return overloaded || crowded ? Math.max(lagMs, UNSEEN_MS) : lagMs;
   }
 
   /** Whether this coordinator itself has lately been behind. */
@@ -36,11 +38,11 @@ final class Lag {
 
   /** Whether it is so far behind that switches miss their answers. */
   boolean isShort() {
-    return ms() >= UNSEEN_MS;
+    return overloaded || lagMs >= UNSEEN_MS;
   }
 
   boolean isStrained(long nowMs) {
-    return overloaded || isBehind(nowMs);
+    return overloaded || crowded || isBehind(nowMs);
   }
 
   /** How long the switch is known to have said nothing. */

@@ -19,9 +19,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.highwater.core.time.Clock;
 import org.highwater.coordinator.log.link.Kind;
 import org.highwater.coordinator.log.recovery.Position;
+import org.highwater.core.time.Clock;
 
 /**
  * Hands requests to the Raft server. Raft's own go through one thread, in the order they came. No
@@ -29,7 +29,7 @@ import org.highwater.coordinator.log.recovery.Position;
  */
 final class Inbox implements AutoCloseable {
   private final RaftNode node;
-  private final Loyalty loyalty = new Loyalty();
+  private final Loyalty loyalty;
   private final ExecutorService raftThread = thread("log-inbox");
   private final ExecutorService proposalThread = thread("log-submit");
 
@@ -41,6 +41,7 @@ final class Inbox implements AutoCloseable {
 
   Inbox(RaftNode node) {
     this.node = node;
+    loyalty = node.loyalty();
   }
 
   CompletableFuture<byte[]> serve(Kind kind, byte[] body) {
@@ -64,7 +65,7 @@ final class Inbox implements AutoCloseable {
             reply -> {
               boolean accepted = reply.getResult() != AppendResult.NOT_LEADER;
               if (accepted) {
- loyalty.heardLeader(reply.getTerm(), Clock.SYSTEM.monotonicMs());
+                loyalty.heardLeader(reply.getTerm(), Clock.SYSTEM.monotonicMs());
                 node.touch().record(heartbeat.touchedNanos(), heartbeat.commit());
               }
               return new Heartbeat.Reply(accepted, reply.getTerm(), System.nanoTime()).encode();

@@ -5,12 +5,12 @@ import java.util.Deque;
 
 /**
  * Slows elections down when they come in a row. Ratis's timeouts are fixed, and on starved
- * processors each winner is deposed before it has committed anything. So after several new terms,
- * this node backs no challenger until the last winner has been silent for longer. Only trial votes
- * are withheld, which to Raft is a lost message.
+ * processors or a link that drops packets, each winner is deposed before it has committed anything.
+ * So after several new terms, this node backs no challenger until the last winner has been silent
+ * for longer. Only trial votes are withheld, which to Raft is a lost message.
  */
 final class Loyalty {
-  private static final int MEMORY_MS = 10_000;
+  private static final int MEMORY_MS = 30_000;
 
   /** A failover may take a split vote. */
   private static final int USUAL_TERMS = 2;
@@ -22,7 +22,7 @@ final class Loyalty {
   private long term;
   private long heardMs;
 
-  /** This node is in that term, as it has just told a candidate. */
+  /** This node is in that term. */
   synchronized void sawTerm(long latest, long nowMs) {
     if (latest > term) {
       term = latest;
@@ -37,7 +37,12 @@ final class Loyalty {
   }
 
   synchronized boolean withholdsTrialVote(long nowMs) {
+    return nowMs - heardMs < patienceMs(nowMs);
+  }
+
+  /** How much longer than usual a leader and its followers may not hear each other. */
+  synchronized int patienceMs(long nowMs) {
     termsBeganMs.removeIf(beganMs -> nowMs - beganMs > MEMORY_MS);
-    return nowMs - heardMs < Math.min(MOST_MS, STEP_MS * (termsBeganMs.size() - USUAL_TERMS));
+    return Math.max(0, Math.min(MOST_MS, STEP_MS * (termsBeganMs.size() - USUAL_TERMS)));
   }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.highwater.coordinator.log.link.Kind;
+import org.highwater.core.time.Clock;
 
 /** The leader's heartbeats to one follower. They wait for no disk and no entries. */
 final class Pulse implements AutoCloseable {
@@ -40,6 +41,7 @@ final class Pulse implements AutoCloseable {
 
   void start() {
     node.quorum().add(this);
+    node.loyalty().sawTerm(term, Clock.SYSTEM.monotonicMs());
     beating =
         node.timer().scheduleWithFixedDelay(this::beat, 0, INTERVAL_MS, TimeUnit.MILLISECONDS);
   }
@@ -83,7 +85,9 @@ final class Pulse implements AutoCloseable {
     if (appender.isRunning()) {
       long sentNanos = System.nanoTime();
       follower.updateLastRpcSendTime(true);
-      if (acceptedNanos() > sentNanos - FORBEARANCE_NANOS) {
+      long patienceNanos =
+          TimeUnit.MILLISECONDS.toNanos(node.loyalty().patienceMs(Clock.SYSTEM.monotonicMs()));
+      if (acceptedNanos() > sentNanos - FORBEARANCE_NANOS - patienceNanos) {
         follower.updateLastRpcResponseTime();
       }
       node.call(name(), Kind.HEARTBEAT, heartbeat.encode())

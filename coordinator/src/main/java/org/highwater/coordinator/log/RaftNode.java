@@ -50,6 +50,7 @@ final class RaftNode implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong lastCall = new AtomicLong();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private final Loyalty loyalty = new Loyalty();
   private final Quorum quorum = new Quorum(this);
   private final Inbox inbox = new Inbox(this);
   private final Touch touch;
@@ -242,6 +243,10 @@ final class RaftNode implements AutoCloseable {
 
   Quorum quorum() {
     return quorum;
+  }
+
+  Loyalty loyalty() {
+    return loyalty;
   }
 
   Touch touch() {

@@ -32,6 +32,15 @@ public final class Forwarder {
 
   private static final int CONGESTION_LASTS_MS = 1_000;
 
+  /** Links that are full for this long have no room to spare in an epoch. */
+  private static final int CROWDED_AFTER_MS = 1_600;
+
+  /**
+   * From the close. Crowded links drop packets, which can hold up a commit for over a second. So
+   * from now they are left to the log until the epoch has its answers, and mergers stop waiting.
+   */
+  public static final int HUSH_MS = 2_000;
+
   private final String name;
   private final Collection<Peer> peers;
   private final ReportStore store;
@@ -42,6 +51,7 @@ public final class Forwarder {
   private final Balance balance = new Balance();
   private long balancedEpoch;
   private Outbox.Urgency urgency = new Outbox.Urgency(0, 0, false);
+  private long crowdedMs = Long.MIN_VALUE / 2;
   private long congestedMs = Long.MIN_VALUE / 2;
 
   /**
@@ -96,6 +106,11 @@ public final class Forwarder {
     return clock.monotonicMs() - congestedMs < CONGESTION_LASTS_MS;
   }
 
+  /** Whether most links have lately been full for long, as they will probably be again. */
+  public boolean isCrowded() {
+    return clock.monotonicMs() - crowdedMs < 2 * Epochs.LENGTH_MS;
+  }
+
   /** Whether most links cannot even carry what answers need. */
   public boolean isShort() {
     return mostLinks(outbox -> outbox.isShort(clock.monotonicMs()));
@@ -107,16 +122,25 @@ public final class Forwarder {
     long firstTimely = Math.max(firstOpenEpoch, Epochs.at(clusterTimeMs - Epochs.DEADLINE_MS));
     boolean closing = firstTimely < Epochs.at(clusterTimeMs + CLOSING_MS);
     urgency = new Outbox.Urgency(firstOpenEpoch, firstTimely, closing);
+    congestedMs = mostLinks(outbox -> outbox.isCongested(now)) ? now : congestedMs;
+    crowdedMs = mostLinks(outbox -> outbox.fullForMs(now) > CROWDED_AFTER_MS) ? now : crowdedMs;
+    long sinceCloseMs = clusterTimeMs - Epochs.closeMs(firstTimely);
+    if (sinceCloseMs >= HUSH_MS && isCrowded()) {
+      return;
+    }
     int mostBehind = peers.stream().mapToInt(peer -> peer.outbox.behind(urgency)).max().orElse(0);
     for (Peer peer : peers) {
       peer.outbox.keepOnly(store.epochs().keySet());
       sentBytes.increment(peer.sendFrames(urgency, mostBehind, now));
     }
-    congestedMs = mostLinks(outbox -> outbox.isCongested(now)) ? now : congestedMs;
   }
 
   private boolean mostLinks(Predicate<Outbox> are) {
-    return peers.stream().filter(peer -> peer.reachable).mapToInt(peer -> are.test(peer.outbox) ? 1 : -1).sum() > 0;
+    return peers.stream()
+            .filter(peer -> peer.reachable)
+            .mapToInt(peer -> are.test(peer.outbox) ? 1 : -1)
+            .sum()
+        > 0;
   }
 
   int rank(int shard) {

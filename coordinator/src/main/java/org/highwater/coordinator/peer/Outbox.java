@@ -197,7 +197,12 @@ final class Outbox {
 
   /** Whether frames have been waiting for longer than a close would explain. */
   boolean isCongested(long nowMs) {
-    return emptyMs < nowMs - CONGESTED_AFTER_MS;
+    return fullForMs(nowMs) > CONGESTED_AFTER_MS;
+  }
+
+  /** For how long frames have been waiting without a break. */
+  long fullForMs(long nowMs) {
+    return nowMs - Math.min(emptyMs, nowMs);
   }
 
   /** Whether the link cannot even carry what answers need. */

@@ -3,6 +3,7 @@ package org.highwater.coordinator.publish;
 import java.util.BitSet;
 import java.util.List;
 import org.highwater.coordinator.merge.EpochReports;
+import org.highwater.coordinator.peer.Forwarder;
 import org.highwater.coordinator.peer.Mesh;
 import org.highwater.core.time.Epochs;
 
@@ -63,7 +64,8 @@ final class Occasions {
 
   /** From the close. The others are the first merger's safety net, and must not race it. */
   private long lastMs(int rank) {
-    return rank == 0 ? Math.min(startByMs, Cutoffs.LAST_MS) : Cutoffs.LAST_MS;
+    long latestMs = mesh.forwarder().isCrowded() ? Forwarder.HUSH_MS : Cutoffs.LAST_MS;
+    return rank == 0 ? Math.min(startByMs, latestMs) : Cutoffs.LAST_MS;
   }
 
   private String due(ShardWork work, EpochReports held, BitSet awaited, long now) {

@@ -128,7 +128,7 @@ public final class Publisher {
 
   public void setOverloaded(boolean clusterOverloaded) {
     overloaded = clusterOverloaded;
-    rivals.setPatient(overloaded);
+    rivals.setPatient(overloaded || mesh.forwarder().isCrowded());
   }
 
   private List<ShardWork> revisableShards(long current, Catalog catalog) {

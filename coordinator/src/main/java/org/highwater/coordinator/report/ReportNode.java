@@ -179,8 +179,8 @@ public final class ReportNode {
     if (mesh.hasMajority()) {
       overload.observe(now, mesh.steadyForMs(), publisher.isUnanswered(current - 1));
     }
-    // Peers get more time only after a missed deadline, since a dead one would then cost the next.
-    mesh.setPatient(overload.isOn(now));
+    // Full links drop packets, and TCP then falls silent for as long as a dead peer is given.
+    mesh.setPatient(overload.isOn(now) || mesh.forwarder().isCrowded());
     boolean overloaded = overload.isOn(now) || publisher.isPressed();
     ingest.setOverloaded(overloaded);
     publisher.setOverloaded(overloaded);

@@ -26,7 +26,7 @@ class LoyaltyTest {
     assertThat(loyalty.withholdsTrialVote(3_999)).isTrue();
     assertThat(loyalty.withholdsTrialVote(4_000)).isFalse();
 
-    loyalty.heardLeader(9, 13_000);
-    assertThat(loyalty.withholdsTrialVote(13_000)).isFalse();
+    loyalty.heardLeader(9, 33_000);
+    assertThat(loyalty.withholdsTrialVote(33_000)).isFalse();
   }
 }

@@ -96,7 +96,9 @@ public final class Reporter {
     return remainingMs;
   }
 
-  /** Bytes that could still be added before the close, within the ration and all but gone by then. */
+  /**
+   * Bytes that could still be added before the close, within the ration and all but gone by then.
+   */
   public long roomUntilClose() {
     long room = (long) DRAIN_RATE * remainingMs + WAITING_AT_CLOSE - backlog;
     return rationBytes > 0 ? Math.min(room, rationBytes - epochBytes) : room;
