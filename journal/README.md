@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Merging faster](merging.md)
 - [Merging through a sieve](merge-through-a-sieve.md)
 - [An overload that fed itself](overload-feeds-itself.md)
+- [Overload costs contributors, not the deadline](overload-costs-contributors.md)
 - [From the mergers to the clients](answer-path.md)
 - [The ledger: time, repeats and lost histories](ledger.md)
 - [Memory and disk that stay flat](soak.md)

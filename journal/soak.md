@@ -42,7 +42,7 @@ Reasoned from the settings and the files, at the soak's rate of about a snapshot
 Now snapshots come every 1,024 entries, segments are 2 MB, and a file leaves level 0 at once. There are no tombstones: the ledger
 knows its oldest epoch and does not read below it, and a file is unlinked when all of it has expired.
 
-What still grows is the audit log, to its limit of a million entries. And the log keeps its last 2,048 entries whatever their size, which
+What still grows is the audit log, to its limit of a million entries. And the log then kept its last 2,048 entries whatever their size, which
 can be gigabytes when an overloaded fleet publishes very long answers.
 
 ## Result

@@ -37,7 +37,8 @@ public final class Forwarder {
 
   /**
    * From the close. Crowded links drop packets, which can hold up a commit for over a second. So
-   * from now they are mostly left to the log until the epoch has its answers, and mergers stop waiting.
+   * from now they are mostly left to the log until the epoch has its answers, and mergers stop
+   * waiting.
    */
   public static final int HUSH_MS = 2_000;
 

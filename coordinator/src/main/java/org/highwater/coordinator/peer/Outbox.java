@@ -132,7 +132,9 @@ final class Outbox {
     timely.values().forEach(epoch -> sendUrgent(epoch, urgentWindow, nowMs));
     if (behind(urgency) == 0) {
       caughtUpMs = nowMs;
-      if (mostBehind != HUSHED) {sendRest(urgency, nowMs);}
+      if (mostBehind != HUSHED) {
+        sendRest(urgency, nowMs);
+      }
     }
     caughtUpMs = Math.min(caughtUpMs, nowMs);
     boolean empty = epochs.values().stream().allMatch(epoch -> epoch.waiting() == 0);
