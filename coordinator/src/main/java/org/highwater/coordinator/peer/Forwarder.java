@@ -37,8 +37,7 @@ public final class Forwarder {
 
   /**
    * From the close. Crowded links drop packets, which can hold up a commit for over a second. So
-   * from now they are mostly left to the log until the epoch has its answers, and mergers stop
-   * waiting.
+   * from now they are left to the log until the epoch has its answers, and mergers stop waiting.
    */
   public static final int HUSH_MS = 2_000;
 
@@ -126,11 +125,13 @@ public final class Forwarder {
     congestedMs = mostLinks(outbox -> outbox.isCongested(now)) ? now : congestedMs;
     crowdedMs = mostLinks(outbox -> outbox.fullForMs(now) > CROWDED_AFTER_MS) ? now : crowdedMs;
     long sinceCloseMs = clusterTimeMs - Epochs.closeMs(firstTimely);
-    boolean hushed = sinceCloseMs >= HUSH_MS && isCrowded();
+    if (sinceCloseMs >= HUSH_MS && isCrowded()) {
+      return;
+    }
     int mostBehind = peers.stream().mapToInt(peer -> peer.outbox.behind(urgency)).max().orElse(0);
     for (Peer peer : peers) {
       peer.outbox.keepOnly(store.epochs().keySet());
-      sentBytes.increment(peer.sendFrames(urgency, hushed ? Outbox.HUSHED : mostBehind, now));
+      sentBytes.increment(peer.sendFrames(urgency, mostBehind, now));
     }
   }
 

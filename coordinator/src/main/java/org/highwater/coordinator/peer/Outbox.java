@@ -26,9 +26,6 @@ final class Outbox {
   /** A link is ahead if its backlog is less than this part of the longest. */
   private static final double IN_STEP = 0.97;
 
-  /** In place of the longest backlog: the log is what is behind, and every link gives way. */
-  static final int HUSHED = Integer.MAX_VALUE;
-
   /** Puts shards of a frame on the connection. */
   interface Wire {
     /** Returns the message's size. */
@@ -132,9 +129,7 @@ final class Outbox {
     timely.values().forEach(epoch -> sendUrgent(epoch, urgentWindow, nowMs));
     if (behind(urgency) == 0) {
       caughtUpMs = nowMs;
-      if (mostBehind != HUSHED) {
-        sendRest(urgency, nowMs);
-      }
+      sendRest(urgency, nowMs);
     }
     caughtUpMs = Math.min(caughtUpMs, nowMs);
     boolean empty = epochs.values().stream().allMatch(epoch -> epoch.waiting() == 0);
