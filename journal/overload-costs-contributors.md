@@ -18,9 +18,10 @@ fixed, whatever a merge took. [The design](../docs/protocol.md#overload) now put
 | --- | --- | ---: | ---: | ---: | ---: |
 | 50 Mbit/s outward (an earlier form of the script) | before | 12 to 66%, and 96% in the first | 3,874 ms | 8 of 10 | 3,855 |
 | | window, order and `Haste` | 100% | 2,424 ms | none | 104 |
-@BASE40@| 40 Mbit/s both ways, with drops | those, rations and patience | 34 to 61% | 4,111 ms | 5 of 10 | 212 |
+| 40 Mbit/s both ways, with drops | those, rations and patience | 34 to 61% | 4,111 ms | 5 of 10 | 212 |
 | | and links silent from 1.8 s until the answers | 31 to 52% | 2,585 ms | none | 336 |
-@LAST40@| one core for all five | window, order and `Haste`, three runs | 5 to 93% | 12.5 to 18.6 s | 7 to 11 of 11 | 1,041 to 2,094 |
+| | a quarter of the window from 2 s, not silence; on 3 cores beside a build. Taken back | 21 to 45% | 4,697 ms | 7 of 11 | 316 |
+| one core for all five | window, order and `Haste`, three runs | 5 to 93% | 12.5 to 18.6 s | 7 to 11 of 11 | 1,041 to 2,094 |
 | | d07b827: and `Loyalty`, rations, no revisions while overloaded | 95 to 100% | 10,690 ms, then 5,924, then at most 3,514 | 7 of 11 | 246 |
 
 **A fifth of a core each still misses the deadline.** That run had 7 terms, where the three before had 9, 22 and 17. On two cores for all five, the longest wait was 1,919 ms.
@@ -42,7 +43,7 @@ The network was an overlay whose tunnels use the same cores, and such VMs differ
 | coordinators' VMs as their hosts measured them: CPU; memory | 77 to 84%; 63% | 76 to 92%; 60% | 63 to 87%; 61% |
 
 The first two benchmarks had not finished when their machines were given up. In the third, no answer was missing, and none of 21,977 failed the checks of form and planted keys; none was checked whole.
-Its first epoch was late, probably because a coordinator only knows that its links are crowded after they have been for 1.6 s. **`kestrel` itself was not run again here**, and d07b827 silenced hushed links wholly, where they now keep a quarter.
+Its first epoch was late, probably because a coordinator only knows that its links are crowded after they have been for 1.6 s. **`kestrel` itself was not run again here**.
 
 ## What failed, and wrong guesses
 
@@ -57,7 +58,8 @@ TCP then falls silent for as long as a dead peer is given, on the log's connecti
 | narrow windows put up with more delay, as in Swift | 81 to 111 |
 | and windows grow gently near the limit | 58 to 79 |
 | a link that is ahead uses half of its window | 105 to 118 |
-| **a quarter, and sends no spare copies meanwhile** | 105 to 119; with room for 80, 65 to 70 against 61 to 68 |
+| a quarter, and sends no spare copies meanwhile | 105 to 119; with the hush, as few as 96 |
+| **a third,** with the hush | 109 to 119 |
 
 An acknowledgement returns through the peer's own queue, so delay says little about one link. Backlogs can be compared directly.
 

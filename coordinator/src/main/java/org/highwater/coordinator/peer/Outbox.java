@@ -124,7 +124,7 @@ final class Outbox {
    */
   void send(Urgency urgency, int mostBehind, long nowMs) {
     boolean ahead = behind(urgency) < IN_STEP * mostBehind;
-    long urgentWindow = ahead ? window.bytes() / 4 : window.bytes();
+    long urgentWindow = ahead ? window.bytes() / 3 : window.bytes();
     Map<Long, Epoch> timely = epochs.tailMap(urgency.firstTimely(), true);
     timely.values().forEach(epoch -> sendUrgent(epoch, urgentWindow, nowMs));
     if (behind(urgency) == 0) {
