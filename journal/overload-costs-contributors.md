@@ -63,6 +63,11 @@ TCP then falls silent for as long as a dead peer is given, on the log's connecti
 
 An acknowledgement returns through the peer's own queue, so delay says little about one link. Backlogs can be compared directly.
 
+## Other faults
+
+`lab sim --seeds 1-1000` passes. `lab chaos --isolate --coordinators 5 --seed 7 --faults 9`, with `--kinds kill-leader,pause-leader,kill-two,cut-leader,slow-link,loss,flapping,empty-disk,pause-third`,
+on 4 cores, held the deadline (2,366 ms at the longest) but **broke `CONTRIBUTORS` once**. A coordinator flapped in a storm and was cut off just before a close, and one switch of 25 came only in a revision. The cause was not found.
+
 ## Not shown, and not done
 
 - **Rations** were given in these runs, but saved almost nothing: at so few records, most bytes are sums, and only distinct counts are thinned. Only unit tests show them working.

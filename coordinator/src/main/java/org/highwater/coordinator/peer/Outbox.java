@@ -116,8 +116,8 @@ final class Outbox {
   }
 
   /**
-   * A switch counts only once every merger has it. So a link that is ahead of another uses a
-   * quarter of its window, which leaves room on whatever they share, and costs little if they share
+   * A switch counts only once every merger has it. So a link that is ahead of another uses a third
+   * of its window, which leaves room on whatever they share, and costs little if they share
    * nothing.
    *
    * @param mostBehind of any link
