@@ -66,7 +66,7 @@ An acknowledgement returns through the peer's own queue, so delay says little ab
 ## Other faults
 
 `lab sim --seeds 1-1000` passes. `lab chaos --isolate --coordinators 5 --seed 7 --faults 9`, with `--kinds kill-leader,pause-leader,kill-two,cut-leader,slow-link,loss,flapping,empty-disk,pause-third`,
-on 4 cores, held the deadline (2,366 ms at the longest) but **broke `CONTRIBUTORS` once**. A coordinator flapped in a storm and was cut off just before a close, and one switch of 25 came only in a revision. The cause was not found.
+on 4 cores, held the deadline (2,366 ms at the longest) but **broke `CONTRIBUTORS` once**. A coordinator flapped in a storm and was cut off just before a close, and one switch of 25 came only in a revision. The cause was not found. The earlier code passed one run of the same command, so this may be a regression.
 
 ## Not shown, and not done
 
