@@ -1,6 +1,6 @@
 # Independent reviews of the accuracy proof
 
-There were two. [The second](#the-second-review) is of the code as it is now.
+There were three. [The third](#the-third-review) is of the code as it is now.
 
 ## The first review
 
@@ -167,3 +167,39 @@ All that the first review lists, and:
   to be input buffer, as they add nothing up and could be thrown away. But their size does depend on the records, and
   the batches alone are as large as all the counters.
 - The table, the tally and the filters take turns with the same counters, but each keeps Java arrays of its own.
+
+## The third review
+
+The reviewer wrote none of the code, and read every change from `748c5cc` to `LASTREAD` that a record, a frame or a request passes through, against the page.
+Admission's cost model was not read, as it decides no answer's truth. The new mathematics held: thinning costs no more than the last gate, and
+reports in advance are one more rounding. All three faults were in code beside it. Each was read first, then reproduced by a test that is kept.
+
+| finding | how it was known | what was done |
+| --- | --- | --- |
+| **A wrong answer.** Counts of 1 were left out of blocks, and a key such as `src_ip/0` has no bytes. Such an IPv6 report took no room, and the merger never saw it | `DifferentialTest`: a key at twice the threshold was not listed. The random cases have such keys, but had not given one a count of 1 | Such a key keeps its count |
+| **A switch could hang.** A full Bloom filter wiped only its trial blocks. If those held less than the last pair had added, it wiped them for ever | `BloomPairFilterTest` never ended, over 50,000 fillings of 1 to 4 blocks. It needs a very uneven filling, so it is far rarer at the usual sizes (reasoned) | The block that filled it is wiped first |
+| A coordinator kept every repeated frame as long as its epoch, where no limit counted it. One switch could have pinned 5 MB a second | `FullLinksTest`, by a weak reference | It is let go once the peers have it |
+
+The page lacked the reports before the close. Its proof of thinning also needs each switch's last gate to be fixed. No coin enters `Outlook.gate`, but
+a full uplink can delay a switch's progress, and so others' gates. That is now part of assumption 1. One charge in `CounterBudget` was for state that had gone.
+
+### Trying to break it
+
+- **Thinning was hardly tested from end to end.** It needs every unfiltered sum's gate to be high, and random thresholds always leave one low. With a print in it,
+  `HostileFleetTest`, `ObservedErrorTest` and `DeferralTest` thinned twice between them. `ObservedErrorTest` now has a scene whose only errors are those of thinning and the gate:
+  0 of 100 answers were wrong at δ = 0.3, and the worst error just reached its bound.
+- A throwaway build with 11,000 counters and loose unfiltered sums ran 40 hostile fleets. They thinned 46 times, reported in advance 81 times, and
+  9 times took the tally's counters back half way. No answer was wrong. Nor was one with `-Dcases=12` of `HostileFleetTest` and `DifferentialTest`.
+- **The cheaper hash of IPv4 pairs** (`permute`): 256 addresses in seven arithmetic patterns, at p = ¼ and 4 million secrets each. The variance was 1.000 to 1.002 of the
+  binomial's. Tails that should be hit 770 and 751 times were hit 755 to 825 and 719 to 815 times.
+- `PairPackTest` also passed with keys of 0, 8, 9, 15, 17 and 32 bytes, at the edges of the unpacker's words (not kept).
+- `coordinator/fuzz` found nothing in 5 million inputs to the parsers, 152,000 blocks and 39,000 sequences of messages. The last were run with a limit of 30 s for an input,
+  since on busy cores the first, empty one took over its 5 s to load classes.
+
+### Checked, and found sound
+
+Each way in which the tally ends, and that its values cannot overflow; the coins of rounding; that the first reading of a shard still reads every wanted block, and so finds every damaged
+switch; that the throttle's and the overflow's loops end; the gauge's counters; that waiting for a plan changes only who contributes; that a peer's acknowledgement never covers
+a message that was lost; that the log is purged only up to a snapshot; and that a refusal and a saved attempt cannot both stand for one key.
+
+While links are full, a home acknowledges frames that only it holds. The switch keeps them until their epoch is settled, so that can cost time but no report.
