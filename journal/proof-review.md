@@ -170,7 +170,7 @@ All that the first review lists, and:
 
 ## The third review
 
-The reviewer wrote none of the code, and read every change from `748c5cc` to `LASTREAD` that a record, a frame or a request passes through, against the page.
+The reviewer wrote none of the code, and read every change from `748c5cc` to `e8669c8` that a record, a frame or a request passes through, against the page.
 Admission's cost model was not read, as it decides no answer's truth. The new mathematics held: thinning costs no more than the last gate, and
 reports in advance are one more rounding. All three faults were in code beside it. Each was read first, then reproduced by a test that is kept.
 

@@ -136,7 +136,7 @@ that the backlog shrinks.
 
 ## `ScenariosIT` on slow machines, and the simulation's plans
 
-These have not had their second reading.
+Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why, and how strict it is |
 | --- | --- |
@@ -147,7 +147,7 @@ These have not had their second reading.
 
 ## With the rule that nothing inside its envelope is coarsened
 
-These await their second reader.
+Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why |
 | --- | --- |
@@ -157,7 +157,7 @@ These await their second reader.
 
 ## With the thinned tally
 
-None of these had failed. They await their second reader.
+None of these had failed. Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why |
 | --- | --- |
@@ -166,7 +166,7 @@ None of these had failed. They await their second reader.
 
 ## With the outboxes between coordinators
 
-These await their second reader.
+Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why |
 | --- | --- |
@@ -174,3 +174,21 @@ These await their second reader.
 | `FullLinksTest` | New. Its first draft asked for whole switches worth 85% of the link, a guess. It failed at 33 to 47%, which showed a real fault. After the mend it reached 75 to 87%, and **the limit was lowered to 70%** before it was first committed as passing. When a later change fell below that, the system was changed |
 | `ReportFuzzer`, `SwitchPortIT`, the API tests' `Node` | New signatures |
 | `PairThrottleTest`, `RecoveryIT` | Only additions |
+
+## Every change from 748c5cc to e8669c8
+
+A second reader, who wrote none of them, read each change to an existing test, and to the lab's checks. `lab/campaign` has not changed, and no check or invariant was loosened or removed.
+
+| change | as strict as before? |
+| --- | --- |
+| `PairThrottleTest` | **No.** The old cases could only be met by thinning counts inside their envelope, which breaks promise 5, so they had to change. But one limit of 350 kB replaced 100 and 150, where six cases need 129 to 331 and one needs 82. The reader gave each its own: 100 kB as before for that one, and the next 50 kB for the others. A storm's first epoch really does leave more at the close than it did |
+| `FlowTallyTest` | **No:** nothing checked any longer that the tally ends before the close. The reader restored that in `DeferralTest`, on the meter. It is now by 4,550 ms, not 4,400, as the tally ends with the reports in advance. The rest is as strict |
+| `AcknowledgementsTest` to `ReceiptTest` | Yes: the same three cases, at the same times |
+| `ScenariosIT`, `Bench`, `ScriptedSource` | Yes in traffic and criteria. It no longer fails a slow admission, which it did only by accident |
+| `HostileFleetTest` | Stricter: the two old fleets, and one that reports in advance |
+| The simulation, `SimulationTest`, `lab.history`, `CheckerTest`, `EnvelopeStudy` | Stricter: more changes of plan, one more invariant and four more checks. The seeds give other runs than before |
+| `JvmCommands` | The records are the same, but packed switches get twice the threads, so times on one machine are not like for like with older ones |
+| `FloorTest`, `SieveTest`, `BacklogTest`, `ShardMergeTest`, `BalanceTest`, `Victims`, `ReportFuzzer`, `SwitchPortIT`, `Pipeline`, `Besieged`, `SettlementTest`, the API tests' `Node` | Yes: they follow new signatures and formats |
+| `BloomPairFilterTest`, `LoanTest`, `LedgerTest`, `AssessorTest`, `RecoveryIT`, `ObservedErrorTest` | Only additions |
+
+`FullLinksTest` is new, so its 70% holds the code to what it does, and to no promise.
