@@ -21,8 +21,11 @@ fixed, whatever a merge took. [The design](../docs/protocol.md#overload) now put
 | 40 Mbit/s both ways, with drops | those, rations and patience | 34 to 61% | 4,111 ms | 5 of 10 | 212 |
 | | and links silent from 1.8 s until the answers | 31 to 52% | 2,585 ms | none | 336 |
 | | a quarter of the window from 2 s, not silence; on 3 cores beside a build. Taken back | 21 to 45% | 4,697 ms | 7 of 11 | 316 |
+| | **e8669c8, as it stands:** silent from 2 s | 29 to 65% | **4,378 ms** | 2 of 11, and the one before the storm | 278 |
 | one core for all five | window, order and `Haste`, three runs | 5 to 93% | 12.5 to 18.6 s | 7 to 11 of 11 | 1,041 to 2,094 |
 | | d07b827: and `Loyalty`, rations, no revisions while overloaded | 95 to 100% | 10,690 ms, then 5,924, then at most 3,514 | 7 of 11 | 246 |
+
+**On links that drop, the deadline is still missed now and then.** Silence from 1.8 s missed none in its one run. It was moved to 2 s to keep more switches, and may have to move back.
 
 **A fifth of a core each still misses the deadline.** That run had 7 terms, where the three before had 9, 22 and 17. On two cores for all five, the longest wait was 1,919 ms.
 
