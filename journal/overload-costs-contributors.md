@@ -25,7 +25,7 @@ fixed, whatever a merge took. [The design](../docs/protocol.md#overload) now put
 | one core for all five | window, order and `Haste`, three runs | 5 to 93% | 12.5 to 18.6 s | 7 to 11 of 11 | 1,041 to 2,094 |
 | | d07b827: and `Loyalty`, rations, no revisions while overloaded | 95 to 100% | 10,690 ms, then 5,924, then at most 3,514 | 7 of 11 | 246 |
 
-**On links that drop, the deadline is still missed now and then.** Silence from 1.8 s missed none in its one run. It was moved to 2 s to keep more switches, and may have to move back.
+**On links that drop, the deadline is still missed now and then.** Silence from 1.8 s missed none in its one run. It was moved to 2 s to keep more switches. Moving it back was tried: `FullLinksTest` then gets 25% of the switches through where it asks for 28%, so it stayed.
 
 **A fifth of a core each still misses the deadline.** That run had 7 terms, where the three before had 9, 22 and 17. On two cores for all five, the longest wait was 1,919 ms.
 
