@@ -35,7 +35,7 @@ cores, as they do in every lab, and would do little on a switch that has its own
 ## Sums in advance
 
 A sum's reports all left at the close, since only then is its credit known. Five reports in six are a count of 1: a light key that rounding at random lifted. Such errors add as
-squares. So rounding at 85% of the epoch, and the rest again at the close, does not cost twice the reports. From one switch in virtual time, in kB, by a scratch harness around `lab.micro.Rehearsal`:
+squares. So rounding at 85% of the epoch, and the rest again at the close, does not cost twice the reports. From one switch in virtual time, in kB, by a scratch harness around `lab.micro.LoneSwitch`:
 
 | when, and for what part of the credit | `kestrel`: at the close, in all | a light switch of `wide` |
 | --- | ---: | ---: |

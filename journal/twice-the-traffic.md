@@ -59,7 +59,7 @@ Tried and dropped: counting a filter's hits as clustered only beyond two standar
 
 ## Who is refused
 
-Queries come one at a time, so the ration decides the count. Admitted on `wide` (seeds 1 to 3) and `kestrel` (seed 1; and at a headroom of 2.06, as a stand-in for an unlucky seed):
+Queries come one at a time, so the ration (now `admit.Portion`) decides the count. Admitted on `wide` (seeds 1 to 3) and `kestrel` (seed 1; and at a headroom of 2.06, as a stand-in for an unlucky seed):
 
 | a distinct count on a half-full uplink may take | `wide` | `kestrel` |
 | --- | --- | --- |

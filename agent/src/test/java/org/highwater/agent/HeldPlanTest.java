@@ -8,12 +8,13 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.Downstream;
 import org.junit.jupiter.api.Test;
 
-class HeldPlanTest implements Clock {
+class HeldPlanTest {
   private static final long EPOCH = 1_000;
 
   private long nowMs = Epochs.startMs(EPOCH - 2);
-  private final HeldPlan replayed = new HeldPlan(new PlanCompiler(), this, false);
-  private final HeldPlan live = new HeldPlan(new PlanCompiler(), this, true);
+  private final Clock clock = Clock.of(() -> nowMs);
+  private final HeldPlan replayed = new HeldPlan(new PlanCompiler(), clock, false);
+  private final HeldPlan live = new HeldPlan(new PlanCompiler(), clock, true);
 
   @Test
   void waitsUntilThePlanIsVouchedFor() {
@@ -67,15 +68,5 @@ class HeldPlanTest implements Clock {
       replayed.notePoll();
       live.notePoll();
     }
-  }
-
-  @Override
-  public long unixMs() {
-    return nowMs;
-  }
-
-  @Override
-  public long monotonicMs() {
-    return nowMs;
   }
 }

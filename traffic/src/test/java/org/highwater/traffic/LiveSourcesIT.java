@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -34,20 +33,6 @@ class LiveSourcesIT {
   private final List<Row> given = new ArrayList<>();
   private volatile long nowMs = 1_000;
 
-  private static Clock clock(LongSupplier unixMs) {
-    return new Clock() {
-      @Override
-      public long unixMs() {
-        return unixMs.getAsLong();
-      }
-
-      @Override
-      public long monotonicMs() {
-        return unixMs.getAsLong();
-      }
-    };
-  }
-
   private void readUntil(RecordSource source, BooleanSupplier done) throws InterruptedException {
     for (given.addAll(Row.drain(source)); !done.getAsBoolean(); given.addAll(Row.drain(source))) {
       Thread.sleep(2);
@@ -56,7 +41,8 @@ class LiveSourcesIT {
 
   private RecordSource openPipe() throws Exception {
     Programs.run("mkfifo", dir.resolve("pipe"));
-    return Sources.open(dir.resolve("pipe").toString(), SourceOptions.DEFAULTS, clock(() -> nowMs));
+    return Sources.open(
+        dir.resolve("pipe").toString(), SourceOptions.DEFAULTS, Clock.of(() -> nowMs));
   }
 
   private OutputStream pipeWriter() throws Exception {
@@ -146,7 +132,7 @@ class LiveSourcesIT {
     SourceOptions options =
         new SourceOptions(0, List.of(), List.of(), 20_000, false, true, 1, 8192);
     nowMs = 0;
-    Clock clock = clock(() -> System.currentTimeMillis() + nowMs);
+    Clock clock = Clock.of(() -> System.currentTimeMillis() + nowMs);
 
     try (UdpSource source = (UdpSource) Sources.open("ipfix://127.0.0.1:0", options, clock)) {
       List<Object> arguments = new ArrayList<>(List.of("-d", "-6", "-c", "none", "-r", file));

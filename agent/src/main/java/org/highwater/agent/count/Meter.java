@@ -63,9 +63,8 @@ public final class Meter {
   private Plan plan;
   private Program program;
   private long epoch;
-
   private long retuneAtRecords;
-  private boolean overflowed;
+  private boolean outOfRange;
 
   /**
    * @param random secret
@@ -106,9 +105,8 @@ public final class Meter {
     epoch = newEpoch;
     plan = newPlan;
     program = next;
-
     retuneAtRecords = 0;
-    overflowed = false;
+    outOfRange = false;
     frames.open(epoch);
     sample.open(totals.records, plan.switches());
     flows.open(sample.capacity() / 2);
@@ -141,9 +139,9 @@ public final class Meter {
   }
 
   /**
-   * @param ahead a selection from the whole batch, which is used if it still holds; or null
+   * @param preselected a selection from the whole batch, which is used if it still holds; or null
    */
-  public void measure(RecordBatch batch, int from, int to, Selection ahead) {
+  public void measure(RecordBatch batch, int from, int to, Selection preselected) {
     retune();
     long allBytes = 0;
     long allPackets = 0;
@@ -153,9 +151,9 @@ public final class Meter {
       allPackets += batch.packets[row];
       largest |= batch.bytes[row] | batch.packets[row];
     }
-    overflowed |=
+    outOfRange |=
         (largest | totals.bytes + allBytes | totals.packets + allPackets) >>> TOTAL_BITS != 0;
-    if (overflowed) {
+    if (outOfRange) {
       return;
     }
     totals.addAll(to - from, allBytes, allPackets);
@@ -167,11 +165,11 @@ public final class Meter {
       criteria = criteria.with(criteria.gates, deferral.deferred());
     }
     boolean usable =
-        ahead != null
+        preselected != null
             && to - from == batch.size
-            && ahead.criteria != null
-            && ahead.criteria.holdUnder(criteria);
-    Selection selection = usable ? ahead : own;
+            && preselected.criteria != null
+            && preselected.criteria.holdUnder(criteria);
+    Selection selection = usable ? preselected : own;
     if (!usable) {
       selector.select(batch, from, to, criteria, own);
     }
@@ -205,7 +203,7 @@ public final class Meter {
     }
   }
 
-  /** When in the epoch it next wants to be told the time. */
+  /** When in the epoch {@link #observe} is next due. */
   public int dueMs() {
     return sums.advanceDueMs();
   }
@@ -256,7 +254,7 @@ public final class Meter {
     pairs.close();
     sums.close(criteria.gates);
     frames.seal(
-        overflowed || !fidelity.complete()
+        outOfRange || !fidelity.complete()
             ? Seal.ABSTAIN
             : new Seal(
                 plan.version(),

@@ -10,14 +10,14 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.junit.jupiter.api.Test;
 
-class SenderTest implements Clock, Connection {
+class SenderTest implements Connection {
   private static final int FRAME_BYTES = 10_000;
 
+  private long nowMs;
   private final Events events = new Events();
-  private final Sender sender = new Sender(this, new Pacer(), events);
+  private final Sender sender = new Sender(Clock.of(() -> nowMs), new Pacer(), events);
   private final Route home = new Route("home");
   private final List<Byte> sentEpochs = new ArrayList<>();
-  private long nowMs;
 
   SenderTest() {
     home.connection = this;
@@ -66,16 +66,6 @@ class SenderTest implements Clock, Connection {
       bytes[0] = (byte) epoch;
       sender.enqueue(epoch, bytes, frame == frames);
     }
-  }
-
-  @Override
-  public long unixMs() {
-    return nowMs;
-  }
-
-  @Override
-  public long monotonicMs() {
-    return nowMs;
   }
 
   @Override

@@ -20,7 +20,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
  */
 public final class ErrorLine
     implements CommandLine.IExecutionExceptionHandler, CommandLine.IParameterExceptionHandler {
-
   @Override
   public int handleExecutionException(Exception thrown, CommandLine command, ParseResult parsed) {
     Exception failure = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;

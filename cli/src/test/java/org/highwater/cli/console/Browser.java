@@ -1,18 +1,13 @@
 package org.highwater.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
+import org.highwater.cli.Installed;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
 import org.openqa.selenium.Keys;
@@ -35,7 +30,7 @@ final class Browser implements AutoCloseable {
   Browser() {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(program("chromium"))
+            .setBinary(Installed.program("chromium").toFile())
             .addArguments("--headless=new", "--window-size=1440,1000", "--disable-dev-shm-usage");
     if (System.getProperty("user.name").equals("root")) {
       options.addArguments("--no-sandbox");
@@ -45,21 +40,9 @@ final class Browser implements AutoCloseable {
     driver =
         new ChromeDriver(
             new ChromeDriverService.Builder()
-                .usingDriverExecutable(program("chromedriver"))
+                .usingDriverExecutable(Installed.program("chromedriver").toFile())
                 .build(),
             options);
-  }
-
-  private static File program(String name) {
-    Optional<Path> found =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .map(directory -> Path.of(directory, name))
-            .filter(Files::isExecutable)
-            .findFirst();
-    if (!"true".equals(System.getenv("CI"))) {
-      assumeTrue(found.isPresent(), name + " is not installed");
-    }
-    return found.orElseThrow(() -> new AssertionError(name + " is not installed")).toFile();
   }
 
   /** Loads the page anew. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.highwater.cli.Installed;
 import org.highwater.client.Request;
 import org.highwater.lab.launch.Cluster;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ class MonitoringIT {
 
   @Test
   void everyRuleAndPanelWorksOnMetricsThatExist() throws Exception {
-    Program.require("prometheus");
+    Installed.program("prometheus");
     try (Cluster cluster = PortParade.up(directory, 1);
         Program prometheus = scrape(cluster.apis().get(0))) {
       Run.on(cluster, "query add", PortParade.QUERY).ok();

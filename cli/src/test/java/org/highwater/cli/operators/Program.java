@@ -2,47 +2,30 @@ package org.highwater.cli.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.highwater.cli.Installed;
 
 /** Somebody else's server, listening on a free local port. */
 record Program(Process process, URI address) implements AutoCloseable {
-  /** Skips the test if the program is absent, except in CI. */
-  static String require(String name) {
-    Optional<Path> path =
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .map(directory -> Path.of(directory, name))
-            .filter(Files::isExecutable)
-            .findFirst();
-    if ("true".equals(System.getenv("CI"))) {
-      assertThat(path).as("the path of " + name).isPresent();
-    }
-    assumeTrue(path.isPresent(), name + " is not installed");
-    return path.orElseThrow().toString();
-  }
-
   static Program serve(String name, Path directory, String... options) throws IOException {
     String listen;
     try (ServerSocket free = new ServerSocket(0)) {
       listen = "127.0.0.1:" + free.getLocalPort();
     }
     List<String> command =
-        new ArrayList<>(List.of(require(name), "--web.listen-address=" + listen));
+        new ArrayList<>(
+            List.of(Installed.program(name).toString(), "--web.listen-address=" + listen));
     command.addAll(List.of(options));
     Process process =
         new ProcessBuilder(command)
@@ -56,7 +39,7 @@ record Program(Process process, URI address) implements AutoCloseable {
   /** Runs a program to its end, which must be a success. */
   static void run(byte[] input, String name, String... arguments)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(require(name)));
+    List<String> command = new ArrayList<>(List.of(Installed.program(name).toString()));
     command.addAll(List.of(arguments));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     try (var in = process.getOutputStream()) {

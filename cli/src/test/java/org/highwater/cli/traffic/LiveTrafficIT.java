@@ -3,9 +3,7 @@ package org.highwater.cli.traffic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.cli.traffic.SteadyTraffic.PACKETS_PER_EPOCH;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
 import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
@@ -15,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import org.highwater.cli.Installed;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
@@ -52,7 +50,7 @@ class LiveTrafficIT {
   @Test
   @Timeout(value = 2, unit = TimeUnit.MINUTES)
   void answersCountLiveTrafficAndLeaveASampleOutOfShares() throws Exception {
-    String softflowd = softflowd();
+    String softflowd = Installed.program("softflowd").toString();
     Path traces = Files.createDirectory(dir.resolve("traces"));
     for (int id = 0; id < 3; id++) {
       Files.createFile(traces.resolve("switch-" + id + ".ipfix"));
@@ -91,16 +89,6 @@ class LiveTrafficIT {
       assertThat(unsampled.total()).isEqualTo(2 * PACKETS_PER_EPOCH);
       assertHolds(key(unsampled, "192.0.2.10"), PACKETS_PER_EPOCH);
     }
-  }
-
-  private static String softflowd() {
-    Optional<Path> found =
-        Stream.of((System.getenv("PATH") + ":/usr/sbin").split(File.pathSeparator))
-            .map(directory -> Path.of(directory, "softflowd"))
-            .filter(Files::isExecutable)
-            .findFirst();
-    assumeTrue(found.isPresent() || "true".equals(System.getenv("CI")), "softflowd is absent");
-    return found.orElseThrow(() -> new AssertionError("softflowd is absent")).toString();
   }
 
   private static SavedQuery submit(HighwaterClient client, String threshold) {

@@ -147,9 +147,9 @@ final class Fit {
 
   /** What this one query may take of the free room. */
   private double available(Budget budget, int place) {
-    boolean rationed = budget == Budget.UPLINK && query.measure().isDistinct();
+    boolean portioned = budget == Budget.UPLINK && query.measure().isDistinct();
     double free = free(budget, place);
-    return rationed ? Ration.of(free, standing, limits, place) : free;
+    return portioned ? Portion.of(free, standing, limits, place) : free;
   }
 
   /** Sharing a measurement is free, but no use while a switch has to coarsen that measurement. */

@@ -22,7 +22,7 @@ final class PairCost {
     // The rarer a measurement is in a pack, the longer the code that names it.
     double busiestPairs = Math.max(1, matching.busiest * growth * probability);
     double nameBits = Math.max(0, Math.log(FULL_UPLINK_PAIRS / busiestPairs) / Math.log(2));
-    double bits = keyBits + nameBits + sampling.mantissaBits() + Packing.EXPONENT_BITS;
+    double bits = keyBits + nameBits + sampling.mantissaBits() + PackedKeys.EXPONENT_BITS;
     for (int at : load.costed) {
       Forgetting forgetting =
           sampling == PairSampling.COMPACT ? matching.survey.forgetting[at] : Forgetting.NONE;

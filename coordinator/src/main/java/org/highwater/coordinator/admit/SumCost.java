@@ -38,7 +38,7 @@ final class SumCost {
    * little of the uplink, so such a switch is charged counters in proportion. Not so for broad
    * queries, of which a hundred can fill its uplink.
    */
-  private static final double SPILL_FREELY_RECORDS = 200_000;
+  private static final double OVERFLOW_FREELY_RECORDS = 200_000;
 
   /**
    * The parts above hold for a large fleet. A small one's survey mixes fewer switches' keys, and
@@ -128,15 +128,15 @@ final class SumCost {
       cells = CELLS_EACH * others * bits / Long.SIZE;
     }
     entries = Math.min(present, margin * entries);
-    double spilling = Math.min(1, switchRecords / SPILL_FREELY_RECORDS);
+    double overflowing = Math.min(1, switchRecords / OVERFLOW_FREELY_RECORDS);
     load.counters[at] =
         Math.min(present, (entries + margin * cells) / FULL_AFTER_SWEEP)
-            * Math.max(spilling, Math.min(1, BROAD_PART * breadth / margin));
+            * Math.max(overflowing, Math.min(1, BROAD_PART * breadth / margin));
 
     // A light switch has most of its credit left for one coarse rounding at the close.
     double quantum = SumAllowance.randomQuantum(credit, price);
     double rounded = Math.min(present, keysAt(mass, quantum));
-    double reports = quantum > 1.5 * depth ? rounded + spilling * (entries - rounded) : entries;
+    double reports = quantum > 1.5 * depth ? rounded + overflowing * (entries - rounded) : entries;
     double summaries = Math.min(1, records);
     load.closingBytes[at] =
         reports * (matching.keyBytes + COUNT_BYTES) + CostModel.SUMMARY_BYTES * summaries;

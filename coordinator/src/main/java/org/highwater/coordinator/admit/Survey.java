@@ -78,7 +78,7 @@ final class Survey {
   /** What all of this is multiplied by to give the traffic that admission assumes. */
   final double growth;
 
-  final Packing packing;
+  final PackedKeys packing;
 
   private final Map<Double, Lending> lendings = new ConcurrentHashMap<>();
 
@@ -122,7 +122,7 @@ final class Survey {
     recordSample = pool(bySwitch, SwitchCensus::sample, false);
     flowSample = pool(bySwitch, SwitchCensus::flowSample, true);
     pairCorrection = pairCorrection();
-    packing = new Packing(bySwitch);
+    packing = new PackedKeys(bySwitch);
     growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
   }
 

@@ -46,7 +46,7 @@ public final class Alerter implements AutoCloseable {
   private final LongSupplier clusterTimeMs;
   private final AlertMeters meters;
   private final Courier courier = new Courier();
-  private final Map<String, Outbox> outboxes = new HashMap<>();
+  private final Map<String, Deliveries> deliveries = new HashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "alerts"));
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
@@ -86,26 +86,28 @@ public final class Alerter implements AutoCloseable {
   private void poll() {
     try {
       if (log.leader().filter(name::equals).isEmpty()) {
-        outboxes.clear();
+        deliveries.clear();
       } else if (log.inTouch()) {
         deliver(clusterTimeMs.getAsLong());
       }
     } catch (RuntimeException e) {
       LOG.error("Alerting failed; starting again from what was saved", e);
-      outboxes.clear();
+      deliveries.clear();
     }
-    meters.failingDestinations.set(outboxes.values().stream().filter(Outbox::isFailing).count());
+    meters.failingDestinations.set(
+        deliveries.values().stream().filter(Deliveries::isFailing).count());
   }
 
   private void deliver(long nowMs) {
     List<AlertRule> rules = ledger.alerts().rules();
     Map<String, List<AlertRule>> byDestination =
         rules.stream().collect(Collectors.groupingBy(AlertRule::getDestination));
-    outboxes.keySet().retainAll(byDestination.keySet());
+    deliveries.keySet().retainAll(byDestination.keySet());
     for (AlertDestination destination : ledger.alerts().destinations()) {
       if (byDestination.containsKey(destination.getName())) {
-        outboxes
-            .computeIfAbsent(destination.getName(), fresh -> new Outbox(ledger, courier, meters))
+        deliveries
+            .computeIfAbsent(
+                destination.getName(), fresh -> new Deliveries(ledger, courier, meters))
             .step(destination, byDestination.get(destination.getName()), nowMs);
       }
     }
@@ -119,9 +121,9 @@ public final class Alerter implements AutoCloseable {
     AlertsDelivered.Builder delivered = AlertsDelivered.newBuilder();
     int bytes = 0;
     for (AlertRule rule : rules) {
-      Outbox outbox = outboxes.get(rule.getDestination());
+      Deliveries own = deliveries.get(rule.getDestination());
       AlertProgress saved = ledger.alerts().progressOf(rule);
-      AlertProgress now = outbox == null ? saved : outbox.progressOf(rule);
+      AlertProgress now = own == null ? saved : own.progressOf(rule);
       if (bytes < SAVE_BYTES && isWorthSaving(saved, now)) {
         delivered.addProgress(now);
         bytes += now.getSerializedSize();

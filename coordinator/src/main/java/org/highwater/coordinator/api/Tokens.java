@@ -6,7 +6,7 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.ledger.AuditBook;
-import org.highwater.coordinator.ledger.QueryBook;
+import org.highwater.coordinator.ledger.QuotaUse;
 import org.highwater.coordinator.ledger.TokenBook;
 import org.highwater.coordinator.ledger.message.AuditEntry;
 import org.highwater.coordinator.ledger.message.Command;
@@ -27,7 +27,7 @@ final class Tokens {
   }
 
   Reply me(Call call) {
-    QueryBook.Usage usage = backend.ledger().queries().usageOf(call.token().getOwner());
+    QuotaUse usage = backend.ledger().queries().quotaUseOf(call.token().getOwner());
     ObjectNode json = view(call.token());
     json.putObject("usage").put("queries", usage.queries()).put("share", usage.share());
     return Reply.json(json);

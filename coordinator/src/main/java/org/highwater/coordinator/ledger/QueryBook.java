@@ -3,7 +3,6 @@ package org.highwater.coordinator.ledger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,9 +27,6 @@ public final class QueryBook {
   private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
 
   private static final int MOST_REFUSED_KEYS = 10_000;
-
-  /** What one owner's standing queries add up to. */
-  public record Usage(int queries, double share) {}
 
   private record RetryKey(String owner, String idempotencyKey) {
     static RetryKey of(Receipt receipt) {
@@ -89,7 +85,7 @@ public final class QueryBook {
     return List.copyOf(byNumber.values());
   }
 
-  public Usage usageOf(String owner) {
+  public QuotaUse quotaUseOf(String owner) {
     int queries = 0;
     double share = 0;
     for (StoredQuery query : byNumber.values()) {
@@ -98,30 +94,14 @@ public final class QueryBook {
         share += query.receipt().getShare();
       }
     }
-    return new Usage(queries, share);
+    return new QuotaUse(queries, share);
   }
 
   /** Why this token may not add a query that books this share; empty if it may. */
   public Optional<String> quotaObjection(Token token, double share) {
-    if (token.getUnlimited()) {
-      return Optional.empty();
-    }
-    Usage usage = usageOf(token.getOwner());
-    if (usage.queries() >= token.getMaxQueries()) {
-      return Optional.of(
-          token.getOwner() + " may have at most " + token.getMaxQueries() + " standing queries");
-    }
-    if (usage.share() + share > token.getMaxShare()) {
-      return Optional.of(
-          String.format(
-              Locale.ROOT,
-              "%s may book %.2f%% of the fleet and has booked %.2f%%; this query needs %.2f%%",
-              token.getOwner(),
-              100 * token.getMaxShare(),
-              100 * usage.share(),
-              100 * share));
-    }
-    return Optional.empty();
+    return token.getUnlimited()
+        ? Optional.empty()
+        : quotaUseOf(token.getOwner()).objection(token, share);
   }
 
   Plan plan() {

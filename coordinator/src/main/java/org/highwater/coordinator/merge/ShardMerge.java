@@ -82,8 +82,8 @@ public final class ShardMerge {
     return searches.keySet().containsAll(ids);
   }
 
-  /** Works ahead, on whoever has reported. */
-  public void advance(List<Piece> pieces) {
+  /** The first reading, of whoever has reported so far. */
+  public void workAhead(List<Piece> pieces) {
     sketch(pieces, piece -> true);
   }
 

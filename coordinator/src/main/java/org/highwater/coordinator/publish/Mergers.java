@@ -131,7 +131,7 @@ public final class Mergers {
     work.busy = true;
     workers.execute(
         () -> {
-          boolean sound = attempt(() -> merge.advance(pieces));
+          boolean sound = attempt(() -> merge.workAhead(pieces));
           owner.execute(
               () -> {
                 work.ahead = sound ? work.ahead : null;

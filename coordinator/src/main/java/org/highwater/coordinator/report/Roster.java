@@ -23,9 +23,7 @@ import org.highwater.wire.message.PeerHeartbeat;
 
 /** The whole fleet, pieced together from what each coordinator says of its own switches. */
 final class Roster implements Fleet {
-  /**
-   * A switch is still waited for this long after its home last vouched for it: it may be moving.
-   */
+  /** A switch is still waited for this long after its home last named it: it may be moving. */
   private static final int EXPECT_MS = 1_400;
 
   private static final int CONNECTED_MS = 1_500;
@@ -33,11 +31,11 @@ final class Roster implements Fleet {
 
   private record Homes(BitSet switches, long heardMs) {}
 
-  private record Vouched(BitSet switches, long heardMs) {}
+  private record Named(BitSet switches, long heardMs) {}
 
   private final Clock clock;
   private final LongSupplier clusterTimeMs;
-  private final Deque<Vouched> vouched = new ArrayDeque<>();
+  private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final Censuses censuses = new Censuses();
   private long askAtMs = Long.MIN_VALUE;
@@ -53,9 +51,9 @@ final class Roster implements Fleet {
     long now = clock.monotonicMs();
     if (heartbeat.getHasSwitches()) {
       homes.put(coordinator, new Homes(bits(heartbeat.getSwitches()), now));
-      vouched.add(new Vouched(bits(heartbeat.getKeepingUp()), now));
-      while (now - vouched.peek().heardMs() > EXPECT_MS) {
-        vouched.poll();
+      named.add(new Named(bits(heartbeat.getKeepingUp()), now));
+      while (now - named.peek().heardMs() > EXPECT_MS) {
+        named.poll();
       }
     }
     heartbeat.getCensusList().forEach(censuses::add);
@@ -91,7 +89,7 @@ final class Roster implements Fleet {
 
   BitSet expected() {
     BitSet expected = new BitSet();
-    vouched.forEach(each -> expected.or(each.switches()));
+    named.forEach(each -> expected.or(each.switches()));
     return expected;
   }
 

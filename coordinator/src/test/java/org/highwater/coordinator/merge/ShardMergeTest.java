@@ -58,7 +58,7 @@ class ShardMergeTest {
         epoch.report(device, random.nextInt(400), level + 40 * (random.nextInt(8) / 7), 0);
       }
       ShardMerge merge = epoch.merge(hints, 1);
-      merge.advance(epoch.held.pieces().subList(0, random.nextInt(SWITCHES)));
+      merge.workAhead(epoch.held.pieces().subList(0, random.nextInt(SWITCHES)));
       do {
         int absent = random.nextInt(2 * SWITCHES);
         epoch.check(merge, device -> device != absent, 1 + random.nextInt(30));
@@ -79,7 +79,7 @@ class ShardMergeTest {
         epoch.report(device, 2_000, 0, firstKeyAndAbsent[0]);
       }
       ShardMerge merge = epoch.merge(hints, 1);
-      merge.advance(epoch.held.pieces());
+      merge.workAhead(epoch.held.pieces());
       epoch.check(merge, device -> device != firstKeyAndAbsent[1], 200);
       readAgain.add(merge.reportsReadAgain() > 0);
       hints = merge.hints();

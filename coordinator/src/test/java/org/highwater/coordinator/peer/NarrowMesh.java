@@ -27,7 +27,7 @@ import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.tls.Identity;
 
 /** Five real meshes in virtual time, 40 ms apart. All that a node sends shares one narrow link. */
-final class NarrowMesh implements Clock {
+final class NarrowMesh {
   static final int FRAME_BYTES = 6_000;
 
   /** Each epoch counts as answered this long after its close. */
@@ -39,6 +39,7 @@ final class NarrowMesh implements Clock {
   final MeterRegistry metrics = new SimpleMeterRegistry();
   final List<Node> nodes = new ArrayList<>();
   long nowMs = Epochs.startMs(1_000);
+  private final Clock clock = Clock.of(() -> nowMs);
 
   private final double bytesPerMs;
   private final Queue<Event> events =
@@ -52,7 +53,7 @@ final class NarrowMesh implements Clock {
     final List<End> dialled = new ArrayList<>();
     final String name = Integer.toString(nodes.size());
     final Mesh mesh =
-        new Mesh(name, nodes.size() + 1, this::dial, NarrowMesh.this, store, (a, b) -> {}, metrics);
+        new Mesh(name, nodes.size() + 1, this::dial, clock, store, (a, b) -> {}, metrics);
     boolean dead;
     private double linkFreeMs;
 
@@ -161,15 +162,5 @@ final class NarrowMesh implements Clock {
 
   private static Identity identity(Node node) {
     return new Identity(Identity.Role.COORDINATOR, node.name, BigInteger.ONE);
-  }
-
-  @Override
-  public long unixMs() {
-    return nowMs;
-  }
-
-  @Override
-  public long monotonicMs() {
-    return nowMs;
   }
 }

@@ -29,7 +29,7 @@ import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 
 /** Two real report nodes on one thread, with the honest and the hostile switch at the first. */
-final class Besieged implements AnswerLog, Clock {
+final class Besieged implements AnswerLog {
   static final Catalog CATALOG =
       new Catalog(
           Victims.PLAN, DeviceSet.parse("0-1"), List.of(member("a"), member("b")), Set.of());
@@ -91,7 +91,7 @@ final class Besieged implements AnswerLog, Clock {
     for (String name : List.of("a", "b")) {
       ReportNode.Environment environment =
           new ReportNode.Environment(
-              this,
+              Clock.of(() -> nowMs),
               (address, listener) -> dial(name, address, listener),
               tasks::add,
               tasks::add,
@@ -184,15 +184,5 @@ final class Besieged implements AnswerLog, Clock {
   public CompletableFuture<Void> propose(List<Answer> proposed) {
     answers.addAll(proposed);
     return CompletableFuture.completedFuture(null);
-  }
-
-  @Override
-  public long unixMs() {
-    return nowMs;
-  }
-
-  @Override
-  public long monotonicMs() {
-    return nowMs;
   }
 }

@@ -97,7 +97,7 @@ public final class ReportFuzzer {
         queries.stream().collect(Collectors.toMap(PlannedQuery::number, PlannedQuery::measurement));
     ShardMerge merge = new ShardMerge(Victims.SHARD, measurements, new ShardMerge.Hints(42), 1);
     if ((choices & 2) != 0) {
-      merge.advance(held.pieces());
+      merge.workAhead(held.pieces());
     }
     Victims.check(
         new Answers(Victims.EPOCH, Besieged.CATALOG, () -> 0)

@@ -10,12 +10,12 @@ import java.util.concurrent.Executor;
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
 
-class SwitchInboxTest implements Clock {
+class SwitchInboxTest {
+  private long nowMs;
   private final Queue<Runnable> owner = new ArrayDeque<>();
   private final SwitchInbox inbox =
-      new SwitchInbox(owner::add, List.<Executor>of(Runnable::run), this);
+      new SwitchInbox(owner::add, List.<Executor>of(Runnable::run), Clock.of(() -> nowMs));
   private final List<Integer> taken = new ArrayList<>();
-  private long nowMs;
 
   @Test
   void otherWorkDoesNotWaitForAFloodWhichStaysInOrder() {
@@ -51,15 +51,5 @@ class SwitchInboxTest implements Clock {
     while (!owner.isEmpty()) {
       owner.poll().run();
     }
-  }
-
-  @Override
-  public long unixMs() {
-    return nowMs;
-  }
-
-  @Override
-  public long monotonicMs() {
-    return nowMs;
   }
 }

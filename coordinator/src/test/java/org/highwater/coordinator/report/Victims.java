@@ -73,7 +73,6 @@ final class Victims {
       BlockBuilder block = new BlockBuilder();
       boolean distinct = planned.query().measure().isDistinct();
       for (int i = 0; i < (distinct ? HEAVY : 1); i++) {
-
         if (distinct) {
           block
               .startPair(false, new long[2], layout.bytes(false))

@@ -154,7 +154,6 @@ public final class DistinctBound implements Bound {
 
   /** The exponent of the chance that so many items show this many coupons or fewer. */
   private double tooFew(long observed, double items) {
-
     // Kept as a loss, since 1 - loss rounds to 1 for exact pairs.
     double loss = observed * widestCell + clash + probability * sampling.falseSuppression();
     double success = probability - loss;

@@ -1,5 +1,7 @@
 package org.highwater.core.time;
 
+import java.util.function.LongSupplier;
+
 /** Time, passed in so that the real logic also runs in a simulation. */
 public interface Clock {
   Clock SYSTEM =
@@ -17,6 +19,21 @@ public interface Clock {
           return System.nanoTime() / 1_000_000;
         }
       };
+
+  /** A clock that never steps, and shows whatever time its owner has reached. */
+  static Clock of(LongSupplier nowMs) {
+    return new Clock() {
+      @Override
+      public long unixMs() {
+        return nowMs.getAsLong();
+      }
+
+      @Override
+      public long monotonicMs() {
+        return nowMs.getAsLong();
+      }
+    };
+  }
 
   /** May be wrong, and may step. */
   long unixMs();

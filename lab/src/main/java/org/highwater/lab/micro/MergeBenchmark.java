@@ -78,7 +78,7 @@ public class MergeBenchmark {
   @Setup
   public void measureTraffic() {
     Workload workload = Workload.of(Profile.WIDE, random.nextInt(1 << 30));
-    Plan plan = Rehearsal.planOf(workload, StandardMix.QUERIES);
+    Plan plan = LoneSwitch.planOf(workload, StandardMix.QUERIES);
     for (int i = 0; i < EPOCHS; i++) {
       sent.add(framesOf(workload, plan, EPOCH + i));
     }
@@ -96,7 +96,7 @@ public class MergeBenchmark {
         .parallel()
         .forEach(
             id ->
-                new Rehearsal(
+                new LoneSwitch(
                         plan,
                         program,
                         (of, frame, last) -> frames.add(new Sent(id, frame, Frame.unpacked(frame))),

@@ -47,7 +47,7 @@ public class PacketPathBenchmark {
   public int queries;
 
   private final List<Path> traces = new ArrayList<>();
-  private Rehearsal rehearsal;
+  private LoneSwitch loneSwitch;
 
   private int next;
 
@@ -89,9 +89,9 @@ public class PacketPathBenchmark {
         }
       }
     }
-    Plan plan = Rehearsal.planOf(workload, queries);
-    rehearsal =
-        new Rehearsal(
+    Plan plan = LoneSwitch.planOf(workload, queries);
+    loneSwitch =
+        new LoneSwitch(
             plan,
             new PlanCompiler().compile(plan, 0),
             (epoch, frame, last) -> {},
@@ -102,7 +102,7 @@ public class PacketPathBenchmark {
   public void epoch(Work work) throws IOException {
     int index = next++ % EPOCHS;
     try (RecordSource source = Traces.open(traces.get(index), 0)) {
-      work.records += rehearsal.run(source, FIRST_EPOCH + index);
+      work.records += loneSwitch.run(source, FIRST_EPOCH + index);
     }
   }
 

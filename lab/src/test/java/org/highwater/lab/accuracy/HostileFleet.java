@@ -182,7 +182,7 @@ final class HostileFleet {
                   .map(each -> each.query().measurement())
                   .forEach(each -> measurements.put(each.id(), each));
               ShardMerge merge = new ShardMerge(shard, measurements, hints[shard], 2);
-              merge.advance(held.pieces().subList(0, random.nextInt(held.pieces().size() + 1)));
+              merge.workAhead(held.pieces().subList(0, random.nextInt(held.pieces().size() + 1)));
               answers.addAll(maker.make(own, merge, held.pieces(), held.contributions(shard, all)));
               hints[shard] = merge.hints();
             });

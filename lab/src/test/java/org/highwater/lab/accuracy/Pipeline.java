@@ -173,7 +173,7 @@ final class Pipeline {
               Map.of(measurement.id(), measurement),
               new ShardMerge.Hints(random.nextLong()),
               1 + random.nextInt(2));
-      merge.advance(held.pieces().subList(0, held.pieces().size() / 2));
+      merge.workAhead(held.pieces().subList(0, held.pieces().size() / 2));
       answers.addAll(
           maker.make(
               List.of(new Answers.Wanted(query, 0, null)),

@@ -41,7 +41,6 @@ public final class BitSource {
 
   /** A value in {@code [0, limit)}, for a positive limit. */
   public long below(long limit) {
-
     int shorter = 63 - Long.numberOfLeadingZeros(limit);
     long shortCodes = (2L << shorter) - limit;
     if (shorter >= MOST_AT_ONCE) {

@@ -5,7 +5,7 @@ import org.highwater.core.plan.Budgets;
 
 /**
  * The one owner of a switch's 64,000 counters. Per-measurement bookkeeping and the record sample
- * are set aside first, duplicate filters must ask, and the table of sums is lent all the rest.
+ * are set aside first, duplicate filters must ask, and the table of sums gets all the rest.
  */
 public final class CounterBudget {
   /** The switch's own totals and running figures, its counts of events, and the pacer's window. */

@@ -103,7 +103,7 @@ public final class PairFilters {
         : 0;
   }
 
-  /** Gives a crowded filter all that it can have, from counters that the sums were lent. */
+  /** Gives a crowded filter all that it can have, from counters that the sums had. */
   public void grow(IntSupplier sumsNeed, IntConsumer shrinkSumsTo) {
     grow(compact, sumsNeed, shrinkSumsTo, limit - exact.counters());
     // The exact one leaves the other room to grow.

@@ -22,7 +22,6 @@ import org.highwater.wire.frame.Summary;
  * uses the same hash in an epoch, so mergers can take the union.
  */
 public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
-
   /** So many pairs' cache misses are taken together. */
   private static final int FETCHED = 64;
 
@@ -44,9 +43,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private PairSlot[] slots = {};
   private long slotSalt;
   private long salt;
-
   private int[] reported = {};
-
   private short[] levels = {};
 
   public PairSampler(
@@ -75,11 +72,9 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     watch.open(previousSlot);
     gauge.open(slots);
     budget.setAside(gauge.counters());
-
     slotSalt = random.nextLong();
     salt = random.nextLong();
     reported = new int[slots.length];
-
     filters.open(next, previousSlot, sumsNeed);
   }
 

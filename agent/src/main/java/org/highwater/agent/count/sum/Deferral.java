@@ -77,7 +77,7 @@ public final class Deferral {
     }
     if (tally.canAddUp(totals) && makeRoom(criteria)) {
       tally.add(batch, from, to, deferred == Deferred.UNFILTERED);
-      sums.lend(tally.size());
+      sums.cede(tally.size());
     } else {
       end(criteria);
     }
@@ -88,7 +88,7 @@ public final class Deferral {
     if (isFull() && tally.isWorthThinning() && showToFiltered(criteria)) {
       tally.thin();
     }
-    return !isFull() && sums.canLend(tally.size() + RecordBatch.CAPACITY);
+    return !isFull() && sums.canCede(tally.size() + RecordBatch.CAPACITY);
   }
 
   private boolean isFull() {
@@ -98,7 +98,7 @@ public final class Deferral {
   /** False if the filtered sums turn out to need the tally's counters. */
   private boolean showToFiltered(Criteria criteria) {
     while (deferred == Deferred.ALL && shown < tally.size()) {
-      if (!sums.canLend(tally.size())) {
+      if (!sums.canCede(tally.size())) {
         return false;
       }
       shown += count(shown, Deferred.FILTERED, criteria);
@@ -115,7 +115,7 @@ public final class Deferral {
       double filtered = deferred == Deferred.ALL ? Math.max(done, shown) : tally.size();
       sums.noteCounted(filtered / tally.size(), (double) done / tally.size());
       // Only now, as flows are state until they have been counted.
-      sums.lend(tally.size() - done);
+      sums.cede(tally.size() - done);
     }
     sums.noteCounted(1, 1);
     deferred = Deferred.NONE;

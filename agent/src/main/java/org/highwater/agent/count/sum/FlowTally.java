@@ -37,7 +37,7 @@ final class FlowTally {
   private final byte[] v6Rows = new byte[RecordBatch.CAPACITY];
   private final byte[] rows = new byte[RecordBatch.CAPACITY];
   private final long[] values = new long[RecordBatch.CAPACITY];
-  private final RecordBatch released = new RecordBatch();
+  private final RecordBatch flows = new RecordBatch();
 
   /** What thinning may lift a flow's bytes and packets to. */
   private long mostBytes;
@@ -185,8 +185,8 @@ final class FlowTally {
 
   /** A batch of the flows, each as one record. */
   RecordBatch flowsFrom(int first) {
-    released.size = 0;
-    for (int flow = first; flow < size() && !released.isFull(); flow++) {
+    flows.size = 0;
+    for (int flow = first; flow < size() && !flows.isFull(); flow++) {
       if (flow < v4.size()) {
         long addresses = v4.word(flow, 1);
         append(0, addresses >>> 32, 0, addresses & 0xffff_ffffL, v4.word(flow, 0), v4.count(flow));
@@ -197,12 +197,12 @@ final class FlowTally {
             v6.word(at, 1), v6.word(at, 2), v6.word(at, 3), v6.word(at, 4), header, v6.count(at));
       }
     }
-    return released;
+    return flows;
   }
 
   private void append(
       long srcHigh, long srcLow, long dstHigh, long dstLow, long header, long value) {
     long bytes = value & BYTES;
-    released.add(0, srcHigh, srcLow, dstHigh, dstLow, header, value >>> BYTE_BITS, bytes);
+    flows.add(0, srcHigh, srcLow, dstHigh, dstLow, header, value >>> BYTE_BITS, bytes);
   }
 }

@@ -17,9 +17,8 @@ import org.highwater.agent.plan.SumSlot;
  * </ol>
  */
 final class Overflow {
-
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
-  private static final int SPILL_PRIOR = 200;
+  private static final int PRIOR_REMOVED = 200;
 
   private final SumCredit credit;
   private final Sifter sifter;
@@ -31,7 +30,6 @@ final class Overflow {
   private int[] held;
 
   Overflow(SumCredit credit, Sifter sifter, SumReports reports, Reporter reporter) {
-
     this.credit = credit;
     this.sifter = sifter;
     this.reports = reports;
@@ -125,7 +123,7 @@ final class Overflow {
     int best = -1;
     double most = 0;
     for (int slot = 0; slot < held.length; slot++) {
-      double staying = held[slot] / ((double) removed[slot] + held[slot] + SPILL_PRIOR);
+      double staying = held[slot] / ((double) removed[slot] + held[slot] + PRIOR_REMOVED);
       if (staying > most && chosen[slot] == 0) {
         most = staying;
         best = slot;

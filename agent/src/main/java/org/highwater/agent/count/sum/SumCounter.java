@@ -39,11 +39,10 @@ public final class SumCounter {
   /** But a sweep is not worth its time for fewer new entries than this part of the table. */
   private static final double LEAST_GROWTH = 0.06;
 
-  /**
-   * Entries are sifted at this part of what the tally leaves them, and it stays if they fit that.
-   */
+  /** Entries are sifted once they take this part of what the tally leaves them. */
   private static final double CROWDED_BY_TALLY = 0.75;
 
+  /** The tally may stay if sifting brings them down to this part. */
   private static final double SIFTED_FOR_TALLY = 0.6;
 
   private final CounterBudget budget;
@@ -61,11 +60,10 @@ public final class SumCounter {
   private SumSlot[] slots = {};
   private long[] keyMasks;
   private int limit;
-  private int lent;
+  private int ceded;
   private int sweepAtRoom;
   private int needed;
   private int sweeps;
-
   private int[] held;
 
   /** How many of its entries sweeps have removed in this epoch. */
@@ -103,7 +101,7 @@ public final class SumCounter {
     v4.clear();
     v6.clear();
     limit = budget.entryLimit();
-    lent = 0;
+    ceded = 0;
     sweepAtRoom = 0;
     needed = 0;
     sweeps = 0;
@@ -170,8 +168,8 @@ public final class SumCounter {
   }
 
   /** Whether the {@link FlowTally} can have so many counters, for which it may sift. */
-  boolean canLend(int wanted) {
-    int left = limit + lent - wanted;
+  boolean canCede(int wanted) {
+    int left = limit + ceded - wanted;
     if (sifter.counters() <= CROWDED_BY_TALLY * left) {
       return true;
     }
@@ -182,11 +180,11 @@ public final class SumCounter {
   }
 
   /** Leaves so many counters to the {@link FlowTally}, which has seen that there is room. */
-  void lend(int counters) {
-    limit += lent - counters;
-    lent = counters;
+  void cede(int counters) {
+    limit += ceded - counters;
+    ceded = counters;
     budget.holdEntries(sifter.counters());
-    budget.holdFlows(lent);
+    budget.holdFlows(ceded);
   }
 
   /** Tells what part of the flows that waited the filtered and unfiltered sums have counted. */
@@ -196,7 +194,7 @@ public final class SumCounter {
 
   /** Gives counters back, for the duplicate filters. */
   public void shrinkTo(int newLimit) {
-    limit = newLimit - lent;
+    limit = newLimit - ceded;
     if (room() < 0) {
       sweep();
     }
@@ -217,7 +215,7 @@ public final class SumCounter {
     sifter.sift(held, needed > target / 2);
     // A loan costs every lender reports, so it is asked for only if this would not fit without.
     double unaided =
-        (limit + lent)
+        (limit + ceded)
             * Budgets.FULL_AFTER_SWEEP
             / Math.pow(Math.max(1, outlook.loan.factor()), COUNTERS_BY_CREDIT);
     // What one sift frees, the sieve can grow into in the next.
@@ -243,7 +241,7 @@ public final class SumCounter {
     return advance.dueMs();
   }
 
-  /** Reports what would otherwise crowd the close. The tally has been released. */
+  /** Reports what would otherwise crowd the close. The {@link Deferral} has ended. */
   public void reportInAdvance() {
     budget.holdEntries(sifter.counters());
     advance.make(held, outlook.switches());

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * One destination's alerts, in order and one request at a time. Its rules move on only when the
  * destination has accepted what they raised, so an outage costs no memory and delays nobody else.
  */
-final class Outbox {
-  private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
+final class Deliveries {
+  private static final Logger LOG = LoggerFactory.getLogger(Deliveries.class);
   private static final int BATCH_ALERTS = 500;
   private static final int BATCH_EPOCHS = 24;
   private static final long FIRST_RETRY_MS = 500;
@@ -42,7 +42,7 @@ final class Outbox {
   private long retryAtMs;
   private String trouble = "";
 
-  Outbox(Ledger ledger, Courier courier, AlertMeters meters) {
+  Deliveries(Ledger ledger, Courier courier, AlertMeters meters) {
     this.ledger = ledger;
     this.courier = courier;
     this.meters = meters;

@@ -4,7 +4,7 @@ package org.highwater.coordinator.admit;
  * How much of a switch's free uplink one distinct count may take. Their costs differ a hundredfold
  * and a sum's is smaller still, so on a crowded uplink one large count would keep out dozens.
  */
-final class Ration {
+final class Portion {
   /** Once distinct counts hold half of an uplink, another gets this part of what is left. */
   private static final double PART = 0.1;
 
@@ -16,7 +16,7 @@ final class Ration {
   /** A few sums say little of those to come, so no more of the uplink than this waits for them. */
   private static final double MOST_AWAITED = 0.22;
 
-  private Ration() {}
+  private Portion() {}
 
   static double of(double free, Reservations standing, Limits limits, int place) {
     double uplink = limits.of(Budget.UPLINK);

@@ -20,7 +20,7 @@ import org.highwater.wire.frame.PairPacker;
  * What packing saves on the keys of sampled pairs, found by packing the busiest switches' own
  * sampled flows. Keys repeat more, and lie closer, within a switch than across the network.
  */
-final class Packing {
+final class PackedKeys {
   /** One switch's few rows can put a pair's cost a tenth out. */
   private static final int SWITCHES = 12;
 
@@ -37,12 +37,12 @@ final class Packing {
   /**
    * @param bySwitch each switch's recent censuses
    */
-  Packing(List<List<SwitchCensus>> bySwitch) {
-    long most = bySwitch.stream().mapToLong(Packing::mostFlows).max().orElse(0);
+  PackedKeys(List<List<SwitchCensus>> bySwitch) {
+    long most = bySwitch.stream().mapToLong(PackedKeys::mostFlows).max().orElse(0);
     List<List<SampledRecord>> busiest =
         bySwitch.stream()
             .filter(all -> 2 * mostFlows(all) >= most)
-            .sorted(Comparator.comparingLong(Packing::mostFlows).reversed())
+            .sorted(Comparator.comparingLong(PackedKeys::mostFlows).reversed())
             .limit(SWITCHES)
             .map(all -> all.stream().flatMap(one -> one.flowSample().stream()).distinct().toList())
             .filter(rows -> !rows.isEmpty())

@@ -32,7 +32,7 @@ import org.highwater.wire.message.Tuning;
  * traffic as late as on a real cluster. Traffic from given sources is taken to enter at no other
  * switch, and all other traffic at every switch alike.
  */
-final class Rehearsal {
+final class LoneSwitch {
   private static final int TUNING_INTERVAL_MS = 250;
   private static final int FIRST_PROGRESS_MS = 60;
 
@@ -46,7 +46,7 @@ final class Rehearsal {
   /**
    * @param likeSwitches the fleet's traffic over this switch's
    */
-  Rehearsal(Plan plan, Program program, FrameBuilder.Output output, double likeSwitches) {
+  LoneSwitch(Plan plan, Program program, FrameBuilder.Output output, double likeSwitches) {
     this.likeSwitches = likeSwitches;
     local =
         plan.queries().stream()
