@@ -11,7 +11,6 @@ import static org.highwater.traffic.Ipfix.set;
 import static org.highwater.traffic.Ipfix.shorts;
 import static org.highwater.traffic.Ipfix.template;
 import static org.highwater.traffic.Octets.big;
-import static org.highwater.traffic.Sflow.RAW_TCP_V4;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -20,77 +19,15 @@ import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.EdgeInterfaces;
-import org.highwater.traffic.export.Protocol;
-import org.highwater.traffic.live.Collector;
-import org.highwater.traffic.live.CollectorSettings;
 import org.junit.jupiter.api.Test;
 
-/** Times are milliseconds from 0, so epoch 1 is from 5,000 to 10,000. */
-class CollectorTest {
-  private static final InetSocketAddress ROUTER = new InetSocketAddress("192.0.2.1", 999);
-
-  private Protocol protocol = Protocol.FLOWS;
-  private EdgeInterfaces edges = EdgeInterfaces.ALL;
-  private boolean byArrival;
-  private boolean trustSilence;
-  private int samplingRate = 1;
-
-  private Counters counters;
-  private Collector collector;
-  private List<Row> given;
-  private long nowMs;
-
-  private void start() {
-    List<Prefix> allowed = List.of(new Prefix(false, 0, 0xc0000200L, 24));
-    int delayMs = byArrival ? 0 : 2_000;
-    counters = new Counters();
-    collector =
-        new Collector(
-            new CollectorSettings(
-                protocol, allowed, edges, byArrival, delayMs, trustSilence, samplingRate, 1024),
-            counters,
-            0);
-    given = new ArrayList<>();
-    nowMs = 0;
-  }
-
+class CollectorTest extends DrivenCollector {
   /** With an exporter whose next sequence number is 1. */
   private void startWithExporter() {
     start();
     send(100, message(1, 0, PLAIN, set(256, plain(100, 0))));
     given.clear();
-  }
-
-  private void startSflow() {
-    protocol = Protocol.SFLOW;
-    byArrival = true;
-    samplingRate = 0;
-    start();
-    send(100, Sflow.datagram(0, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4)));
-    send(5_000, Sflow.datagram(1));
-    given.clear();
-  }
-
-  private void runUntil(long untilMs) {
-    RecordBatch batch = new RecordBatch();
-    do {
-      nowMs = Math.min(untilMs, nowMs + 100);
-      collector.drained(nowMs);
-      for (collector.poll(batch); batch.size > 0; collector.poll(batch)) {
-        given.addAll(Row.of(batch));
-      }
-    } while (nowMs < untilMs);
-  }
-
-  private void send(long arrivalMs, byte[] datagram) {
-    runUntil(arrivalMs);
-    collector.accept(ROUTER, datagram, datagram.length, arrivalMs);
-    runUntil(arrivalMs);
   }
 
   private void flow(long arrivalMs, long sequence, long endMs) {
@@ -269,51 +206,5 @@ class CollectorTest {
     flow(10_000, 2, 0);
     assertThat(given).containsExactly(plainRow(5_000), plainRow(10_000));
     assertThat(collector.isComplete(1)).isTrue();
-  }
-
-  @Test
-  void aPausedListenerCannotTellWhenDatagramsArrived() {
-    startSflow();
-    runUntil(9_000);
-    byte[] datagram = Sflow.datagram(2, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4));
-    collector.accept(ROUTER, datagram, datagram.length, 11_000);
-    collector.drained(11_000);
-    assertThat(collector.completeUntilMs()).isEqualTo(10_000);
-    assertThat(collector.isComplete(1)).isFalse();
-  }
-
-  @Test
-  void sflowCountsAPacketOnlyWhereItEnters() {
-    edges = new EdgeInterfaces(List.of("7"));
-    startSflow();
-    Octets fields = big().ints(4, 99, 17).address("::1").address("::2").ints(4, 53, 54, 0, 0);
-    send(
-        6_000,
-        Sflow.datagram(
-            2,
-            Sflow.sample(7, 7, 100, 0, Sflow.tagged(1001, big().ints(4, 1)), RAW_TCP_V4),
-            Sflow.sample(9, 7, 100, 0, RAW_TCP_V4),
-            Sflow.sample(8, 8, 100, 0, RAW_TCP_V4),
-            Sflow.tagged(2, big().ints(4, 1, 2, 0)),
-            Sflow.expandedSample(7, 10, Sflow.tagged(4, fields), RAW_TCP_V4)));
-    send(10_000, Sflow.datagram(3));
-    assertThat(given)
-        .containsExactly(
-            new Row(6_000, "192.0.2.1", "198.51.100.2", 1000, 443, 6, 0x12, 100, 4_000),
-            new Row(6_000, "::1", "::2", 53, 54, 17, 0, 10, 990));
-    assertThat(collector.isComplete(1)).isTrue();
-    assertThat(collector.samplingRate(1)).isEqualTo(100);
-  }
-
-  @Test
-  void sflowDropsAndHugePacketsBreakTheBound() {
-    byte[] huge = Sflow.tagged(3, big().ints(4, 9_217, 6, 1, 2, 3, 4, 0, 0));
-    for (byte[] sample :
-        List.of(Sflow.sample(7, 7, 100, 1, RAW_TCP_V4), Sflow.sample(7, 7, 100, 0, huge))) {
-      startSflow();
-      send(6_000, Sflow.datagram(2, sample));
-      send(10_000, Sflow.datagram(3));
-      assertThat(collector.isComplete(1)).isFalse();
-    }
   }
 }

@@ -1,0 +1,59 @@
+package org.highwater.traffic;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Prefix;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.export.Protocol;
+import org.highwater.traffic.live.Collector;
+import org.highwater.traffic.live.CollectorSettings;
+
+/** A collector on a virtual clock. Times are from 0, so epoch 1 is from 5,000 to 10,000 ms. */
+abstract class DrivenCollector {
+  static final InetSocketAddress ROUTER = new InetSocketAddress("192.0.2.1", 999);
+
+  Protocol protocol = Protocol.FLOWS;
+  EdgeInterfaces edges = EdgeInterfaces.ALL;
+  boolean byArrival;
+  boolean trustSilence;
+  int samplingRate = 1;
+
+  Counters counters;
+  Collector collector;
+  List<Row> given;
+  long nowMs;
+
+  void start() {
+    List<Prefix> allowed = List.of(new Prefix(false, 0, 0xc0000200L, 24));
+    int delayMs = byArrival ? 0 : 2_000;
+    counters = new Counters();
+    collector =
+        new Collector(
+            new CollectorSettings(
+                protocol, allowed, edges, byArrival, delayMs, trustSilence, samplingRate, 1024),
+            counters,
+            0);
+    given = new ArrayList<>();
+    nowMs = 0;
+  }
+
+  void runUntil(long untilMs) {
+    RecordBatch batch = new RecordBatch();
+    do {
+      nowMs = Math.min(untilMs, nowMs + 100);
+      collector.drained(nowMs);
+      for (collector.poll(batch); batch.size > 0; collector.poll(batch)) {
+        given.addAll(Row.of(batch));
+      }
+    } while (nowMs < untilMs);
+  }
+
+  void send(long arrivalMs, byte[] datagram) {
+    runUntil(arrivalMs);
+    collector.accept(ROUTER, datagram, datagram.length, arrivalMs);
+    runUntil(arrivalMs);
+  }
+}

@@ -1,0 +1,68 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.traffic.Octets.big;
+import static org.highwater.traffic.Sflow.RAW_TCP_V4;
+
+import java.util.List;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.export.Protocol;
+import org.junit.jupiter.api.Test;
+
+class SflowCollectorTest extends DrivenCollector {
+  private void startSflow() {
+    protocol = Protocol.SFLOW;
+    byArrival = true;
+    samplingRate = 0;
+    start();
+    send(100, Sflow.datagram(0, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4)));
+    send(5_000, Sflow.datagram(1));
+    given.clear();
+  }
+
+  @Test
+  void sflowCountsAPacketOnlyWhereItEnters() {
+    edges = new EdgeInterfaces(List.of("7"));
+    startSflow();
+    Octets fields = big().ints(4, 99, 17).address("::1").address("::2").ints(4, 53, 54, 0, 0);
+    send(
+        6_000,
+        Sflow.datagram(
+            2,
+            Sflow.sample(7, 7, 100, 0, Sflow.tagged(1001, big().ints(4, 1)), RAW_TCP_V4),
+            Sflow.sample(9, 7, 100, 0, RAW_TCP_V4),
+            Sflow.sample(8, 8, 100, 0, RAW_TCP_V4),
+            Sflow.tagged(2, big().ints(4, 1, 2, 0)),
+            Sflow.expandedSample(7, 10, Sflow.tagged(4, fields), RAW_TCP_V4)));
+    send(10_000, Sflow.datagram(3));
+    assertThat(given)
+        .containsExactly(
+            new Row(6_000, "192.0.2.1", "198.51.100.2", 1000, 443, 6, 0x12, 100, 4_000),
+            new Row(6_000, "::1", "::2", 53, 54, 17, 0, 10, 990));
+    assertThat(collector.isComplete(1)).isTrue();
+    assertThat(collector.samplingRate(1)).isEqualTo(100);
+  }
+
+  @Test
+  void sflowDropsAndHugePacketsBreakTheBound() {
+    byte[] huge = Sflow.tagged(3, big().ints(4, 9_217, 6, 1, 2, 3, 4, 0, 0));
+    for (byte[] sample :
+        List.of(Sflow.sample(7, 7, 100, 1, RAW_TCP_V4), Sflow.sample(7, 7, 100, 0, huge))) {
+      startSflow();
+      send(6_000, Sflow.datagram(2, sample));
+      send(10_000, Sflow.datagram(3));
+      assertThat(collector.isComplete(1)).isFalse();
+    }
+  }
+
+  @Test
+  void aPausedListenerCannotTellWhenDatagramsArrived() {
+    startSflow();
+    runUntil(9_000);
+    byte[] datagram = Sflow.datagram(2, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4));
+    collector.accept(ROUTER, datagram, datagram.length, 11_000);
+    collector.drained(11_000);
+    assertThat(collector.completeUntilMs()).isEqualTo(10_000);
+    assertThat(collector.isComplete(1)).isFalse();
+  }
+}
