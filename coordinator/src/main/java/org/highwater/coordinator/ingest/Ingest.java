@@ -30,7 +30,6 @@ import org.highwater.wire.tls.Identity;
 
 /** Talks to switches: takes their connections and frames, and has them briefed. */
 public final class Ingest implements Connection.Listener {
-
   private static final int DROP_SILENT_MS = 20_000;
   private static final int CONNECTED_MS = 2_000;
 

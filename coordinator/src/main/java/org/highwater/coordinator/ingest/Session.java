@@ -3,7 +3,7 @@ package org.highwater.coordinator.ingest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.highwater.coordinator.peer.Receipt;
+import org.highwater.coordinator.peer.Custody;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
@@ -30,7 +30,7 @@ final class Session {
   boolean busy;
 
   /** For its frames that are not acknowledged yet. */
-  final Deque<Receipt> unacknowledged = new ArrayDeque<>();
+  final Deque<Custody> unacknowledged = new ArrayDeque<>();
 
   long acknowledged;
 

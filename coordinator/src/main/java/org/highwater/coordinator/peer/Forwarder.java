@@ -74,12 +74,12 @@ public final class Forwarder {
   }
 
   /** Holds a frame from one of this node's switches, and passes it on. */
-  public Receipt forward(Frame frame) {
+  public Custody forward(Frame frame) {
     long now = clock.monotonicMs();
-    Receipt receipt = new Receipt(now);
+    Custody custody = new Custody(now);
     ReportStore.Outcome outcome = store.add(frame, true);
     if (outcome == ReportStore.Outcome.OUT_OF_WINDOW) {
-      return receipt;
+      return custody;
     }
     balance.weigh(frame);
     // Only whoever made an answer is sure to hold enough to revise it, and that may have been a
@@ -90,15 +90,15 @@ public final class Forwarder {
       boolean news = kept || !peer.outbox.isCongested(now);
       long shards = toAll ? Frame.ALL_SHARDS : peer.shardsFor(frame.epoch());
       if (peer.reachable && news) {
-        receipt.await(peer, peer.outbox.add(frame, shards, kept));
+        custody.await(peer, peer.outbox.add(frame, shards, kept));
       }
     }
-    return receipt;
+    return custody;
   }
 
   /** Whether the switch need not send that frame again. */
-  public boolean isHeld(Receipt receipt) {
-    return receipt.isHeld(isCongested() ? urgency : null, clock.monotonicMs());
+  public boolean isHeld(Custody custody) {
+    return custody.isHeld(isCongested() ? urgency : null, clock.monotonicMs());
   }
 
   /** Whether most links have lately been unable to keep up. One alone is its peer's trouble. */

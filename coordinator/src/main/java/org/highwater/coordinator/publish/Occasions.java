@@ -53,8 +53,8 @@ final class Occasions {
   }
 
   /** Why this node should propose now; null if it should not. */
-  String of(ShardWork work, EpochReports held, BitSet awaited, long now) {
-    String occasion = work.busy || now < work.restUntilMs ? null : due(work, held, awaited, now);
+  Occasion of(ShardWork work, EpochReports held, BitSet awaited, long now) {
+    Occasion occasion = work.busy || now < work.restUntilMs ? null : due(work, held, awaited, now);
     if (occasion == null || leavesToRival(work, held, occasion, now)) {
       return null;
     }
@@ -68,14 +68,14 @@ final class Occasions {
     return rank == 0 ? Math.min(startByMs, latestMs) : Cutoffs.LAST_MS;
   }
 
-  private String due(ShardWork work, EpochReports held, BitSet awaited, long now) {
+  private Occasion due(ShardWork work, EpochReports held, BitSet awaited, long now) {
     BitSet lacking = (BitSet) awaited.clone();
     lacking.andNot(held.complete(work.shard));
     int rank = mesh.rank(work.shard);
     if (lacking.isEmpty() && !held.complete(work.shard).isEmpty()) {
       work.completeSinceMs = Math.min(work.completeSinceMs, now);
       if (now - work.completeSinceMs >= Cutoffs.whenCompleteMs(rank)) {
-        return rank == 0 ? "complete" : "hedge";
+        return rank == 0 ? Occasion.COMPLETE : Occasion.HEDGE;
       }
     }
     long sinceClose = mesh.clusterTimeMs() - Epochs.closeMs(work.epoch);
@@ -86,20 +86,20 @@ final class Occasions {
       return null;
     }
     if (sinceClose < Epochs.DEADLINE_MS) {
-      return "cutoff";
+      return Occasion.CUTOFF;
     }
     if (mesh.steadyForMs() < Cutoffs.whenBacklogMs(share, now - lateArrivalMs)) {
       return null;
     }
     work.overdueSinceMs = Math.min(work.overdueSinceMs, now);
-    return now - work.overdueSinceMs >= Cutoffs.whenOverdueMs(rank) ? "overdue" : null;
+    return now - work.overdueSinceMs >= Cutoffs.whenOverdueMs(rank) ? Occasion.OVERDUE : null;
   }
 
   /**
    * A peer that holds more switches goes first, for as long as the deadline allows. And one that is
    * merging is only overtaken by a node that is doing better, or an overload would double its work.
    */
-  private boolean leavesToRival(ShardWork work, EpochReports held, String occasion, long now) {
+  private boolean leavesToRival(ShardWork work, EpochReports held, Occasion occasion, long now) {
     int own = held.complete(work.shard).cardinality();
     long sinceClose = mesh.clusterTimeMs() - Epochs.closeMs(work.epoch);
     boolean overdue = sinceClose >= Epochs.DEADLINE_MS;
@@ -111,7 +111,7 @@ final class Occasions {
     if (mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
       return (overdue && mayWait) || mergers.load() >= 1 || ownUnfinished || isPressed();
     }
-    boolean complete = occasion.equals("complete") || occasion.equals("hedge");
+    boolean complete = occasion == Occasion.COMPLETE || occasion == Occasion.HEDGE;
     return mayWait && !complete && rivals.mostHeld(work, now) > own;
   }
 }

@@ -85,7 +85,7 @@ public final class Publisher {
     this.clock = clock;
     this.metrics = metrics;
     occasions = new Occasions(mesh, mergers, rivals);
-    reviser = new Reviser(log, store, mesh, mergers, merges(metrics, "revision"));
+    reviser = new Reviser(log, store, mesh, mergers, merges(metrics, Occasion.REVISION));
     slowTickMs = clock.monotonicMs();
   }
 
@@ -112,7 +112,6 @@ public final class Publisher {
       if (first == current || (first == current - 1 && waitedEnough)) {
         workAhead(current, catalog, Epochs.closeMs(current) - clusterTime);
       }
-
       reviser.survey(revisableShards(current, catalog), catalog, now);
     }
     // Each revision would make the next first answers poorer, and so call for more.
@@ -238,7 +237,7 @@ public final class Publisher {
         continue;
       }
       all.published = false;
-      String occasion = occasions.of(work, held, awaited, now);
+      Occasion occasion = occasions.of(work, held, awaited, now);
       if (occasion != null) {
         merges(metrics, occasion).increment();
         mergers.propose(work, wanted, held, catalog);
@@ -257,10 +256,10 @@ public final class Publisher {
     return wanted;
   }
 
-  private static Counter merges(MeterRegistry metrics, String occasion) {
+  private static Counter merges(MeterRegistry metrics, Occasion occasion) {
     return Counter.builder("highwater.merges")
         .description("Merges that were proposed, by what set them off")
-        .tag("occasion", occasion)
+        .tag("occasion", occasion.tag())
         .register(metrics);
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * peer would then hold up every home's acknowledgements, and send the whole fleet from one
  * coordinator to the next, so after a while a majority will do.
  */
-public final class Receipt {
+public final class Custody {
   private static final int PATIENCE_MS = 500;
 
   private record Owed(Peer peer, Copy copy) {}
@@ -16,7 +16,7 @@ public final class Receipt {
   private final List<Owed> owed = new ArrayList<>(4);
   private final long forwardedMs;
 
-  Receipt(long forwardedMs) {
+  Custody(long forwardedMs) {
     this.forwardedMs = forwardedMs;
   }
 

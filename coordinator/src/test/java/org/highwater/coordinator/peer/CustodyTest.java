@@ -9,10 +9,10 @@ import org.highwater.core.time.Clock;
 import org.highwater.wire.frame.Frame;
 import org.junit.jupiter.api.Test;
 
-class ReceiptTest {
+class CustodyTest {
   private static final long EPOCH = 7;
 
-  private final Receipt receipt = new Receipt(0);
+  private final Custody custody = new Custody(0);
   private final List<Peer> peers = new ArrayList<>();
   private final List<Copy> copies = new ArrayList<>();
 
@@ -20,24 +20,24 @@ class ReceiptTest {
   void waitsForASlowPeerOnlyForAWhile() {
     holding(false, true);
 
-    assertThat(receipt.isHeld(null, 499)).isFalse();
-    assertThat(receipt.isHeld(null, 500)).isTrue();
+    assertThat(custody.isHeld(null, 499)).isFalse();
+    assertThat(custody.isHeld(null, 500)).isTrue();
   }
 
   @Test
   void needsNoWaitOnceAllHoldIt() {
     holding(true, true);
 
-    assertThat(receipt.isHeld(null, 0)).isTrue();
+    assertThat(custody.isHeld(null, 0)).isTrue();
   }
 
   @Test
   void neverSettlesForAMinority() {
     holding(false, false, false, true);
-    assertThat(receipt.isHeld(null, 60_000)).isFalse();
+    assertThat(custody.isHeld(null, 60_000)).isFalse();
 
     copies.get(0).unacknowledged = 0;
-    assertThat(receipt.isHeld(null, 60_000)).isTrue();
+    assertThat(custody.isHeld(null, 60_000)).isTrue();
   }
 
   @Test
@@ -45,7 +45,7 @@ class ReceiptTest {
     holding(false, true);
     peers.get(0).reachable = false;
 
-    assertThat(receipt.isHeld(null, 0)).isTrue();
+    assertThat(custody.isHeld(null, 0)).isTrue();
   }
 
   @Test
@@ -53,12 +53,12 @@ class ReceiptTest {
     holding(false, false);
     peers.forEach(peer -> peer.outbox.setFirstShards(1));
     Outbox.Urgency timely = new Outbox.Urgency(EPOCH, EPOCH, true);
-    assertThat(receipt.isHeld(timely, 500)).isFalse();
-    assertThat(receipt.isHeld(new Outbox.Urgency(EPOCH + 1, EPOCH + 1, false), 500)).isTrue();
+    assertThat(custody.isHeld(timely, 500)).isFalse();
+    assertThat(custody.isHeld(new Outbox.Urgency(EPOCH + 1, EPOCH + 1, false), 500)).isTrue();
 
     copies.forEach(copy -> copy.unacknowledged &= ~1);
-    assertThat(receipt.isHeld(timely, 499)).isFalse();
-    assertThat(receipt.isHeld(timely, 500)).isTrue();
+    assertThat(custody.isHeld(timely, 499)).isFalse();
+    assertThat(custody.isHeld(timely, 500)).isTrue();
   }
 
   private void holding(boolean... holds) {
@@ -66,7 +66,7 @@ class ReceiptTest {
       Peer peer = new Peer(new Member("peer", "", "", "", "", true), Clock.SYSTEM);
       peer.reachable = true;
       Copy copy = new Copy(NarrowMesh.frame(0, EPOCH, 0, true), held ? 0 : Frame.ALL_SHARDS);
-      receipt.await(peer, copy);
+      custody.await(peer, copy);
       peers.add(peer);
       copies.add(copy);
     }
