@@ -1,6 +1,6 @@
 # Reviews of the structure, by people who wrote none of it
 
-There have been two. The first uses the names and sizes of its time; [the second](#the-second-review) has the present ones.
+There have been three. Each uses the names and sizes of its time; [the third](#the-third-review) has the present ones.
 
 The review began at `8f043f1`: 594 Java source files and 52,400 lines, without tests. It followed one
 packet and one query through the code, read the opening comment of every class in `agent`, `coordinator`
@@ -119,3 +119,41 @@ Speed was not measured again; the loops that run for each record were moved and 
 - **Hand-written on purpose:** `Crossing` searches whole numbers and must know on which side it ends, and `BitSink` has
   no equal among the product's libraries. `Huffman` only wraps zlib.
 - **The two transports, the two words for a switch and the lab's jars in the command line** are as the first review left them.
+
+# The third review
+
+Six people had worked side by side since `748c5cc`. A reader who wrote none of it read most of the new classes of `agent` and `coordinator`
+whole, and the changes to `wire`; not those to `lab`, and little of `admit`. The tree was searched mechanically for circles, repeated lines, unused names,
+classes of the same name, broken links, and metrics and settings that the reference lacks. It was not a search for bugs.
+
+## Found
+
+The two ways still have eight steps and five. There was no circle, no broken link and no dead code worth removing. The one fault that
+mattered was outside the product: **two of the eight defects in `lab/defects` no longer applied**, so `lab/plant` would have stopped at them. Only a line in
+`CONTRIBUTING.md` had guarded against that.
+
+## Mended
+
+| found | mended |
+| --- | --- |
+| the patches `2-on-time` and `5-refused` | they apply again, and `.ci/run` checks that all do. They were not planted and run again |
+| the coordinator had two each of `Ration`, `Outbox` and `Receipt`, and shared `Packing` with the lab | `admit.Portion`, `alert.Deliveries`, `peer.Custody`, `admit.PackedKeys` |
+| *advance* was a switch's report and a merger's first reading; *lend* was of credit and of counters; *overflow*, *vouch* and *ahead* each had a second meaning; *spill* was another word for reporting early | `ShardMerge.workAhead`, `SumCounter.cede`, and other renames. [The word list](../ARCHITECTURE.md#words) has the new words |
+| `lab.micro.Rehearsal` did not say what it is | `LoneSwitch` |
+| a merge's occasions were strings | `Occasion` |
+| `QueryBook` (302 lines) also worded quotas, and `CollectorTest` (319) also tested sFlow | `QuotaUse`, `SflowCollectorTest`. No Java file is over 300 lines |
+| six tests each wrote a clock, and three a search for a program | `Clock.of`, `Installed` |
+| the timers' table lacked seven timers, and the reference two events and the values of `occasion` | added |
+
+**How we know that it changed nothing.** The commands of [the second review](#the-second-review) were run before and after, at `e8669c8`, with 40 seeds and not 100.
+Their output was the same byte for byte, apart from the line of timings. In the code that runs for each record only names changed, so speed was not measured again.
+
+## Left
+
+- **`SumTable` has exactly 300 lines,** and three places write out the same draw below a bound. Both are in the hot path, where `switch.options` limits
+  the depth of inlining, and a change could not be timed on a busy machine.
+- **Overload has six words:** *congested*, *crowded*, *short*, *pressed*, *overloaded* and *strained*. They are six conditions, [now named in one table](../docs/protocol.md#overload),
+  but kept in five classes, and `ReportNode` and `Publisher` combine them in three ways. One class should own them. That would change code whose only real test is a long run.
+- **`LoneSwitch` has its own moments** for progress and tuning, not `Timetable`'s. Changing them would move the figures of the packet path.
+- **`admit`, `api` and `log` have about 30 classes each,** and twenty class names occur twice, none twice in one module of the product.
+- **Hand-written on purpose:** `RadixSort` sorts by a range of bits, and reuses its spare array.

@@ -170,7 +170,7 @@ Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why |
 | --- | --- |
-| `AcknowledgementsTest` is now `ReceiptTest` | Its class was replaced. The three cases are kept, for one frame at a time, and two are added |
+| `AcknowledgementsTest` is now `ReceiptTest` (since renamed `CustodyTest`) | Its class was replaced. The three cases are kept, for one frame at a time, and two are added |
 | `FullLinksTest` | New. Its first draft asked for whole switches worth 85% of the link, a guess. It failed at 33 to 47%, which showed a real fault. After the mend it reached 75 to 87%, and **the limit was lowered to 70%** before it was first committed as passing. When a later change fell below that, the system was changed |
 | `ReportFuzzer`, `SwitchPortIT`, the API tests' `Node` | New signatures |
 | `PairThrottleTest`, `RecoveryIT` | Only additions |
