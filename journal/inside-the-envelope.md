@@ -1,6 +1,6 @@
 # Keeping a query `ok` inside its own envelope
 
-[The last campaign](final-check.md) had 18 answers that were degraded though their own traffic was inside their envelope: 11 distinct counts, at up to
+[The campaign at 3c2da1f](final-check.md#earlier-rounds) had 18 answers that were degraded though their own traffic was inside their envelope: 11 distinct counts, at up to
 2,046 times the epsilon asked, and 7 sums. They had been counted by hand, since `lab check` excused storms and outages.
 
 All runs here were on 7 cores of a 32-core AMD EPYC VM shared with other work, by the author of the mends, while other parts of the switch were changing too.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[The fault campaign](final-check.md) failed three times in the same way. A query that was saved just as the majority was lost or regained
+[The fault campaign](final-check.md#earlier-rounds) failed three times in the same way. A query that was saved just as the majority was lost or regained
 lacked some healthy switches for good, from its first epoch up to the first after the outage. A switch measures by the plan that it has
 when an epoch begins, and cannot go back.
 

@@ -1,6 +1,6 @@
 # What the final check found, traced and mended
 
-[The final check](final-check.md) failed all eight runs. Each failure was traced from its record, or from a rerun of
+[The first independent check](final-check.md#earlier-rounds) failed all eight runs. Each failure was traced from its record, or from a rerun of
 its seed with one line printed at each seal. All runs here were on 10 cores of a 32-core AMD EPYC VM shared with other work,
 while other parts of the system were changing too. They were made by the author of the fixes, so they are no independent check.
 
