@@ -19,7 +19,7 @@ public final class Backlog {
   private static final int BYTES_PER_MS = Budgets.REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
 
   /** Beyond the envelope, epochs that are past their deadline get this part of the uplink. */
-  private static final double LATE_PART = 0.7;
+  private static final double LATE_PART = 0.8;
 
   /** An epoch's pace is not judged by less of it. */
   private static final int LEAST_ELAPSED_MS = 500;

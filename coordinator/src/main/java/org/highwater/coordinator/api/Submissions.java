@@ -1,8 +1,10 @@
 package org.highwater.coordinator.api;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
+import org.highwater.coordinator.admit.Budget;
 import org.highwater.coordinator.admit.Capacity;
 import org.highwater.coordinator.admit.Cost;
 import org.highwater.coordinator.admit.Verdict;
@@ -51,9 +53,12 @@ final class Submissions {
       Outcome outcome =
           verdict instanceof Verdict.Admitted admitted
               ? book(call, query, key, admitted, catalog)
-              : confirmRefusal(call, query, key, version);
+              : confirmRefusal(call, query, key, ((Verdict.Refused) verdict).budget(), version);
       if (outcome.getCode() == Outcome.Code.REFUSED && verdict instanceof Verdict.Refused refused) {
         throw refusal(query, refused);
+      } else if (outcome.getCode() == Outcome.Code.REFUSED) {
+        throw new Problem(Problem.Kind.DOES_NOT_FIT, outcome.getDetail())
+            .with(JsonNodeFactory.instance.objectNode().put("budget", outcome.getLackedBudget()));
       } else if (outcome.getCode() != Outcome.Code.OVERBOOKED) {
         return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
       }
@@ -106,9 +111,10 @@ final class Submissions {
   }
 
   /** A client that is told 422 must not find that an earlier attempt was saved after all. */
-  private Outcome confirmRefusal(Call call, Query query, String key, long planVersion) {
+  private Outcome confirmRefusal(
+      Call call, Query query, String key, Budget lacking, long planVersion) {
     if (!key.isEmpty()) {
-      return backend.request(call, Bookings.refuse(query, key, planVersion));
+      return backend.request(call, Bookings.refuse(query, key, lacking, planVersion));
     }
     backend.catchUp();
     boolean stale = backend.ledger().queries().hasFreedRoomSince(planVersion);

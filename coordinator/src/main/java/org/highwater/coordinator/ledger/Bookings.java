@@ -5,6 +5,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import org.highwater.coordinator.admit.Booking;
+import org.highwater.coordinator.admit.Budget;
 import org.highwater.coordinator.admit.Cost;
 import org.highwater.coordinator.admit.Verdict;
 import org.highwater.coordinator.ledger.message.Command;
@@ -42,12 +43,16 @@ public final class Bookings {
    * Makes a refusal final for its key, unless another attempt with that key got in first, or room
    * has been freed since that version of the plan.
    */
-  public static Command.Builder refuse(Query query, String idempotencyKey, long planVersion) {
+  public static Command.Builder refuse(
+      Query query, String idempotencyKey, Budget lacking, long planVersion) {
     return Command.newBuilder()
         .setSubmit(
             Submit.newBuilder()
                 .setQueryJson(json(query))
-                .setReceipt(Receipt.newBuilder().setIdempotencyKey(idempotencyKey))
+                .setReceipt(
+                    Receipt.newBuilder()
+                        .setIdempotencyKey(idempotencyKey)
+                        .setLackedBudget(lacking.label()))
                 .setAssessedPlanVersion(planVersion)
                 .setRefused(true));
   }

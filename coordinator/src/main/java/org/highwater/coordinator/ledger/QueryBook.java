@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import org.highwater.coordinator.ledger.message.Outcome;
 import org.highwater.coordinator.ledger.message.Outcome.Code;
 import org.highwater.coordinator.ledger.message.Receipt;
 import org.highwater.coordinator.ledger.message.Role;
@@ -132,8 +133,12 @@ public final class QueryBook {
     }
     if (submit.getRefused() || refusedBefore) {
       throw new Refusal(
-          Code.REFUSED,
-          "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.");
+          Outcome.newBuilder()
+              .setCode(Code.REFUSED)
+              .setDetail(
+                  "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
+              .setLackedBudget(refused.get(RetryKey.of(receipt)).getLackedBudget())
+              .build());
     }
     Optional<String> objection = quotaObjection(token, receipt.getShare());
     if (objection.isPresent()) {

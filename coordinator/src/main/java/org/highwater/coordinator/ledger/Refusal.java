@@ -4,14 +4,18 @@ import org.highwater.coordinator.ledger.message.Outcome;
 
 /** A book's "no", thrown before it has changed anything. */
 final class Refusal extends RuntimeException {
-  private final Outcome.Code code;
+  private final transient Outcome outcome;
 
   Refusal(Outcome.Code code, String detail) {
-    super(detail, null, false, false);
-    this.code = code;
+    this(Outcome.newBuilder().setCode(code).setDetail(detail).build());
+  }
+
+  Refusal(Outcome outcome) {
+    super(outcome.getDetail(), null, false, false);
+    this.outcome = outcome;
   }
 
   Outcome outcome() {
-    return Outcome.newBuilder().setCode(code).setDetail(getMessage()).build();
+    return outcome;
   }
 }

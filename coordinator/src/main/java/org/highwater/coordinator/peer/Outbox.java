@@ -224,6 +224,11 @@ final class Outbox {
   /** The peer cannot be reached. If it comes back, it is given what it then lacks. */
   void giveUpWaiting() {
     epochs.values().forEach(this::giveUpWaiting);
+    forgetWaits();
+  }
+
+  /** Until now, frames have not waited for the link's sake. */
+  void forgetWaits() {
     emptyMs = Long.MAX_VALUE;
     caughtUpMs = Long.MAX_VALUE;
   }

@@ -89,6 +89,7 @@ final class Peer implements Connection.Listener {
 
   /** This node stood still, so the silence was its own. */
   void excuse(long now) {
+    outbox.forgetWaits();
     if (reachable) {
       heardMs = now;
       heardUsMs = now;

@@ -44,7 +44,7 @@ final class Haste {
     if (closed != epoch) {
       double perByte = (double) Math.min(mergingMs, Epochs.DEADLINE_MS) / (bytes + FIXED_BYTES);
       mergeMsPerByte = Math.max(MEMORY * mergeMsPerByte, perByte);
-      commitMs = Math.max(MEMORY * commitMs, Math.min(committingMs, LONGEST_COMMIT_MS));
+      commitMs = Math.max(MEMORY * commitMs, committingMs > LONGEST_COMMIT_MS ? 0 : committingMs);
       epoch = closed;
       mergingMs = 0;
       committingMs = 0;

@@ -108,10 +108,13 @@ final class Occasions {
         overdue
             ? now - work.overdueSinceMs < Cutoffs.LAST_OVERDUE_MS
             : sinceClose < lastMs(mesh.rank(work.shard));
-    if (mesh.rank(work.shard) > 0 && rivals.mostMerged(work, now) >= own) {
-      return (overdue && mayWait) || mergers.load() >= 1 || ownUnfinished || isPressed();
-    }
     boolean complete = occasion == Occasion.COMPLETE || occasion == Occasion.HEDGE;
-    return mayWait && !complete && rivals.mostHeld(work, now) > own;
+    if (mayWait && rivals.outdo(work, own, complete, now)) {
+      return true;
+    }
+    boolean doingWorse = mergers.load() >= 1 || ownUnfinished || isPressed();
+    return mesh.rank(work.shard) > 0
+        && rivals.mostMerged(work, now) >= own
+        && ((overdue && mayWait) || doingWorse);
   }
 }

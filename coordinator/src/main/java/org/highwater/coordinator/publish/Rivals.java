@@ -34,12 +34,17 @@ final class Rivals {
         .anyMatch(holding -> holding.getEpoch() == epoch);
   }
 
-  /** The most switches that a peer has for the shard; -1 if none says. */
-  int mostHeld(ShardWork work, long nowMs) {
-    return most(work, false, nowMs);
+  /**
+   * Whether a peer has more switches for the shard than this node.
+   *
+   * @param complete whether this node has all that it expects. Then only a peer that is merging
+   *     counts
+   */
+  boolean outdo(ShardWork work, int ownSwitches, boolean complete, long nowMs) {
+    return most(work, complete, nowMs) > ownSwitches;
   }
 
-  /** The same, among the peers that are merging it. */
+  /** The most switches that a peer is merging for the shard; -1 if none says. */
   int mostMerged(ShardWork work, long nowMs) {
     return most(work, true, nowMs);
   }

@@ -6,6 +6,7 @@ import static org.highwater.coordinator.ledger.Samples.answer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.highwater.coordinator.admit.Budget;
 import org.highwater.coordinator.catalog.Catalog;
 import org.highwater.coordinator.ledger.message.Backup;
 import org.highwater.coordinator.ledger.message.Command;
@@ -91,13 +92,14 @@ class LedgerTest {
   void ofAnAttemptAndARefusalWithOneKeyTheFirstIsFinal() {
     PlannedQuery saved =
         StoredQuery.load(replica.request(replica.submission("a", 99)).getQuery()).planned();
-    assertThat(replica.request(Bookings.refuse(saved.query(), "a", 0)).getNumber())
+    assertThat(replica.request(Bookings.refuse(saved.query(), "a", Budget.UPLINK, 0)).getNumber())
         .isEqualTo(saved.number());
 
-    assertThat(replica.request(Bookings.refuse(saved.query(), "b", 0)).getCode())
+    assertThat(replica.request(Bookings.refuse(saved.query(), "b", Budget.UPLINK, 0)).getCode())
         .isEqualTo(Outcome.Code.REFUSED);
-    assertThat(replica.request(replica.submission("b", 99)).getCode())
-        .isEqualTo(Outcome.Code.REFUSED);
+    assertThat(replica.request(replica.submission("b", 99)))
+        .returns(Outcome.Code.REFUSED, Outcome::getCode)
+        .returns(Budget.UPLINK.label(), Outcome::getLackedBudget);
   }
 
   @Test
@@ -107,10 +109,14 @@ class LedgerTest {
     replica.cancel(standing.number());
     long after = ledger.catalog().plan().version();
 
-    assertThat(replica.request(Bookings.refuse(standing.query(), "a", before)).getCode())
+    assertThat(
+            replica
+                .request(Bookings.refuse(standing.query(), "a", Budget.UPLINK, before))
+                .getCode())
         .isEqualTo(Outcome.Code.OVERBOOKED);
     assertThat(replica.request(replica.submission("a", 99)).getCode()).isEqualTo(Outcome.Code.DONE);
-    assertThat(replica.request(Bookings.refuse(standing.query(), "b", after)).getCode())
+    assertThat(
+            replica.request(Bookings.refuse(standing.query(), "b", Budget.UPLINK, after)).getCode())
         .isEqualTo(Outcome.Code.REFUSED);
   }
 

@@ -64,6 +64,16 @@ class FullLinksTest {
     assertThat(network.count("highwater.frames", "outcome", "repeated")).isZero();
   }
 
+  /** It would then give up switches early, and a dead peer late, for two epochs. */
+  @Test
+  void aNodeThatStoodStillDoesNotTakeItsLinksForCrowded() {
+    network = new NarrowMesh(100 * URGENT_BYTES_PER_MS);
+    network.nowMs += 4_000;
+    network.runUntil(network.nowMs + 100);
+
+    assertThat(network.nodes).noneMatch(node -> node.mesh.forwarder().isCrowded());
+  }
+
   /** The store's limits count only what it keeps, so a switch could fill the heap with these. */
   @Test
   void aRepeatedFrameIsLetGoOnceItHasBeenPassedOn() {

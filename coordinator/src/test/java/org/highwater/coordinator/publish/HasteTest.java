@@ -26,7 +26,7 @@ class HasteTest {
   }
 
   @Test
-  void aSlowEpochIsForgottenAndAnElectionHardlyCounts() {
+  void aSlowEpochIsForgottenAndAnElectionDoesNotCount() {
     close(2_000, 100);
     assertThat(haste.startByMs(BYTES)).isEqualTo(1_000);
     for (int i = 0; i < 10; i++) {
@@ -34,7 +34,7 @@ class HasteTest {
     }
     close(20, 2_500);
 
-    assertThat(haste.startByMs(BYTES)).isGreaterThan(2_000);
+    assertThat(haste.startByMs(BYTES)).isGreaterThan(Cutoffs.whenIncompleteMs(0, 1));
   }
 
   private void close(int mergingMs, int committingMs) {
