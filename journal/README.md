@@ -63,3 +63,4 @@ One file for each decision: the problem, what was tried, what was measured, and 
 - [Checking answers without disturbing them](oracle.md)
 - [Cutting a lab's network](lab-network.md)
 - [Reviews of the structure, by people who wrote none of it](structure-review.md)
+- [Trying it as a new user](new-user-trials.md)
