@@ -4,6 +4,50 @@
 packets. And [the campaign](fault-tests.md) ran on a starved one, which hid whether late answers were the
 system's fault. These runs were made by someone who had written neither the system nor its checker.
 
+## Run 5, at `882aa20`
+
+**One check broke, in one epoch: `CONTRIBUTORS`.** No query was lost, no deadline missed, and no answer changed, counted twice, outside its bound or `degraded`.
+It was run once, and not repeated.
+
+AMD EPYC VMs of 2 cores, joined by tunnels: three coordinators, two machines of 100 switches in one process each, and a client that no fault touched. Their hosts
+measured about 30% of CPU at the median. Traffic was `wide,seed=13,switches=200,markers`, without storms, under the standard mix with churn, of which about 310 queries stood.
+In 682 s there were 16 faults, 42,086 answers and 9,358 revisions, and 18,512 of those were held to the exact oracle. The commands are those of the earlier runs, below.
+
+Faults lasted 14 to 19 s unless said otherwise. Cuts, clock steps, power losses and the destruction began within half a second of a close; delay, loss and reordering
+in the middle of an epoch. The wait is the longest at a coordinator that owed the deadline. With one sample of each, these are not tails.
+
+| fault | wait, ms | fewest healthy switches in a revision 0 |
+| --- | ---: | ---: |
+| none | 741 | 100% |
+| the leader cut off; cut off outbound only | 1,512; 1,190 | 100% |
+| no majority for 68 s: the first epochs after it | 835 | 76.5% in the outage's epochs, and 99% once revised |
+| the leader: 25% of packets reordered, 25% repeated | 364 | 100% |
+| a follower: 150 to 250 ms of delay | 2,336 | **91.5%** |
+| a follower: 15% loss | 167 | 100% |
+| half of the switches: 10% loss | 1,180 | 100% |
+| the leader's clock stepped by +200 ms; -200 ms; +10 s; -10 s, and back | 161; 171; 168; 142 | 100% |
+| the clock of half of the switches, by -200 ms; +10 s | 320; 1,722 | 100% |
+| power loss on the leader, for 6 s | 1,168 | 100% |
+| power loss on all coordinators, for 3 s: the first epochs after it | 1,365 | 99% in the outage's epochs, and 100% once revised |
+| the leader's machine destroyed | 763 | 100% |
+
+The destroyed coordinator came back on a new machine at the same address, with an empty disk, and was ready 6.4 s after it was started.
+
+**What broke.** With a follower's packets delayed, 71 answers of one epoch lacked 3 to 17 of the 200 switches at the cutoff, where the promise allows 2. A revision had them all
+within 4 s of the close. Run 1 passed this fault with a wait of 950 ms, on 4 cores and with fewer queries. The likely cause is the [window between peers](overload-costs-contributors.md),
+which has been added since. It keeps the shortest round trip that it ever saw, and takes any acknowledgement 160 ms later than that for a queue. So a link that has become longer
+narrows it, just before the burst at the close. That is from reading `Window`; it was not reproduced or mended.
+
+**What is mended.** After the minute without a majority, the oldest epochs came to lack only the two busy switches, whose buffers hold a few epochs. In run 4 they had lacked up to 120.
+
+**What is slower.** After the loss of all power, the epoch that had just closed was first read 18.4 s after its close, against 9.3 s in run 2. That is allowed. The coordinators took
+7.7 s to be ready on these smaller machines, against 4.1, and overdue answers then wait for the switches' backlog.
+
+Not run here: an inbound cut, slow disks, power loss at switches, and two faults at once. Five coordinators, a storm and a destroyed leader were run together
+[on `kestrel`](../docs/performance/kestrel.md#the-leaders-machine-destroyed-in-a-storm), and missed the deadline.
+
+## Runs 1 to 4, on older code
+
 **Set-up.** AMD EPYC VMs of 4 cores, joined by tunnels: three coordinators, two machines of 100 switches in
 one process each, a client that no fault touched, and a spare. Traffic was `wide,switches=200,markers`,
 without storms, under the standard mix with churn. That network refuses much of the mix: about 220 queries
@@ -24,7 +68,7 @@ highwater lab check --dir run --faults faults.jsonl --oracle-epochs 30
 No query was lost, no epoch missed, no answer changed, counted twice or outside its bound. **No deadline
 was missed.**
 
-## The faults
+### The faults
 
 Each began within about half a second of a close, and lasted 14 to 17 s unless said otherwise. The wait is the
 longest at a coordinator that owed the deadline. With one sample of each, these are not tails.
@@ -56,7 +100,7 @@ The destroyed coordinator came back on the spare, with an empty disk and `member
 Its stream of 11,913 events was byte for byte a survivor's. The recording's own reader cannot follow a
 coordinator to a new address, which is run 3's `STREAM` failure.
 
-## What broke
+### What broke
 
 **1. An outage's epochs lacked healthy switches for good.** The checker excuses this, and it showed only in
 the report's `in last` column: 66.5%. Late reports are rationed, so the backlog took longer than the 5 s that
@@ -79,7 +123,9 @@ stated envelopes. But later ones shared their measurements, cost nothing, got a 
 degraded inside it, which breaks promise 5. Such a query is now refused. `AssessorTest` reproduces it; the
 race was not run again on machines.
 
-## Open
+### Open
+
+As it stood after run 4. Run 5 no longer shows the first of these.
 
 - **After a minute without a majority, the oldest epochs still lack healthy switches**, up to 60% of them. Switches
   trickle in for 40 s, each batch sets off a revision of the newest epochs (up to 18 of one answer), and the ration is

@@ -61,7 +61,7 @@ The epochs stay open while reports come.
 
 `lab chaos --isolate --seed 11 --workload wide,switches=200,load=0.1 --switches-per-process 100 --kinds no-majority-minute --faults 1`:
 revision 0 had at least 89.5% of the switches, and the last revision 98.5%. Only the three busiest were missing, from the six oldest epochs, which their buffers could not hold.
-[On separate machines](faults-on-separate-machines.md#open), with ten times the records, up to 60% had been missing; that was not repeated.
+[On separate machines](faults-on-separate-machines.md#open), with ten times the records, up to 60% had been missing; a later run there lacked only the two busy switches.
 
 ## 5. Waits of 1.2 s on a healthy network
 
