@@ -138,7 +138,7 @@ In 81 other epochs, all in or next to a loss of the majority, healthy switches w
 | Changes of membership, a forced start, backups | `MembershipIT`, `RunbookIT`; without load |
 | Streams narrowed by `query`; excerpts; `connected`; clock offsets are shown | Not under faults |
 | pcap, IPFIX and live exports are read as stated | The traffic module's tests. Chaos uses generated traffic |
-| Loss of power; 4,000 switches | Not on one machine. [The runs on separate machines](faults-on-separate-machines.md) were of older code |
+| Loss of power; 4,000 switches | Not on one machine. [The runs on separate machines](faults-on-separate-machines.md) have both |
 
 ## Earlier rounds
 
