@@ -36,7 +36,7 @@ The destroyed coordinator came back on a new machine at the same address, with a
 **What broke.** With a follower's packets delayed, 71 answers of one epoch lacked 3 to 17 of the 200 switches at the cutoff, where the promise allows 2. A revision had them all
 within 4 s of the close. Run 1 passed this fault with a wait of 950 ms, on 4 cores and with fewer queries. The likely cause is the [window between peers](overload-costs-contributors.md),
 which has been added since. It keeps the shortest round trip that it ever saw, and takes any acknowledgement 160 ms later than that for a queue. So a link that has become longer
-narrows it, just before the burst at the close. That is from reading `Window`; it was not reproduced or mended.
+narrows it, just before the burst at the close. It was then [reproduced in virtual time and mended](overload-costs-contributors.md#what-the-remedies-broke), but not run on machines again.
 
 **What is mended.** After the minute without a majority, the oldest epochs came to lack only the two busy switches, whose buffers hold a few epochs. In run 4 they had lacked up to 120.
 

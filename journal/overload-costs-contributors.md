@@ -71,6 +71,24 @@ An acknowledgement returns through the peer's own queue, so delay says little ab
 `lab sim --seeds 1-1000` passes. `lab chaos --isolate --coordinators 5 --seed 7 --faults 9`, with `--kinds kill-leader,pause-leader,kill-two,cut-leader,slow-link,loss,flapping,empty-disk,pause-third`,
 on 4 cores, held the deadline (2,366 ms at the longest) but **broke `CONTRIBUTORS` once**. A coordinator flapped in a storm and was cut off just before a close, and one switch of 25 came only in a revision. The cause was not found. The earlier code passed one run of the same command, so this may be a regression.
 
+## What the remedies broke
+
+[The campaign](final-check.md) and [separate machines](faults-on-separate-machines.md) then found healthy switches missing from first answers, with no overload at all.
+Each remedy had taken something else for one.
+
+| what | taken for | mend |
+| --- | --- | --- |
+| a coordinator's own pause | crowded links, for 10 s | a stall resets how long frames have waited |
+| an election | a slow commit, to be expected again | `Haste` ignores it, where it had counted 500 ms |
+| a link that got 200 ms longer | a queue, for good | a message that has the link to itself measures the round trip afresh |
+
+The last took three tries in `FullLinksTest`. Believing every lone message let 95% of the switches through a link that has room for all, as it also queues behind other links' bytes.
+So it is believed only while the link is not congested. On a round trip of 320 ms spare copies still lag, though first answers are whole. Letting the window grow to two and a half round trips
+cured that, but halved what got through the narrowest link, and was dropped.
+
+That failure of seed 7 may have been an older rule, which let an idle coordinator overtake a peer that was merging more switches. That is mended too. But its record shows the switch
+arriving after 2.3 s, so more likely a storm's full uplink had simply lost a second to the failover.
+
 ## Not shown, and not done
 
 - **Rations** were given in these runs, but saved almost nothing: at so few records, most bytes are sums, and only distinct counts are thinned. Only unit tests show them working.

@@ -86,6 +86,11 @@ I had meant to remove the ration, since it refuses some counts that fit. But eac
 model did admit it, on seed 2, it locked out 192.
 At a headroom of 1.2 the two admit 498 and 499, and at 1.5, 494 and 495. Fleets of 1, 16, 20 and 500 switches that were filled with greedy sums stayed `ok` at 1.9 times the traffic.
 
+## One switch's bad epoch
+
+On [4,000 real switches](../docs/performance/kestrel.md#who-was-refused), churn then lost 63 of 120 arrivals. What a switch sent beyond the model was booked at once, and doubled. Among 4,000 some switch
+always has a bad epoch, and one full switch refuses everything. An excess is now booked only once it has lasted two epochs. **That has a unit test, and was not run on `kestrel`.**
+
 ## Only reasoned about
 
 | idea | why not |

@@ -153,7 +153,10 @@ final class Reservations {
       error.counters[at] = census.throttled() > 0 ? Math.max(0, counters) : 0;
       double uplink = census.reportBytes() - expected.uplinkBytes[at];
       boolean typical = census.throttled() == 0 && census.records() > 0.8 * survey.records[at];
-      error.uplinkBytes[at] = uplink > 0 ? uplink * survey.growth : typical ? uplink : 0;
+      // In a large fleet some switch always has a bad epoch, and one full switch refuses
+      // everything.
+      double lasting = Math.max(0, survey.lastingReportBytes[at] - expected.uplinkBytes[at]);
+      error.uplinkBytes[at] = uplink > 0 ? lasting * survey.growth : typical ? uplink : 0;
     }
     return error;
   }

@@ -45,6 +45,9 @@ final class Survey {
   /** Each switch's newest census; null where the traffic is only expected. */
   final SwitchCensus[] newest;
 
+  /** What a switch has sent in each of its last two epochs, at least. */
+  final int[] lastingReportBytes;
+
   /** Whether a switch has helper threads. */
   final boolean[] helped;
 
@@ -94,6 +97,7 @@ final class Survey {
     boolean imagined = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
     int size = imagined ? Math.max(1, enrolled.size()) : bySwitch.size();
     newest = new SwitchCensus[size];
+    lastingReportBytes = new int[size];
     helped = new boolean[size];
     records = new double[size];
     packets = new double[size];
@@ -105,6 +109,13 @@ final class Survey {
     }
     for (int at = 0; at < bySwitch.size(); at++) {
       newest[at] = bySwitch.get(at).get(0);
+      lastingReportBytes[at] =
+          bySwitch.get(at).stream()
+              .filter(one -> !one.forecast())
+              .limit(2)
+              .mapToInt(SwitchCensus::reportBytes)
+              .min()
+              .orElse(0);
       helped[at] = newest[at].helpers() > 0;
       takePeaks(at, bySwitch.get(at));
     }

@@ -41,7 +41,11 @@ final class Outbox {
    */
   record Urgency(long firstOpen, long firstTimely, boolean closing) {}
 
-  private record Sent(Copy copy, long shards, long number, int bytes, long atMs, long delivered) {}
+  /**
+   * @param alone whether nothing was on its way before it
+   */
+  private record Sent(
+      Copy copy, long shards, long number, int bytes, long atMs, long delivered, boolean alone) {}
 
   private static final class Epoch {
     final Queue<Copy> fresh = new PriorityQueue<>(Copy.BY_TURN);
@@ -175,7 +179,8 @@ final class Outbox {
       copy.unsent &= ~shards;
       int bytes = wire.send(copy.frame, shards, ++number);
       inFlightBytes += bytes;
-      inFlight.add(new Sent(copy, shards, number, bytes, nowMs, deliveredBytes));
+      inFlight.add(
+          new Sent(copy, shards, number, bytes, nowMs, deliveredBytes, inFlight.isEmpty()));
     }
   }
 
@@ -189,6 +194,10 @@ final class Outbox {
       last.copy().unacknowledged &= ~last.shards();
       inFlightBytes -= last.bytes();
       deliveredBytes += last.bytes();
+      // Under overload even a lone message queues, behind those of other links.
+      if (last.alone() && !isCongested(nowMs)) {
+        window.noteRoundTrip(nowMs - last.atMs());
+      }
     }
     if (last != null) {
       window.sample(nowMs - last.atMs(), deliveredBytes - last.delivered(), nowMs);

@@ -25,6 +25,13 @@ final class Window {
     return (long) bytes;
   }
 
+  /**
+   * A message that had the link to itself took so long. A way can get longer as well as shorter.
+   */
+  void noteRoundTrip(long tookMs) {
+    roundTripMs = Math.min(LONGEST_ROUND_TRIP_MS, tookMs);
+  }
+
   /** A message was acknowledged after so long, and so many bytes were meanwhile. */
   void sample(long tookMs, long deliveredBytes, long nowMs) {
     roundTripMs = Math.min(roundTripMs, tookMs);

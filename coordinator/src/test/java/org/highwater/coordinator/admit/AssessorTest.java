@@ -3,10 +3,12 @@ package org.highwater.coordinator.admit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.highwater.coordinator.admit.AdmissionSettings.ExpectedLoad;
+import org.highwater.core.flow.SwitchCensus;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Query;
@@ -157,6 +159,21 @@ class AssessorTest {
     network.carry(device -> network.census(device, 50_000, device == 5 ? 520_000 : 0, 1));
     Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.25));
     assertThat(refused.detail()).contains("(switch 5)");
+  }
+
+  @Test
+  void butNotWhatOneSwitchSentInASingleEpoch() {
+    List<SwitchCensus> recent = new ArrayList<>();
+    for (int bytesOfFifth : new int[] {0, 520_000}) {
+      network.carry(
+          device -> {
+            recent.add(network.census(device, 50_000, device == 5 ? bytesOfFifth : 0, 1));
+            return recent.get(recent.size() - 1);
+          });
+    }
+    network.assessor.study(recent, network.catalog());
+
+    assertThat(network.assess(spreaders(0.25))).isInstanceOf(Verdict.Admitted.class);
   }
 
   @Test

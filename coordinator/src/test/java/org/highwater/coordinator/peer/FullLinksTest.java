@@ -64,6 +64,20 @@ class FullLinksTest {
     assertThat(network.count("highwater.frames", "outcome", "repeated")).isZero();
   }
 
+  /** The window once took a longer way for a queue, and shrank to its least. */
+  @Test
+  void aLinkThatGetsLongerStillCarriesWhatAnswersNeed() {
+    network = new NarrowMesh(100 * URGENT_BYTES_PER_MS);
+    homes = network.nodes;
+    playEpoch();
+    network.oneWayMs = 160;
+    playEpoch();
+
+    for (int round = 0; round < 3; round++) {
+      assertThat(playEpoch()).isEqualTo(SWITCHES);
+    }
+  }
+
   /** It would then give up switches early, and a dead peer late, for two epochs. */
   @Test
   void aNodeThatStoodStillDoesNotTakeItsLinksForCrowded() {

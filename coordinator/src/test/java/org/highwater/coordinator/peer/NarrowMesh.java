@@ -34,11 +34,11 @@ final class NarrowMesh {
   static final int ANSWERED_MS = 2_200;
 
   private static final int STEP_MS = 4;
-  private static final int ONE_WAY_MS = 20;
 
   final MeterRegistry metrics = new SimpleMeterRegistry();
   final List<Node> nodes = new ArrayList<>();
   long nowMs = Epochs.startMs(1_000);
+  int oneWayMs = 20;
   private final Clock clock = Clock.of(() -> nowMs);
 
   private final double bytesPerMs;
@@ -64,8 +64,8 @@ final class NarrowMesh {
       near.other = far;
       far.other = near;
       if (!to.dead) {
-        far.after(nowMs + ONE_WAY_MS, () -> to.mesh.opened(far, identity(this)));
-        near.after(nowMs + 2 * ONE_WAY_MS, () -> listener.opened(near, identity(to)));
+        far.after(nowMs + oneWayMs, () -> to.mesh.opened(far, identity(this)));
+        near.after(nowMs + 2 * oneWayMs, () -> listener.opened(near, identity(to)));
       }
       dialled.add(near);
       return near;
@@ -86,7 +86,7 @@ final class NarrowMesh {
     @Override
     public void send(byte[] message) {
       node.linkFreeMs = Math.max(node.linkFreeMs, nowMs) + message.length / bytesPerMs;
-      other.after(node.linkFreeMs + ONE_WAY_MS, () -> other.listener.received(other, message));
+      other.after(node.linkFreeMs + oneWayMs, () -> other.listener.received(other, message));
     }
 
     @Override
@@ -94,7 +94,7 @@ final class NarrowMesh {
       if (!closed) {
         closed = true;
         events.add(new Event(nowMs, order++, () -> listener.closed(this)));
-        other.after(nowMs + ONE_WAY_MS, other::close);
+        other.after(nowMs + oneWayMs, other::close);
       }
     }
 
