@@ -54,4 +54,17 @@ favour the later version.
 ## With the order reversed, against `26e776e`
 
 The later version had the first run, and neither fell into an overload. So the baseline's overloads may owe as much to the
-fresh VM as to its code. It did pass the uplink's budget again, once. [The figures](../docs/performance/baseline.md) are in the docs.
+fresh VM as to its code. It did pass the uplink's budget again, once.
+
+| medians of three | admitted | wait p50 / p99 / max, ms | coordinator CPU, s | switch CPU, s | upstream, MB |
+| --- | ---: | --- | ---: | ---: | ---: |
+| `6eb0c89` | 160 | 324 / 474 / 660 | 14.6 | 71 | 56 |
+| `26e776e` | 475 | 493 / 617 / 781 | 17.6 | 75 | 157 |
+
+One run of `26e776e` degraded 6 answers of one sum. Every run is in `docs/performance/baseline.md` as it was at `74932ab`.
+
+## On a busy host, against `74932ab`
+
+The later version had the first run again. Both versions were overloaded in the first of their three runs, in which the VM's processors waited over 700 s for
+the host's. The baseline's bytes grew fivefold and passed the uplink's budget; the later version's hardly grew, but it missed the deadline.
+[The figures](../docs/performance/baseline.md) are in the docs.

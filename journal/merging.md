@@ -1,7 +1,7 @@
 # Merging faster
 
 The target is 20 million reports a second on one core, decoding included. The first design, with a table of every key, did 18.6 million.
-Its successor is [at the end](#with-the-sieve), and **has not been shown to meet the target.**
+[Its successor](#with-the-sieve) also unpacks pairs and makes answers, and **misses the target, [with 15.2 million](#less-to-decode).**
 
     java -cp 'cli/target/lib/*' org.openjdk.jmh.Main MergeBench -wi 2 -i 4
 
@@ -55,3 +55,26 @@ over two epochs in turn, and so asks more than it did. `merge` starts from block
 
 Some of the second row's errors are as large as its figures. Like for like, with answers and on the same frames of `wide`, the last replay gave 8 million for the tables and
 10 to 18 for the sieve. On frames of `kestrel` it was 6 against 15 to 19. Those ran on the busy machine too.
+
+## Less to decode
+
+Four things changed after `748c5cc`:
+
+- Counts of 1 are left out of blocks.
+- Pairs' keys are unpacked by words, and the truncated binary code is read without a branch.
+- Blocks that a second reading does not want are skipped unread.
+- Up to six cache lines of a section are fetched together.
+
+| millions of reports a second, alternately, on an idle 32-core VM | 1 | 2 | 3 | median |
+| --- | ---: | ---: | ---: | ---: |
+| `unpackAndMerge`, `748c5cc` | 11.6 | 12.2 | 11.5 | 11.6 |
+| `unpackAndMerge`, `74932ab` | 15.2 | 15.7 | 14.8 | 15.2 |
+| `merge`, `74932ab` | 24.8 | 27.4 | 26.3 | 26.3 |
+
+    java -cp 'cli/target/lib/*' org.openjdk.jmh.Main 'MergeBenchmark.(merge|unpackAndMerge)$'
+
+The four were measured only together, and with whatever else changed between those commits. The exception is one noisy side-by-side run on a shared machine:
+17.0 million before, 16.1 without the last of them, and 19.7 with it.
+
+Leaving out counts at first gave a wrong answer: a key with no bytes, such as `src_ip/0`, then took no room at all, and its reports were lost.
+[The proof's reviewer](proof-review.md) found it. Such a key now keeps its count.
