@@ -79,7 +79,7 @@ Each remedy had taken something else for one.
 | what | taken for | mend |
 | --- | --- | --- |
 | a coordinator's own pause | crowded links, for 10 s | a stall resets how long frames have waited |
-| an election | a slow commit, to be expected again | `Haste` ignores it, where it had counted 500 ms |
+| an election | a slow commit, to be expected again | `Haste` ignores one slow commit, and counts a second in a row |
 | a link that got 200 ms longer | a queue, for good | a message that has the link to itself measures the round trip afresh |
 
 The last took three tries in `FullLinksTest`. Believing every lone message let 95% of the switches through a link that has room for all, as it also queues behind other links' bytes.

@@ -14,7 +14,7 @@ final class Haste {
   /** For an answer to be applied elsewhere and read. */
   private static final int MARGIN_MS = 300;
 
-  /** A longer commit is an election or an outage, and says nothing of the next. */
+  /** One longer commit is an election or an outage, and says nothing of the next. Two do. */
   private static final int LONGEST_COMMIT_MS = 500;
 
   /** Any earlier, and the switches would still be sending. */
@@ -28,6 +28,7 @@ final class Haste {
 
   private double mergeMsPerByte;
   private double commitMs;
+  private boolean lastWasSlow;
   private long epoch;
   private long bytes;
   private long mergingMs;
@@ -44,7 +45,10 @@ final class Haste {
     if (closed != epoch) {
       double perByte = (double) Math.min(mergingMs, Epochs.DEADLINE_MS) / (bytes + FIXED_BYTES);
       mergeMsPerByte = Math.max(MEMORY * mergeMsPerByte, perByte);
-      commitMs = Math.max(MEMORY * commitMs, committingMs > LONGEST_COMMIT_MS ? 0 : committingMs);
+      boolean slow = committingMs > LONGEST_COMMIT_MS;
+      long countedMs = slow && !lastWasSlow ? 0 : Math.min(committingMs, LONGEST_COMMIT_MS);
+      commitMs = Math.max(MEMORY * commitMs, countedMs);
+      lastWasSlow = slow;
       epoch = closed;
       mergingMs = 0;
       committingMs = 0;

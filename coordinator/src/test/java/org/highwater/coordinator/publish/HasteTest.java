@@ -37,6 +37,14 @@ class HasteTest {
     assertThat(haste.startByMs(BYTES)).isGreaterThan(Cutoffs.whenIncompleteMs(0, 1));
   }
 
+  @Test
+  void aLogThatIsAlwaysSlowDoes() {
+    close(300, 600);
+    close(300, 600);
+
+    assertThat(haste.startByMs(BYTES) + 300 + 600).isLessThan(Epochs.DEADLINE_MS - 300);
+  }
+
   private void close(int mergingMs, int committingMs) {
     long startMs = Epochs.closeMs(epoch);
     haste.note(epoch, 0, false, false, startMs);
