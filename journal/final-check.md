@@ -1,124 +1,99 @@
 # The promises, checked again after the last fix
 
-Someone who wrote none of the system listed its promises afresh, from the contract, the README and `docs/`, held that list against
-`lab check`, and ran [the fault campaign](fault-tests.md) once: `sudo lab/campaign DIR 9 101 9` at **74932ab**.
+Someone who wrote none of the system held the list of its promises against the contract, the README and `docs/` as they now are,
+and ran [the fault campaign](fault-tests.md) once: `sudo lab/campaign DIR 9 101 9` at **c6a2983**.
 
-**In 351 faults nothing was lost, changed, counted twice, outside its bound or late, and no answer was degraded inside its envelope.
-But only four of the nine runs passed.** Healthy switches missed revision 0 in four epochs, and a revision came late in three. One new query
-began with empty answers, and one 422 did not name its budget.
+**In 351 faults nothing was lost, changed, counted twice or outside its bound, and no answer was degraded inside its envelope.
+But only six of the nine runs passed. Two epochs missed the deadline, by up to 98 ms, which no earlier round had seen.** Healthy switches missed revision 0 in five epochs.
 
 ## The run
 
-- The seeds are those of the round before. No run was repeated, and no limit changed. Each run had all 39 kinds of fault.
+- The seeds are those of the two rounds before. No run was repeated, and no check or limit changed. Each run had all 39 kinds of fault.
 - `wide` is the campaign's scaled one: 25 switches at a quarter of the load, not 4,000.
-- It had 28 cores of a 32-core AMD EPYC VM shared with other work. The load average was 54, against 29 in the round before. It was about 130 in the first
-  minute of faults, when the first three failures below happened.
-- Commits after 74932ab were not checked.
+- It ran on a 32-core AMD EPYC VM shared with other work. The load average was 41, against 54 in the round before, and 95 at most.
+- Commits after c6a2983 were not checked.
 
 | seed | voters | traffic | admitted | answers | longest wait, ms | `lab check` |
 | --- | --- | --- | --- | ---: | ---: | --- |
-| 101 | 3 | `wide`, load 0.25 | 645 of 1,267 | 37,069 | 2,527 | passed |
-| 102 | 5 | `wide`, load 0.25 | 657 of 1,272 | 38,671 | 2,445 | passed |
-| 103 | 3 | `demo` | 898 of 1,279 | 57,386 | 2,539 | **failed**: `CONTRIBUTORS`, `LATE_REPORTS` |
-| 104 | 5 | `demo` | 884 of 1,249 | 58,229 | 2,630 | passed |
-| 105 | 3 | `demo`, load 0.5 | 994 of 1,246 | 59,200 | 2,306 | passed |
-| 106 | 5 | `demo`, load 0.5 | 926 of 1,235 | 58,964 | 2,502 | **failed**: `CONTRIBUTORS` |
-| 107 | 3 | `wide`, load 0.25 | 615 of 1,267 | 37,081 | 2,649 | **failed**: `EXPLAINED` |
-| 108 | 5 | `wide`, load 0.25 | 564 of 1,247 | 32,276 | 2,482 | **failed**: `LATE_REPORTS` |
-| 109 | 3 | `demo` | 854 of 1,230 | 56,164 | 2,956 | **failed**: `CONTRIBUTORS`, `NEW_QUERY` |
+| 101 | 3 | `wide`, load 0.25 | 683 of 1,258 | 40,653 | 2,461 | passed |
+| 102 | 5 | `wide`, load 0.25 | 595 of 1,279 | 33,925 | 2,537 | passed |
+| 103 | 3 | `demo` | 873 of 1,273 | 55,660 | 3,098 | **failed**: `DEADLINE`, `CONTRIBUTORS` |
+| 104 | 5 | `demo` | 879 of 1,259 | 57,523 | 2,468 | passed |
+| 105 | 3 | `demo`, load 0.5 | 947 of 1,272 | 58,234 | 2,387 | passed |
+| 106 | 5 | `demo`, load 0.5 | 917 of 1,251 | 58,999 | 2,369 | passed |
+| 107 | 3 | `wide`, load 0.25 | 633 of 1,264 | 33,555 | 2,387 | passed |
+| 108 | 5 | `wide`, load 0.25 | 665 of 1,230 | 37,216 | 2,489 | **failed**: `CONTRIBUTORS`, `TWO_DOWN` |
+| 109 | 3 | `demo` | 861 of 1,262 | 56,164 | 3,029 | **failed**: `DEADLINE`, `CONTRIBUTORS` |
 
 The longest wait in ms at a coordinator that owed the deadline. Each fault was caused nine times, and an epoch counts for
 every fault that touches it. Nobody owes the deadline without a majority: such epochs were read up to 66 s after their close.
 
 | fault | wait | fault | wait | fault | wait | fault | wait |
 | --- | ---: | --- | ---: | --- | ---: | --- | ---: |
-| kill-leader | 682 | flapping | 1,396 | corrupt-disk | 1,946 | slow-link | 2,475 |
-| lost-acks | 746 | cut-inbound | 1,410 | clock-200ms | 2,032 | cut-minority | 2,482 |
-| clock-10s | 822 | cut-leader | 1,418 | cut-one-link | 2,087 | switch-clock-200ms | 2,502 |
-| empty-disk | 1,005 | pause-leader | 1,431 | pause-two | 2,308 | no fault | 2,527 |
-| cut-peers | 1,103 | pause-briefly | 1,449 | pause-third | 2,313 | loss | 2,539 |
-| kill-follower | 1,108 | kill-switch | 1,567 | empty-disk-while-away | 2,315 | cut-third | 2,630 |
-| pause-minute | 1,161 | cut-home | 1,623 | pause-follower | 2,335 | switch-clock-10s | 2,649 |
-| old-disk-while-away | 1,241 | stalled-disk | 1,735 | no-majority-minute | 2,438 | kill-all | 2,685 |
-| full-disk | 1,326 | kill-third | 1,853 | kill-two | 2,459 | old-disk | 2,685 |
-| cut-outbound | 1,367 | switch-loss | 1,878 | pause-switch | 2,472 | torn-write | 2,956 |
+| corrupt-disk | 650 | kill-follower | 1,212 | torn-write | 1,728 | pause-two | 2,411 |
+| lost-acks | 747 | cut-leader | 1,224 | slow-link | 1,784 | empty-disk-while-away | 2,461 |
+| kill-leader | 768 | empty-disk | 1,235 | clock-200ms | 1,785 | cut-inbound | 2,466 |
+| clock-10s | 872 | pause-follower | 1,287 | old-disk-while-away | 1,803 | cut-minority | 2,468 |
+| pause-briefly | 905 | stalled-disk | 1,305 | cut-one-link | 1,929 | kill-two | 2,489 |
+| cut-peers | 909 | full-disk | 1,381 | pause-switch | 2,297 | switch-clock-10s | 2,505 |
+| cut-outbound | 941 | flapping | 1,415 | switch-clock-200ms | 2,314 | no-majority-minute | 2,537 |
+| cut-home | 948 | switch-loss | 1,421 | kill-switch | 2,369 | kill-all | **3,029** |
+| pause-leader | 1,037 | kill-third | 1,523 | cut-third | 2,387 | old-disk | **3,029** |
+| no fault | 1,107 | pause-minute | 1,679 | pause-third | 2,387 | loss | **3,098** |
 
 ## What is promised, and what was found
 
 | promise | check | broken | of |
 | --- | --- | ---: | ---: |
-| An acknowledged query or cancel survives, and is in every list | `QUERY_KEPT` | 0 | 1,908,713 |
-| An answer for every epoch of its life and no other, with no gap after an outage | `EVERY_EPOCH`; `LIFETIME` | 0 | 435,040; 555,614 |
-| `first_epoch` is after the request and within 10 s; `last_epoch` is not in the past, and the same on a retry | `FIRST_EPOCH`; `LAST_EPOCH` | 0 | 7,037; 13,632 |
-| Readable within 3 s at each caught-up coordinator with a majority | `DEADLINE`; `READABLE` | 0 | 4,189; 110,466 |
-| Without a majority: no answer, no `/readyz` 200, no comment line | `NO_MAJORITY` | 0 | 86,309 |
-| When it returns, overdue answers wait at most 10 s for the backlog; the check adds the usual 3 | `OVERDUE` | 0 | 251 |
-| Never read before the close, or before its own `published_at_ms` | `NOT_EARLY`; `PUBLISHED_AT` | 0 | 555,614; 555,614 |
-| No revision changes or differs; each is a strict superset | `FINAL`; `REVISIONS` | 0 | 823,798; 120,574 |
-| No false 404; a stream resumes anywhere with no gap or repeat, for a slow reader too | `NO_FALSE_404`; `STREAM` | 0 | 303,385; 555,702 |
-| A healthy switch is in revision 0, through one failure | `CONTRIBUTORS` | **4** | 1,128 |
-| And through two of five | `TWO_DOWN` | 0 | 42 |
-| A report up to 30 s late is in a revision within 10 s | `LATE_REPORTS` | **3** | 1,062 |
-| A new query reaches the switches with its 201, whatever fails afterwards | `NEW_QUERY` | **1** | 6,926 |
-| The three clauses of the bound, over exactly the contributors, in every revision | `BOUND` | 0 | 555,614 |
-| `missing`, `threshold`, `status`, `late`, the order of keys and the widths agree | `FORM` | 0 | 555,614 |
-| Counted once; no partial epoch after a restart; a retry makes one query | `EXACT_TOTAL`; `WHOLE_EPOCHS`; `IDEMPOTENT` | 0 | 414,520; 22; 1,908,389 |
-| `ok`, in epochs with no storm and a majority throughout | `OK`; `OK_TWO_DOWN` | 0 | 754; 32 |
-| Never degraded inside its own envelope, in storms and outages too, whichever switches are missing. 3,185 were degraded, all outside theirs | `ENVELOPE` | 0 | 555,614 |
-| A 201 states the envelope and a 422 the budget; `degraded` only for a wider bound, with a figure | `EXPLAINED` | **1** | 21,190 |
-| A refused query is never saved | `REFUSAL` | 0 | 1,569,757 |
-| 64,000 counters and 2 Mbps | `BUDGETS` | 0 | 3,681 |
-| A coordinator starts from any disk, and no process ends by itself. The slowest took 8.7 s | `RECOVERY` | 0 | 431 |
-| 401 without a token; errors are problem documents; a 400 names its field | `REPLIES` | 0 | 501,883 |
-| A comment line every 250 ms; the check allows 1 s | `HEARTBEAT` | 0 | 304 |
-
-`OVERDUE`, `PUBLISHED_AT` and `NEW_QUERY` were added before this run. On three older records `NEW_QUERY` finds the known
-[failures of plan delivery](plan-delivery.md), and one more that an outage had excused.
+| An acknowledged query or cancel survives, and is in every list | `QUERY_KEPT` | 0 | 1,915,580 |
+| An answer for every epoch of its life and no other, with no gap after an outage | `EVERY_EPOCH`; `LIFETIME` | 0 | 431,929; 551,890 |
+| `first_epoch` is after the request and within 10 s; `last_epoch` is not in the past, and the same on a retry | `FIRST_EPOCH`; `LAST_EPOCH` | 0 | 7,053; 13,620 |
+| Readable within 3 s at each caught-up coordinator with a majority | `DEADLINE`; `READABLE` | **4** | 4,168; 109,485 |
+| Without a majority: no answer, no `/readyz` 200, no comment line | `NO_MAJORITY` | 0 | 83,658 |
+| When it returns, overdue answers wait at most 10 s for the backlog; the check adds the usual 3 | `OVERDUE` | 0 | 249 |
+| Never read before the close, or before its own `published_at_ms` | `NOT_EARLY`; `PUBLISHED_AT` | 0 | 551,890; 551,890 |
+| No revision changes or differs; each is a strict superset | `FINAL`; `REVISIONS` | 0 | 820,101; 119,961 |
+| No false 404; a stream resumes anywhere with no gap or repeat, for a slow reader too | `NO_FALSE_404`; `STREAM` | 0 | 304,091; 551,978 |
+| A healthy switch is in revision 0, through one failure | `CONTRIBUTORS` | **4** | 1,129 |
+| And through two of five | `TWO_DOWN` | **1** | 40 |
+| A report up to 30 s late is in a revision within 10 s | `LATE_REPORTS` | 0 | 1,059 |
+| A new query reaches the switches with its 201, whatever fails afterwards | `NEW_QUERY` | 0 | 6,825 |
+| The three clauses of the bound, over exactly the contributors, in every revision | `BOUND` | 0 | 551,890 |
+| `missing`, `threshold`, `status`, `late`, the order of keys and the widths agree | `FORM` | 0 | 551,890 |
+| Counted once; no partial epoch after a restart; a retry makes one query | `EXACT_TOTAL`; `WHOLE_EPOCHS`; `IDEMPOTENT` | 0 | 414,881; 22; 1,915,289 |
+| `ok`, in epochs with no storm and a majority throughout | `OK`; `OK_TWO_DOWN` | 0 | 767; 23 |
+| Never degraded inside its own envelope, in storms and outages too, whichever switches are missing | `ENVELOPE` | 0 | 551,890 |
+| A 201 states the envelope and a 422 the budget; `degraded` only for a wider bound, with a figure | `EXPLAINED` | 0 | 20,929 |
+| A refused query is never saved | `REFUSAL` | 0 | 1,560,431 |
+| 64,000 counters and 2 Mbps | `BUDGETS` | 0 | 3,644 |
+| A coordinator starts from any disk, and no process ends by itself. The slowest took 9.4 s | `RECOVERY` | 0 | 429 |
+| 401 without a token; errors are problem documents; a 400 names its field | `REPLIES` | 0 | 497,863 |
+| A comment line every 250 ms; the check allows 1 s | `HEARTBEAT` | 0 | 242 |
 
 ## What failed
 
-The causes are inferred from the records, the logs and the code. None was reproduced. Times are from the epoch's close, and epochs are given by their last three digits.
+The causes are inferred from the records, the logs and the code. None was reproduced or mended. Times are from the epoch's close, and epochs are given by their last three digits.
 
-### Healthy switches missed revision 0
+### Two epochs were late
 
-All of them were in a revision within 6 s.
+Each was late at both coordinators that owed it. Both were in storms, in the campaign's first three minutes, with the machine 78 to 88% busy.
 
 | seed, epoch | fault | what | likely cause |
 | --- | --- | --- | --- |
-| 109, 990 | A coordinator killed at 316 ms, in a storm | 145 of 493 answers lacked exactly the dead home's 8 switches. They were proposed from 2,393 ms, just after rank 1's cutoff. Whole answers were being proposed until 2,634 | `Occasions.leavesToRival` lets an idle coordinator overtake a peer that is merging, even if that peer has more switches. The rule is old, and matters when merges are slow |
-| 103, 993 | One coordinator losing packets, in a storm | 58 of 487 lacked 13 switches, at 2,497 ms, which is rank 2's cutoff | The same, or the peers' heartbeats were too old to be believed |
-| 109, 993 | A slow link, in that storm | 247 of 488 lacked two switches, at 1,990 ms. The usual cutoff is 2,206, and whole answers began at 2,167 | `Haste` still went by the slow epoch 990, and stopped waiting too soon |
-| 106, 131 | A follower paused at the close, with no storm | 281 of 303 lacked one or two switches | Another coordinator had woken from a pause of 4.3 s, 5.6 s before. It seems to have taken its own standstill for crowded links (`Outbox.fullForMs`): it gave the follower up only at 2,273 ms, where the others had by 787. So it also cut off at 2 s, and stopped forwarding while it alone had the switch |
+| 103, 529 | A coordinator lost packets from 292 ms | Read at up to 3,098 ms: 299 of 493 answers were late at one coordinator, and 57 at the other. All had been proposed by 2,324 | The lossy coordinator seems to have led the log, and kept the lead, so commits took 800 ms. The cutoff at 2.2 s leaves no more, and `Haste` learns only from earlier epochs |
+| 109, 541 | A coordinator was killed at 533 ms, 7 s after all three had been restarted | Read at up to 3,029 ms: 15 and 8 of 471 were late. The last were proposed at 2,825, and lacked 8 switches | Cold processes, with a backlog to revise, started their last merges at about `Cutoffs.LAST_MS`, which leaves 400 ms. Since 9f55b73 a merger waits until then in more cases, so that mend may have a part in it |
 
-The last two come from [the remedies for overload](overload-costs-contributors.md), which are new since the round before.
+### Healthy switches missed revision 0
 
-### Revisions came late
+All of them were in a revision within 11 s.
 
-A third of the switches were held for about 10 s, just before or at the start of a storm, and one of them was slow to catch up.
+| seed, epoch | fault | what | likely cause |
+| --- | --- | --- | --- |
+| 103, 529 and 530 | That loss of packets, in a storm | 421 answers lacked one or two switches, and then 7 lacked two | Their home lost packets without falling silent, so their frames were slow to reach the others. Twenty answers were proposed at 1,541 ms, before any usual cutoff, which points to `Haste` |
+| 109, 645 | A coordinator lost packets, with no storm and an idle machine | 115 of 232 lacked five switches, at the cutoff of 2,247 ms. The revision came at 7.9 to 10.7 s | The same. Its peers lost it and found it again several times, and the switches seem to have stayed with it |
+| 108, 637 (`TWO_DOWN`) and 638 | Two of five had just been restarted, and then one was cut off, in a storm | 126 of 219, and then all 218, lacked switch 20, at the cutoff of 2.2 s | That switch was still behind from the failover. In 637 it was some 20 ms too late: whole answers began at 2,214 |
 
-| seed, epoch | fault | last revision | over what the check allows |
-| --- | --- | ---: | ---: |
-| 103, 012 | `cut-third` | 25.7 s | 0.9 s |
-| 108, 110 and 111 | `pause-third` | 25.7 and 21.3 s | 1.8 and 1.3 s |
-
-In both, the switch's backlog seems to have drained only once the storm was over. That is [the price](inside-the-envelope.md#one-rule-for-who-is-coarsened) of coarsening nothing inside its envelope:
-late epochs get only what is left of the uplink. Seed 108 had failed so before, and its mend was no cure. The contract counts 10 s from a report's
-arrival, which a client cannot see. So what was missed may be only the check's 10 s for the switch to send.
-
-### A query began with four `no_data` answers
-
-In seed 109, q-601 entered the log 3 ms before the majority was lost. Its client got no reply, and a 201 on a retry 23 s later, with a `first_epoch` that was 18 s past.
-No switch had heard of it in the outage. [The guarantees](../docs/guarantees.md#2-on-time-and-final) allow for this. `NEW_QUERY` dates a query by its 201, so it does not, and was left as it is.
-
-### A 422 without its budget
-
-In seed 107 a refusal's reply was lost, and the retry was told only that the query "did not fit when it was sent with this Idempotency-Key". The ledger keeps a refused key, but not why.
-[The API's reference](../docs/reference/api.md#submitting) says that a 422 names the budget; the contract does not ask for it.
-
-### Allowed, but worth knowing
-
-In 81 other epochs, all in or next to a loss of the majority, healthy switches were missing even from the last revision. 64 were at outages of a minute, and lacked up to 8 of the 25.
-17 were at outages of 15 s in which a disk was lost or rolled back, and lacked up to three. That is what a send buffer of 2.5 MB would do to the busiest.
+Of the last round's failures, only those of `CONTRIBUTORS` came again. Seed 103 failed in the same fault as then.
 
 ## What `lab check` does not check
 
@@ -126,6 +101,7 @@ In 81 other epochs, all in or next to a loss of the majority, healthy switches w
 | --- | --- |
 | `ok` without a third of a large fleet | `MissingSwitchesTest` and `lab study envelope`. With 25 switches each stands alone, so the campaign does not run that code |
 | Overload costs contributors, not the deadline | `lab/overload`, `FullLinksTest`, and [measurements](overload-costs-contributors.md) that show misses |
+| A switch coarsens only what is beyond its envelope there; late epochs get up to 80% of its uplink | `PairThrottleTest`, `BacklogTest`. A client sees only the effects |
 | A request waits for a whole survey; nothing is overbooked by verdicts at once | `CoverageTest`, `AdmissionIT` and unit tests |
 | A 422 is final for its key; an offer fits; a reused key is a 409 | Unit tests. The clients never repeat a refusal that they saw |
 | A failover resends only what was not acknowledged; the order of an outbox; the protocol's timers | Unit tests and the simulation. A client sees only the effects |
@@ -143,12 +119,22 @@ In 81 other epochs, all in or next to a loss of the majority, healthy switches w
 ## Earlier rounds
 
 Each was run once, by someone who had not written the system. In none was anything lost, changed, counted twice, outside its bound or late.
-This file has their whole account at 74932ab.
+This file has their whole account at 74932ab, and that of the last at a330c5a.
 
 | commit | faults | load average | runs passed | longest wait, ms | what failed | mended in |
 | --- | ---: | ---: | ---: | ---: | --- | --- |
 | 74a5a3e | 96 | 40 to 105 | 0 of 8 | 2,586 | `OK` 30 times, mostly after one admission by a coordinator that took the network for idle; `CONTRIBUTORS` 10, `LATE_REPORTS` 6, `TWO_DOWN` 2 | [Storms and double failures](storms-and-double-failures.md) |
 | e8e9127 | 312 | 58 | 7 of 8 | 2,631 | One epoch, just after an outage: a busy switch missed revision 0, and three lacked two new queries. By hand, 75 answers were degraded inside their envelope | 26e776e, bd583ce |
 | 3c2da1f | 351 | 29 | 7 of 9 | 2,555 | Two queries that were saved just before an outage lacked switches for good. By hand, 18 answers were degraded inside their envelope: 11 distinct counts, at up to 2,046 times the epsilon asked, and 7 sums | [Plan delivery](plan-delivery.md), [inside the envelope](inside-the-envelope.md) |
+| 74932ab | 351 | 54 | 4 of 9 | 2,956 | The table below | 9f55b73, c6a2983 |
+
+| at 74932ab | likely cause | mend |
+| --- | --- | --- |
+| `CONTRIBUTORS`, twice: answers lacked 8 and 13 switches | An idle coordinator overtook a peer that was merging more | A peer with more switches goes first |
+| `CONTRIBUTORS`: a cutoff came 200 ms early | `Haste` went by an earlier slow epoch | An election no longer counts in `Haste`. A second slow commit in a row does |
+| `CONTRIBUTORS`, with no storm | A coordinator took its own pause for crowded links | A stall resets the outboxes' waits |
+| `LATE_REPORTS`, three times, by 0.9 to 1.8 s | A held switch's backlog drained only after the storm | Late epochs may take 80% of the uplink, not 70% |
+| `EXPLAINED`: a repeated 422 had no budget | The ledger kept a refused key, but not why | A repeated 422 names its budget |
+| `NEW_QUERY`: a query began with four `no_data` answers | It was saved 3 ms before the majority was lost | None. [The guarantees](../docs/guarantees.md#2-on-time-and-final) allow for it, and the check does not |
 
 The rounds do not measure the mends. The load differed, the checks grew, and a seed fixes the order of the faults, not how they fall among storms and queries.

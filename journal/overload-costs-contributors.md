@@ -73,7 +73,7 @@ on 4 cores, held the deadline (2,366 ms at the longest) but **broke `CONTRIBUTOR
 
 ## What the remedies broke
 
-[The campaign](final-check.md) and [separate machines](faults-on-separate-machines.md) then found healthy switches missing from first answers, with no overload at all.
+[The campaign](final-check.md#earlier-rounds) and [separate machines](faults-on-separate-machines.md) then found healthy switches missing from first answers, with no overload at all.
 Each remedy had taken something else for one.
 
 | what | taken for | mend |

@@ -193,7 +193,7 @@ A second reader, who wrote none of them, read each change to an existing test, a
 
 `FullLinksTest` is new, so its 70% holds the code to what it does, and to no promise.
 
-## Every change from e8669c8 to 3187e01
+## Every change from e8669c8 to c6a2983
 
 Another second reader, who wrote none of them, read each, and the last reader's own two edits. `lab/campaign`, `lab.chaos` and `lab.history` have not changed. No test was loosened or removed.
 
@@ -201,7 +201,7 @@ Another second reader, who wrote none of them, read each, and the last reader's 
 | --- | --- |
 | The last reader's `PairThrottleTest` | Stricter than what it replaced: the same seven loads, six with a lower limit. Six are still looser than before d4dc133, as said above |
 | The last reader's `DeferralTest` | Stricter: the old cases have the same queries. The new one looks at 3,800 and 4,550 ms, so it allows any end between them |
-| `HasteTest` | Stricter: after an election a merger must wait past 2,350 ms, not 2,000 |
+| `HasteTest` | Stricter: after an election a merger must wait past 2,350 ms, not 2,000. A case is added for a log that is always slow |
 | `LedgerTest` | Stricter: the same cases, and a repeated refusal must name its budget |
 | `CollectorTest` | Yes: three cases moved to `SflowCollectorTest` word for word |
 | `HeldPlanTest`, `SenderTest`, `SwitchInboxTest`, `Besieged`, `NarrowMesh`, `LiveSourcesIT` | Yes: they share one virtual clock. `NarrowMesh` still begins with 20 ms each way |
