@@ -4,7 +4,8 @@ Someone who wrote none of the system held the list of its promises against the c
 and ran [the fault campaign](fault-tests.md) once: `sudo lab/campaign DIR 9 101 9` at **c6a2983**.
 
 **In 351 faults nothing was lost, changed, counted twice or outside its bound, and no answer was degraded inside its envelope.
-But only six of the nine runs passed. Two epochs missed the deadline, by up to 98 ms, which no earlier round had seen.** Healthy switches missed revision 0 in five epochs.
+But only six of the nine runs passed. Two epochs missed the deadline, by up to 98 ms, which no earlier round of this check had seen.** Healthy switches missed revision 0 in five epochs.
+[One more run, with 4,000 switches](#with-4000-switches), also failed, and by more.
 
 ## The run
 
@@ -95,11 +96,42 @@ All of them were in a revision within 11 s.
 
 Of the last round's failures, only those of `CONTRIBUTORS` came again. Seed 103 failed in the same fault as then.
 
+## With 4,000 switches
+
+The full `wide` profile had never met `lab chaos`. It was run once at c6a2983, straight after the campaign, with a new seed and the whole machine:
+
+```
+sudo ./highwater lab chaos --isolate --dir DIR --workload wide --switches-per-process 667 --coordinators 3 --seed 110 \
+  --kinds kill-leader,pause-follower,cut-leader,empty-disk,kill-third,pause-leader --faults 12 --oracle-epochs 3
+```
+
+**It failed.** It had 12 faults in 225 s, 614 of 717 queries admitted, and 18,877 answers with 42,128 later revisions. No query or answer was lost or changed.
+
+| check | broken | of | in storms | the others |
+| --- | ---: | ---: | ---: | --- |
+| `DEADLINE`, in epochs | **4** | 42 | 2, at 3.6 s | The first epoch after admission, with no fault: 3.7 s. A leader cut off at the close: 3.2 s |
+| `CONTRIBUTORS` | **15** | 41 | 5 | Six in the first 50 s, that cut, and three after a third of the switches had been restarted. The worst answer had 39% of the switches |
+| `LATE_REPORTS` | **13** | 27 | 7 | Four in the first 50 s, and one or two switches after each cut |
+| `OK` | **2** | 28 | | Four sums in the first 25 s, degraded far inside their envelope's total, with 19 to 61% of the switches missing |
+
+The longest waits in ms were 1,785 for pause-leader, 2,839 for pause-follower, 3,227 for cut-leader, 3,596 for empty-disk, 3,638 for kill-leader and kill-third (one epoch), and 3,714 with no fault.
+A restarted coordinator took up to 19 s to be ready.
+
+The likely causes are inferred, as above:
+
+- **The first 50 s hold 22 of these 34 failures.** Faults began two epochs after admission, with cold processes, and a storm followed. The machine was 99% busy from the second epoch to the eleventh.
+  One machine cannot generate this profile's threefold storms in time, and the checker takes a switch that lacks a processor for healthy.
+- Restarting 1,334 switches filled the machine again, and they came back later than the 10 s that the check allows.
+- **The cut leader is not explained so.** There was no storm, and the epochs before were whole within a second. Answers were still being proposed at 3,022 ms, and lacked 11 to 20% of the switches.
+  Moving a third of the switches, and their reports, seems to take two coordinators longer than the cutoff leaves.
+
+Once warm and outside storms, a killed leader, a paused leader and an emptied disk each cost no switch, and answers came within 1.7 s.
+
 ## What `lab check` does not check
 
 | promise | what there is instead |
 | --- | --- |
-| `ok` without a third of a large fleet | `MissingSwitchesTest` and `lab study envelope`. With 25 switches each stands alone, so the campaign does not run that code |
+| `ok` without a third of a large fleet | `MissingSwitchesTest` and `lab study envelope`. With 25 switches each stands alone, so the campaign does not run that code. The run with 4,000 did, but a third was missing outside a storm for only two epochs |
 | Overload costs contributors, not the deadline | `lab/overload`, `FullLinksTest`, and [measurements](overload-costs-contributors.md) that show misses |
 | A switch coarsens only what is beyond its envelope there; late epochs get up to 80% of its uplink | `PairThrottleTest`, `BacklogTest`. A client sees only the effects |
 | A request waits for a whole survey; nothing is overbooked by verdicts at once | `CoverageTest`, `AdmissionIT` and unit tests |
@@ -114,7 +146,7 @@ Of the last round's failures, only those of `CONTRIBUTORS` came again. Seed 103 
 | Changes of membership, a forced start, backups | `MembershipIT`, `RunbookIT`; without load |
 | Streams narrowed by `query`; excerpts; `connected`; clock offsets are shown | Not under faults |
 | pcap, IPFIX and live exports are read as stated | The traffic module's tests. Chaos uses generated traffic |
-| Loss of power; 4,000 switches | Not on one machine. [The runs on separate machines](faults-on-separate-machines.md) have both |
+| Loss of power; 4,000 switches with processors to spare | Not on one machine. See [the runs on separate machines](faults-on-separate-machines.md) |
 
 ## Earlier rounds
 
