@@ -107,19 +107,24 @@ sudo ./highwater lab chaos --isolate --dir DIR --workload wide --switches-per-pr
 
 **It failed.** It had 12 faults in 225 s, 614 of 717 queries admitted, and 18,877 answers with 42,128 later revisions. No query or answer was lost or changed.
 
+**Its `lab check` did not finish.** It was stopped after ten minutes, in the exact recount, as the most troubled epochs have many sets of contributors. The figures below come from
+the same checks, called on the same record without the recount; those of `ENVELOPE` were read from the stopped checker's memory. Only revision 0 of two epochs was then counted exactly:
+the first cut leader's, and one without a third of the switches. All 930 answers were right. The others' bounds and totals are **unchecked**.
+
 | check | broken | of | in storms | the others |
 | --- | ---: | ---: | ---: | --- |
 | `DEADLINE`, in epochs | **4** | 42 | 2, at 3.6 s | The first epoch after admission, with no fault: 3.7 s. A leader cut off at the close: 3.2 s |
 | `CONTRIBUTORS` | **15** | 41 | 5 | Six in the first 50 s, that cut, and three after a third of the switches had been restarted. The worst answer had 39% of the switches |
 | `LATE_REPORTS` | **13** | 27 | 7 | Four in the first 50 s, and one or two switches after each cut |
 | `OK` | **2** | 28 | | Four sums in the first 25 s, degraded far inside their envelope's total, with 19 to 61% of the switches missing |
+| `ENVELOPE` | **9** | 61,005 | 6: late revisions of three sums in one epoch, coarsened by a switch that was far behind | Three of those four sums |
 
 The longest waits in ms were 1,785 for pause-leader, 2,839 for pause-follower, 3,227 for cut-leader, 3,596 for empty-disk, 3,638 for kill-leader and kill-third (one epoch), and 3,714 with no fault.
 A restarted coordinator took up to 19 s to be ready.
 
 The likely causes are inferred, as above:
 
-- **The first 50 s hold 22 of these 34 failures.** Faults began two epochs after admission, with cold processes, and a storm followed. The machine was 99% busy from the second epoch to the eleventh.
+- **The first 50 s hold 22 of the 34 failures in the first four rows, and all of the last.** Faults began two epochs after admission, with cold processes, and a storm followed. The machine was 99% busy from the second epoch to the eleventh.
   One machine cannot generate this profile's threefold storms in time, and the checker takes a switch that lacks a processor for healthy.
 - Restarting 1,334 switches filled the machine again, and they came back later than the 10 s that the check allows.
 - **The cut leader is not explained so.** There was no storm, and the epochs before were whole within a second. Answers were still being proposed at 3,022 ms, and lacked 11 to 20% of the switches.
