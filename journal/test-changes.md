@@ -210,3 +210,8 @@ Another second reader, who wrote none of them, read each, and the last reader's 
 | `AssessorTest`, `FullLinksTest` | Only additions |
 
 Two mends of 9f55b73 have no test of their own. `RivalsTest` checks `Rivals.outdo`, but the fault was in the order of `Occasions.leavesToRival`. And none was added for the 80% of `Backlog`.
+
+## The test of a link that gets longer
+
+The first draft of `FullLinksTest.aLinkThatGetsLongerStillCarriesWhatAnswersNeed` also asked that no link be congested. The mend [did not achieve that](overload-costs-contributors.md#what-the-remedies-broke),
+and **that assertion was dropped** before the test was first committed. It still asks for every switch in every answer, and fails without the mend.

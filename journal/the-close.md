@@ -62,7 +62,7 @@ now does worse than before. We did not separate which change did that.
 
 ## Counts of 1 are left out
 
-That took back part of the bytes: a light switch's sums fell from 22.9 to 20.6 kB. Sorting keys to share their prefixes was not built. We estimate another 14%, for a sort in the wait.
+That took back part of the bytes: a light switch's sums fell from 22.9 to 20.6 kB in the same harness, with other changes to the switch in between. Sorting keys to share their prefixes was not built. We estimate another 14%, for a sort in the wait.
 
 ## Wrong guesses
 
