@@ -1,79 +1,58 @@
 # Journal
 
-One file for each decision: the problem, what was tried, what was measured, and the wrong guesses.
+Each file records one design decision. It opens with the outcome, and then gives the problem, every option that was tried with its numbers,
+what failed, and our wrong guesses. [The results](../docs/performance.md) have the current figures.
 
-## Measuring
+Entries describe the code as it was at the commits that they name. Older ones use [earlier names](earlier-names.md) for some classes and ideas.
+`wide`, `kestrel`, `dense` and "the mix" are [the benchmark's workloads](../docs/reference/workloads.md).
 
-- [Error as a budget that switches earn](error-as-a-budget.md)
-- [What a sampled pair costs](pair-encoding.md)
-- [How much of the standard mix fits, and whether admission knows](capacity.md)
-- [Can the whole mix fit at twice the traffic?](twice-the-traffic.md)
-- [Cheaper distinct counts](lossy-filter.md)
-- [What a query reserves, and what its envelope promises](reservations.md)
-- [Admission that is never blind](whole-survey.md)
-- [Deciding faster](admission-speed.md)
-- [Light keys: a sieve, or a floor](light-keys.md)
-- [Does adapting pay?](policies.md)
-- [One sampling level, and one window after the close](one-level-and-one-window.md)
+## Counting on a switch
+
+- [Error as a budget that switches earn](error-as-a-budget.md), and how it compares with simpler policies
+- [Light keys: a count-min filter, or sampling](light-keys.md)
+- [What a distinct count costs the uplink](distinct-counts.md)
+- [What a switch gives up when it is overloaded](overload-at-the-switch.md)
 - [The packet path](packet-path.md)
-- [Counting on several cores](counting-on-several-cores.md)
-- [Fitting `wide` on one machine](wide-on-one-machine.md)
-- [An independent review of the accuracy proof](proof-review.md)
-- [A fair rival](packet-sampling.md)
+- [Less to do just after the close](early-flush.md)
+- [A switch in a small process that starts warm](switch-process.md)
+
+## Admission
+
+- [What admission reserves, and how much of the mix fits](admission-cost-model.md)
+- [Admission decides on fresh statistics, and quickly](admission-decisions.md)
 
 ## Merging and publishing
 
-- [Store, then ask: a report path that survives a storm](store-then-ask.md). It replaced the design of the next six entries.
-- [Mergers keep frames, and the second one waits](merge-from-frames.md)
-- [The close: less to do in the first quarter of a second](the-close.md)
-- [Merging faster](merging.md)
-- [Merging through a sieve](merge-through-a-sieve.md)
-- [An overload that fed itself](overload-feeds-itself.md)
-- [Overload costs contributors, not the deadline](overload-costs-contributors.md)
-- [From the mergers to the clients](answer-path.md)
-- [The ledger: time, repeats and lost histories](ledger.md)
-- [Memory and disk that stay flat](soak.md)
-- [A switch that turns hostile](hostile-switch.md)
-- [Limits on every port, and revocation that undoes the damage](limits-and-revocation.md)
-- [Attacks on a running cluster: what was tried, and what got through](attack-trials.md)
-
-## Faults
-
-- [The log's transport: Ratis's consensus over our own links](log-transport.md)
-- [Recovery from empty, old and corrupt disks](log-recovery.md)
-- [The simulation, and what it found](simulation.md)
-- [Fault tests: a record from outside, and a checker that knows only the contract](fault-tests.md)
-- [Faults on separate machines](faults-on-separate-machines.md)
-- [The promises, checked again after the last fix](final-check.md)
-- [The promises, checked after the report path was rewritten](check-after-the-rewrite.md)
-- [What the final check found, traced and mended](storms-and-double-failures.md)
+- [Store, then ask: a report path that survives a storm](store-then-ask.md)
+- The design that it replaced: [merging in the relay](relay-merge.md), and [its overloads](relay-overload.md)
 - [A query saved at the last moment](plan-delivery.md)
-- [Keeping a query `ok` inside its own envelope](inside-the-envelope.md)
-- [Tests that were changed after they failed](test-changes.md)
-- [How a client notices a silent coordinator](client-failover.md)
+- [From the merge to the client](answer-delivery.md)
 
-## Traffic and the switch process
+## The replicated log
 
-- [Decoding traces](trace-decoding.md)
+- [The log's transport](log-transport.md)
+- [Recovery from empty, old and corrupt disks](log-recovery.md)
+- [The replicated state: time, repeats, retention and lost histories](replicated-state.md)
+
+## Real input, and attackers
+
 - [Epochs from live exports](live-exports.md)
 - [Answers from routers' packet samples](sampled-input.md)
-- [A switch in a small process](small-switch-process.md)
-- [Warming a switch up](switch-warm-up.md)
+- [Stolen keys, floods and switches that lie](hostile-input.md)
 
 ## For operators
 
 - [Customers by name: prefix lists, devices and interfaces](prefix-lists.md)
-- [One judge for two forms of a query](query-language.md)
+- [One validator for two forms of a query](query-language.md)
 - [The console: 500 live queries in one tab](console.md)
-- [Alerts without a queue](alerts.md)
-- [Following revisions](following-revisions.md)
-- [From an alert to a BGP route](alerts-to-bgp.md)
+- [Alerts: from stored answers to a BGP route](alerts.md)
 
 ## The lab and the code
 
-- [The baseline](baseline.md)
-- [Traffic that is a function of its seed](generated-traffic.md)
-- [Checking answers without disturbing them](oracle.md)
-- [Cutting a lab's network](lab-network.md)
-- [Reviews of the structure, by people who wrote none of it](structure-review.md)
-- [Trying it as a new user](new-user-trials.md)
+- [Generated traffic, an exact oracle and a fair rival](benchmark-method.md)
+- [The simulation, and what it found](simulation.md)
+- [Fault tests: a record from outside](fault-tests.md)
+
+## Records of runs
+
+[runs/](runs/README.md) keeps the fault campaigns, benchmarks and reviews, including those that failed.

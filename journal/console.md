@@ -1,5 +1,7 @@
 # The console: 500 live queries in one tab
 
+**Outcome.** The console reads one stream of excerpts, with each answer's largest key only. That is 164 kB an epoch for 500 queries, however many keys they list.
+
 Measured on a 32-core AMD EPYC VM shared with other work (load average 80 to 140), in headless Chromium 156. Each figure
 is from one run. Bytes and main-thread time were read from the browser's DevTools protocol.
 

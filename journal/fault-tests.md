@@ -1,11 +1,21 @@
 # Fault tests: a record from outside, and a checker that knows only the contract
 
+**Outcome.** Clients record all that they send and read while real processes fail, and a checker holds the record against each promise afterwards. It was written without reading the system, and it catches all eight planted defects.
+Cuts are made with network namespaces, so the product does not know that it is being tested.
+
+The parts:
+
+1. [The checker](#the-checker)
+2. [Cutting a lab's network](#cutting-a-labs-network)
+
+## The checker
+
 **The problem.** A test written by a system's authors tends to excuse what they already believe. So the
 checker (`lab.history`) was written by someone who had not read the switch, the wire or the coordinator,
 from the contract and the API's description alone. The code was read only afterwards, to find causes.
 It uses the lab's oracle, and the product's JSON parsers for queries and answers.
 
-[The final check](final-check.md) has later results.
+[The final check](runs/fault-check-before-the-rewrite.md) has later results.
 [How to run it](../docs/how-to/fault-tests.md) lists the 39 kinds of fault and what each excuses.
 
 **Choices** (reasoned, not compared).
@@ -18,121 +28,9 @@ It uses the lab's oracle, and the product's JSON parsers for queries and answers
 - *A small network.* With 25 switches, "99% contribute" means all of them, and the oracle can count
   every revision of every epoch again.
 
-All runs were on a 32-core AMD EPYC VM shared with other work, at load averages from 30 to over 200.
-That is harsher than any fault in the list, and it is not separated from them below.
+[The first campaign](runs/first-fault-campaign.md) has its runs, and the bugs that it found.
 
-## The campaign: 234 faults, nothing wrong, but not always on time
-
-`lab/campaign DIR` at commit b8a1f6c, run once, with all six clusters at once, for 16 minutes. The load
-average was 133, and up to 217, on 32 cores. **Five of the six runs failed**, on time, contributors or
-status. None lost a query, missed an epoch, changed an answer, counted twice or broke a bound.
-
-| seed | voters | traffic, 25 switches | admitted | answers | late reads | short of 99% | revised late | not ok |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 101 | 3 | `wide`, load 0.25 | 579 of 1,352 | 30,835 | 3 | 12 | 4 | 20 |
-| 102 | 5 | `wide`, load 0.25 | 647 of 1,401 | 36,733 | 5 | 6 | 2 | 8 |
-| 103 | 3 | `demo` | 637 of 1,394 | 37,258 | 6 | 4 | 2 | 0 |
-| 104 | 5 | `demo` | 650 of 1,371 | 38,684 | 15 | 7 | 3 | 2 |
-| 105 | 3 | `demo`, load 0.5 | 658 of 1,354 | 40,661 | 13 | 2 | 1 | 1 |
-| 106 | 5 | `demo`, load 0.5 | 684 of 1,352 | 42,802 | 0 | 0 | 0 | 0 |
-
-The last four columns count epochs; late reads count each coordinator. The mix's thresholds shrink with
-the network, so 25 switches refuse much of it: about 200 queries stood at a time, not 500.
-
-| promise | what is checked | broken | of |
-| --- | --- | --- | --- |
-| 1 | an acknowledged query or cancel is in every later list | 0 | 1,159,542 |
-| 1 | an answer for every epoch, and none outside the lifetime | 0 | 226,973 |
-| 1 | the rules for `first_epoch` and `last_epoch` | 0 | 11,263 |
-| 2 | read within 3 s at each coordinator that owes it | **42** | 3,230 |
-| 2 | never read before the close | 0 | 300,797 |
-| 2 | no revision differs between coordinators, reads or restarts | 0 | 504,690 |
-| 2 | each revision is a strict superset of the last | 0 | 73,824 |
-| 2 | no false 404 or 410 | 0 | 221,876 |
-| 2 | streams resume with no gap or repeat | 0 | 300,857 |
-| 2 | 99% of healthy switches in revision 0, through a single failure | **31** | 861 |
-| 2 | missing switches are in a revision in time | **12** | 830 |
-| 3 | the stated bound, by the exact oracle; and the answer's form | 0 | 300,797 |
-| 4 | `total` is exact | 0 | 230,341 |
-| 4 | a restarted switch counts no partial epoch | 0 | 14 |
-| 4 | a retry gets the same 201, and makes one query | 0 | 1,159,318 |
-| 5 | `ok` outside storms, through a single failure | **31** | 578 |
-| 5 | a refused query is never saved | 0 | 1,793,536 |
-| 5 | switches stay within their budgets | 0 | 2,765 |
-| | no process ends by itself; ready within 60 s of a repair | 0 | 290 |
-| | a comment line at least every second, without faults | 0 | 168 |
-| | only the contract's statuses, with problem documents | 0 | 388,515 |
-
-The longest wait in ms at a coordinator that owed the deadline. Each kind was injected six times. An
-epoch counts for every fault that touches it, including the time until all are ready again.
-
-| fault | wait | fault | wait | fault | wait | fault | wait |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| cut-home | 891 | pause-leader | 2,521 | kill-follower | 2,851 | kill-two | **3,441** |
-| kill-leader | 1,195 | clock-200ms | 2,638 | switch-clock-200ms | 2,860 | empty-disk | **3,471** |
-| cut-peers | 1,299 | no-majority-minute | 2,705 | pause-switch | 2,881 | old-disk-while-away | **3,531** |
-| cut-one-link | 1,640 | empty-disk-while-away | 2,728 | slow-link | 2,886 | loss | **3,563** |
-| stalled-disk | 2,005 | kill-third | 2,758 | cut-outbound | 2,914 | flapping | **3,725** |
-| old-disk | 2,303 | kill-switch | 2,793 | corrupt-disk | 2,955 | kill-all | **3,910** |
-| pause-two | 2,359 | switch-loss | 2,793 | pause-follower | 2,988 | cut-leader | **4,298** |
-| no fault | 2,416 | full-disk | 2,804 | pause-minute | **3,082** | torn-write | **4,525** |
-| lost-acks | 2,451 | pause-briefly | 2,817 | clock-10s | **3,164** | cut-inbound | **6,885** |
-| pause-third | 2,456 | switch-clock-10s | 2,849 | cut-third | **3,268** | cut-minority | **6,885** |
-
-### Open failures
-
-- **Late answers.** 41 of the 42 were in storms, and many fell in the same epochs in independent
-  clusters, whose storms coincide. So a starved machine is the likely cause, but that is not shown: the
-  campaign has not been run on a quiet one. The later cutoff of bug 7 leaves less room for starvation.
-- **A deposed leader was unready for 5 s** (seed 104, `cut-inbound`, the 6,885 ms). Ratis logged "Failed
-  to step down". The other coordinators were on time. A later commit, f1eb625, mends a deposed leader's
-  stall; nine more `cut-inbound` faults after it had no wait over 2,275 ms.
-- **The busiest switch can miss the first epoch of a storm**, with no fault at all, and in the three
-  cases that were traced it was in no revision either (seed 101). The guess was that it halves its pair
-  sampling too slowly, one measurement in 20 kB. Halving many at once did not help (9 of 30 epochs short,
-  against 7), and was dropped.
-- **A new query's first epoch can lack switches**, probably those that its plan reached late. Not traced.
-- **Some answers are degraded inside their envelope** where one busy switch is fully booked: 28 of the
-  31 epochs were on `wide`. The checker takes every epoch outside a storm to be inside the envelope,
-  which was too strict for at least one of the 31: a query had outgrown its own.
-- **Admission overbooks a busy switch, on a quiet machine too.** At commit 8f043f1 and a load average of 25,
-  `lab chaos --isolate --seed 101 --kinds cut-inbound --faults 9` had degraded answers in 20 of 23 epochs
-  outside storms, and lacked a busy switch in 7 of 30 epochs. In the first of them it reported under 3% of the pairs of a
-  query that needs 33%. This is the most serious open failure, and needs no fault.
-
-## Bugs found
-
-109 faults were injected in exploring, before the campaign, 94 of them with the oracle. None lost a query, changed an answer,
-counted twice or broke a bound. They found these. Each has a fix, though 6 to 8 only lessen the problem:
-
-1. **A refused query was saved after all.** A submission sat in a paused coordinator's socket. The
-   client's retry got a 422 elsewhere. A minute later the first attempt was read, found room, and was
-   admitted: a query that its owner believed refused. A refusal with an idempotency key now goes
-   through the log, and is final for that key. Found by `pause-minute`.
-2. **Up to 3.45 Mbps into a switch's sockets after a cut.** The first guess was a thread held up between
-   the pacer and the write. That gap was real and is closed, but the peak came back. A stack trace
-   showed the cause: when a socket is full, Netty's TLS handler holds messages back and releases them
-   all at once, even on closing. A switch now sends nothing behind a frame that the socket has not
-   taken. Found by `cut-third`.
-3. **Two mergers that lose only each other.** With five coordinators, each then lacked the other's
-   switches, and no third had them all: 20% of the switches were missing from some answers while the
-   cut lasted. Coordinators now say whom they cannot reach, and the others also send to the stand-in.
-   Found by `cut-one-link`; 80% contributed before, 100% after.
-4. **The epoch after a storm was degraded**, though inside the envelope, because a distinct count
-   that overran began the next epoch at a coarser level. The handicap now waits 200 ms, and is dropped
-   if the traffic has fallen. It showed without any fault.
-5. **Overdue epochs were published empty.** Two seconds after a majority returned, every missed epoch
-   was cut off at once, while switches were still sending their backlog; one was `no_data` with all 25
-   alive. Overdue answers now wait up to 5 s.
-6. **A backlog made the busiest switch late for new epochs**, by leaving the pacer nothing for the
-   close. It now rests for the last 1.1 s before one.
-7. **A full uplink whose home failed at the close missed revision 0.** By arithmetic it needs 2.2 s, and the
-   cutoff came at 1.76 s. The cutoff is now 500 ms later if over 1% of the switches would be missing.
-8. **After both mergers of a shard died, switches waited 4 s before sending again**, and the last
-   revision came 16 s after the close. A switch whose home has failed now resends as soon as it hears
-   that an answer lacks it.
-
-## Can the checker fail?
+### Can the checker fail?
 
 `lab/plant` applies one patch of `lab/defects/` to a scratch copy, and runs a short chaos.
 
@@ -153,8 +51,44 @@ showed no wrong total in four faults, probably because a switch resets a connect
 so that few frames arrive twice; it now gets ten faults that cause resends.
 `CheckerTest` also spoils a faultless record in ten ways.
 
-## Not tested here
+### Not tested here
 
-Power loss, a destroyed machine, and repeated or reordered packets need [separate machines](faults-on-separate-machines.md); the kernel
+Power loss, a destroyed machine, and repeated or reordered packets need [separate machines](runs/faults-on-separate-machines.md); the kernel
 had no netem, so delay is only a queue's. A clock is set at a restart, and never steps in a running
 process. Budgets are read from the switches' own meters.
+
+## Cutting a lab's network
+
+### The problem
+
+`lab cut` must make real processes lose each other's packets, both ways or one, while a checker on the
+host still reaches every API. The product should not know that it is being tested.
+
+### What was chosen
+
+A network namespace for each process, each wired to a router in one more namespace. A cut is an nftables
+rule on that router. The host gains one link and one route, and no firewall rule, and deleting the
+namespaces removes the rest.
+
+Only reasoned about, not built:
+
+- *A TCP proxy in the lab.* It needs no root, but it acknowledges what it then drops, so the sender's TCP
+  never backs off as it would in a real cut. Switches also learn addresses from coordinators, which would
+  all have to be rewritten.
+- *Firewall rules on the host's loopback.* All processes send from 127.0.0.1, so a rule cannot tell who is
+  speaking unless the product binds its outgoing sockets for the lab's sake.
+
+### Addresses from 127.0.0.0/8
+
+Private addresses are the usual choice. But a client that is still retrying after `lab down` would then
+follow the default route to whoever has that address. Loopback addresses never leave the machine, and they
+make the API local, as it is without isolation. Linux routes them over a link once `route_localnet` is set
+there and a longer prefix stands in the local table.
+
+The first try gave the router no address and had it answer by proxy ARP. No packet passed. With an address
+on each of its links, used as the gateway, they did.
+
+### Finding processes
+
+Outside tools kill a process and run its `command` again, so remembered pids go stale. Every command
+carries `-Dhighwater.lab=DIR -Dhighwater.process=NAME`, and `lab down` looks for that.

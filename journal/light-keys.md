@@ -1,4 +1,7 @@
-# Light keys: a sieve, or a floor
+# Light keys: a count-min filter, or sampling
+
+**Outcome.** Three table entries in four were small keys on their way out. A busy switch now absorbs those in a count-min filter without keys, and a switch with little of the traffic samples them (sample and hold).
+The standard mix's 420 sums then need about 41,000 counters at a busy switch, where they had needed more than all 64,000. **The aim of 30,000 is missed.**
 
 Measured on a 32-core AMD EPYC VM shared with other work, in virtual time, seed 1, one run each. Figures for "a busy
 switch" are of the mix's 420 sums at twice the traffic. They come from a scratch harness that is not in the repository: it ran

@@ -1,5 +1,7 @@
 # The log's transport: Ratis's consensus over our own links
 
+**Outcome.** Ratis does the consensus, over a transport of our own on Netty. Commits resume within about 0.5 s of losing a leader, at the median. The choice against Ratis's own transport was made by reading its source, and not by measuring it.
+
 ## The problem
 
 A commit is on the way to every answer and every acknowledgement, and must resume within 1.5 s of the

@@ -1,13 +1,24 @@
 # The packet path
 
-## The problem
+**Outcome.** A record's cost with the standard mix fell from about 930 ns to 127, mostly by doing less: filters share classes, and flows wait in a cache until the sampling thresholds have risen. Removing branches gained little.
+A fast link is counted on up to four threads, each with its own sums. **These rounds missed the targets of 12 million packets a second on one core, and of 240 queries on a full link.**
+
+The parts:
+
+1. [Three rounds on one core](#three-rounds-on-one-core)
+2. [Counting on several cores](#counting-on-several-cores)
+3. [Decoding traces](#decoding-traces)
+
+## Three rounds on one core
+
+### The problem
 
 A 100 Gbps link is 12 million packets a second, so a core has 83 ns for each. With the standard mix, a record of a
 `kestrel` switch matches 5.7 filters, 38 sums and 11 distinct counts. The first version took about 930 ns
 (`PacketPathBenchmark`, 4-core AMD EPYC VM). [Performance](../docs/performance.md) has the final figures. **The target is
 missed:** after the third round a record takes 127 ns.
 
-## First round: the loops
+### First round: the loops
 
 The machines were shared, and the same build varied by a factor of two between runs. So the later rows are the best
 epoch of 80, in thread CPU time, and small differences mean little.
@@ -23,7 +34,7 @@ epoch of 80, in thread CPU time, and small differences mean little.
 queries, and 11.7 to 21.2 with one. Part of the fall in the table came from changing the harness and the statistic. In between, the gates were
 also made finer to gain capacity, and the pair hash stronger; we did not separate those from the gains.
 
-### Wrong guesses
+#### Wrong guesses
 
 - **That mispredicted branches were the bottleneck.** One costs 7.7 ns here, and the first version had dozens a record.
   Removing nearly all of them gave far less than that sum. The cores are shared with other threads, so the number of
@@ -35,7 +46,7 @@ also made finer to gain capacity, and the pair hash stronger; we did not separat
 Admission knew nothing of this at first. On `dense` it let in 189 queries, every switch fell behind for good, and every
 answer was `no_data`. It now has a budget for a switch's processor (`Effort`).
 
-## Second round: the design
+### Second round: the design
 
 On a quiet 32-core AMD EPYC VM, in millions of records a second (median and range of three alternating runs):
 
@@ -51,7 +62,7 @@ java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -wi 3 -i 3 -prof gc
 ```
 
 **The target is still missed by a factor of 4.5, and 2,000 queries got slower.** The two commits also differ by the
-[sieve](light-keys.md) and the [pack](pair-encoding.md), which spend time to save counters and bytes. 2,000 queries are far more than
+[sieve](light-keys.md) and the [pack](distinct-counts.md), which spend time to save counters and bytes. 2,000 queries are far more than
 admission would give this switch, and sweeps were two thirds of their time in the last profile. An earlier commit, `692f5d6`, measured 3.07 (2.75 to 3.20)
 against 2.15 with 500; we did not find out which change lost that. Nothing is allocated for a record; those megabytes are for epochs,
 sweeps and frames.
@@ -59,7 +70,7 @@ sweeps and frames.
 The benchmark is not quite a real switch. It runs the coordinators' tuner on the same thread (3% of the time), tells its progress
 more often than a real one, and gives every query an envelope of a thinly spread fleet.
 
-### What was kept
+#### What was kept
 
 These figures come from profiles and throwaway harnesses around `Meter`, on a VM so busy that one build varied by a factor of
 three. The counts are exact; times are only compared within a run or side by side.
@@ -80,7 +91,7 @@ Side by side with `1aeadbe`, a light switch's record fell from about 2,200 ns to
 the rests and the pouring at once; runs after them read 510 to 800 ns over all. The generator is about 5% of that, so it was left alone. With next to no traffic, a packed
 switch's time is mostly its sockets: status messages alone are an eighth.
 
-### What lost
+#### What lost
 
 - **Pouring only young entries** (`133c659`) cut a busy switch's whole sweeps from 750 an epoch to 43. Pouring at once took about a quarter
   less time again, and less code. At first it needed a tenth more counters (55,000 against 50,300), because sweeps then came too late
@@ -90,14 +101,14 @@ switch's time is mostly its sockets: status messages alone are an eighth.
 - **A priority sample of records** would wait longer than the tally. But when a record is released would depend on its own coin, and
   we had no proof for that until the third round. **A cache of recent flows** would hit about a third of the lab's records. Both were only reasoned.
 
-### Wrong guesses
+#### Wrong guesses
 
 - **That the first second was the problem.** By calculation, a `kestrel` record still made 1.6 updates at the final gate, and a `wide` one 9. Counting is now 43% of
   the time, selecting 23%, pairs 10% and decoding 7%. So with no counting at all, the rate would not even double.
 - **That three cores would carry 250 queries.** All counting stays on one. Admission goes in the order of arrival, and a few
   unfiltered sums take most of that core.
 
-### Full links
+#### Full links
 
 `lab bench dense --epochs 6 --warm-up 3 --oracle-seconds 1`, with all 8 switches, their generators and the coordinators on the quiet VM:
 
@@ -116,7 +127,7 @@ says that it has little to spare. The last run failed one of the scenario's crit
 What is left to try: give the gate a larger part of the error where the processor is scarcer than counters. On `kestrel`, twice the
 present gate took another 9% off the time for 6% more bytes.
 
-## Third round: waiting longer
+### Third round: waiting longer
 
 A 32-core AMD EPYC VM, shared with other work (load about 30). Millions of records a second, as the median and range of three alternating runs.
 The old code read 2.64 in the second round and 4.16 here, so compare only within this table.
@@ -135,7 +146,7 @@ java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -wi 5 -i 3 -prof gc
 **The standard mix is 1.9 times as fast, and still a third short of the target.** With the compiler options of `deploy/jvm/switch.options`, which save memory
 by giving up vector instructions and deep inlining, one run read 6.2. The benchmark itself was not changed.
 
-### What a record really needs
+#### What a record really needs
 
 We counted table updates a record, by kind of sum, in a throwaway harness around `Meter` that runs the coordinators' tuner. The counts are exact.
 
@@ -147,7 +158,7 @@ We counted table updates a record, by kind of sum, in a throwaway harness around
 
 So on `kestrel` nearly four fifths of the updates came only from gates that had not yet risen. They also left entries that sweeps had to clear out again.
 
-### What was kept
+#### What was kept
 
 | change | what it did |
 | --- | --- |
@@ -161,7 +172,7 @@ In the same harness, old and new taking turns an epoch at a time, a light `wide`
 On real processes we could not tell them apart. `lab bench --profile wide --seed 7 --switches 300 --queries 300 --coordinators 1 --no-churn --epochs 6 --warm-up 5`, on three cores,
 gave switches 4.9 and 5.7 CPU-seconds an epoch before, and 4.3 and 5.9 after, with 256 to 281 queries admitted. The later commit also has other changes.
 
-### What lost
+#### What lost
 
 - **Higher gates on thin spreads.** They are nearly free on a usual `kestrel` switch, but the busiest one decides what is admitted (one epoch each):
 
@@ -179,17 +190,191 @@ gave switches 4.9 and 5.7 CPU-seconds an epoch before, and 4.3 and 5.9 after, wi
 - Only reasoned: one class for all fields (the second round's 927 classes for services alone), sampling before classifying (every filter's total must be exact, so every record is classified anyway), and
   generated decoders (decoding is 11% in all, and a third of that is reading the file).
 
-### Wrong guesses
+#### Wrong guesses
 
 - **That thinning alone would do.** It changed nothing at first. Filtered sums, with open gates, had filled the counters before the first useful gate came. They are now sifted to make room.
 - **That a switch on a full link would find the mix easier,** since its gates are higher. It cannot wait: its tally is full within milliseconds. With 240 queries on `dense` we counted
   5.1 updates a record, against 1.4 at the last gates. So the benchmark's switch, with 50,000 records a second, is the easier one.
 
-### What is left
+#### What is left
 
 The profile is flat, with no method above 4.4%. Selecting takes 33%, sums about 30%, pairs 15% and decoding 11%.
 
 **Full links are no faster, and `Effort` is unchanged.** Counters and uplink would admit 240 of the mix on `dense` (in virtual time, with `Effort` switched off), and the processor admits 65. One `dense` switch with its helpers, alone on three cores, took
 47 to 58 ns a record with those 65, 68 with 125, and 143 to 157 with 240, where it has 83. That suggests that `Effort` is cautious. But all eight switches together collapsed at 112 in the second round,
 and we did not run them again. Getting to 240 needs gates that count on the last epoch's traffic, which would cost answers their `ok` when traffic stops, or counting on two threads.
-[Counting on several cores](counting-on-several-cores.md) goes on from here.
+[Counting on several cores](#counting-on-several-cores) goes on from here.
+
+## Counting on several cores
+
+**Result.** A switch on a fast link now counts on up to four threads, within the one budget of 64,000 counters. Alone on four cores, it measures a full link with 220 to 240 of the mix in 68 to 84 ns a record,
+where it took 190 and has 83. **The target of 240 queries is missed, and six such switches on one machine did not keep up** when they were given 56 to 177 queries, mostly on a VM whose host was busy.
+Admission was then made stricter, to about 120 queries on `dense`, and with that six switches kept up in all seven runs. **But beside "over 2,000 destinations" at 0.25, about 2% of answers are degraded in calm traffic.** The target of 12 million packets a second on one core is missed too: it reads 4.9.
+
+All figures are from 32-core AMD EPYC VMs, with the options of `deploy/jvm/switch.options`. Those without a command are from a throwaway harness: one real `Switch` with the lab's generator and the coordinators' `Tuner`, which
+hears it as eight switches. The machine was shared (load 5 to 30), and one build varied by a third between runs.
+
+### The problem
+
+With 239 queries on `dense`, the one thread that counted spent three quarters of its time on about 6 table updates a record. Nine tenths of them were for the 29 sums without a filter.
+
+| updates a record | unfiltered | filtered |
+| --- | ---: | ---: |
+| at the epoch's last gates | 0.81 | 0.40 |
+| if gates followed the network's traffic with no delay | 3.43 | 0.56 |
+
+### Can the work be avoided?
+
+- **Gates that are known from the epoch's start** would give the first row. But traffic may stop at any moment, and the answer must then be `ok` on what has flowed. So a share's gate can never be higher than the traffic so far allows,
+  and a last gate of G records costs (1 + ln G)/G updates a record, not 1/G. A sample large enough to decide later has millions of records. This was only reasoned.
+- **A larger part of the error for the gate** lost, because counters bind at about the same number of queries:
+
+  | the gate's part | ns a record, on four cores | report kB | measurements coarsened |
+  | ---: | ---: | ---: | ---: |
+  | **0.08** | 75 | 600 | 0 |
+  | 0.20 | 69 | 690 | 0 |
+  | 0.32 | 66 | 1,010 to 1,490 | 4 to 5 |
+
+- **Fresher gates** were kept. A switch with over 10 million records an epoch tells its progress about 40 times, not 11. That read 76 to 79 ns against 81 to 87, together with a cheaper copy of batches.
+- **One update for many queries** (a cache of flows, or of keys within a batch) would hit about 40% of the generator's records, by calculation, and costs a look-up of its own. It was not built.
+
+### The design
+
+Splitting the *records* among threads would split the error credit too, and need the counters several times over. So the *sums* are split. Each helper has a `SumPartition`: tables for a third of the unfiltered sums, and a share
+of the free counters. It takes each batch through its sums' gates, and stages a sum's updates as one run. Sweeps, reports and the budget stay on the switch's thread, which stops the partitions first (`ParallelCounting`).
+[The proof](../docs/accuracy.md) needs no new step.
+
+Early in an epoch nearly all work is counting, and late it is reading and selecting. By calculation, threads with fixed roles would take 80 to 100 ns. So a helper counts if it can and selects otherwise, and the switch's thread selects when it would wait.
+
+Overwriting a cache line that another core has read cost 30 ns, and reading it 4. The source used to write into shared batches while it held its lock, which took 93 ns a record instead of 31. It now writes into a private one, which is copied afterwards.
+
+Vector instructions and the usual loop unrolling are on again. They save 7% of the time, for up to 4 MB. Six `kestrel` processes peaked at 88 to 90 MB in a run of two minutes, and `dense` ones were read at 87 to 96 MiB. One was read at 99 MiB, with added logging on overloaded cores.
+
+### Six switches on one machine
+
+```
+highwater lab bench standard --profile dense --switches 6 --headroom 1.25 --no-churn --warm-up 3 --epochs 6
+```
+
+Every run with the looser admission is here, each on a new seed, on a VM that ran nothing else. *Stolen* is how long its processors waited for the host's. No answer was wrong.
+
+| code | stolen, s | admitted | switches contributing | answers `ok` | median wait for any answer |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `3041888`, alternating with the next row | 0.9, 0.5, 0.4 | 57, 54, 59 | 100% | 100% | 44 to 85 ms |
+| sharing priced at 1.45 | 0.4, 5.6, 0.2 | 147, 172, 162 | 86%, 0, 25% | 100%, 0, 78% | 1.4 to 1.7 s |
+| at 2.1; 9 epochs | 284, 179, 211 | 148, 56, 61 | 0, 13%, 0 | 0, 40%, 0 | 1.8 s |
+| `3041888`, alternating with the next row | 30, 34, 17 | 54, 59, 59 | 25%, 97%, 100% | 78%, 100%, 100% | 1.5 to 1.7 s |
+| at 2.1, with absolute thresholds priced rightly | 146, 57, 10 | 177, 172, 150 | 0, 0, 25% | 0, 0, 68% | 1.8 s |
+
+The threads are only a third of a millisecond apart, so one that loses its core stops all four. A switch on a full link needs cores of its own.
+
+With one switch and 49 queries, traffic that fell to a fifth left every answer `ok` (`lab bench storm-down --profile dense --switches 1 --coordinators 1 --headroom 1.25`). A switch that opens an epoch over a second late still counts on a fifth of the last one's traffic.
+
+### What admission charges
+
+`Effort` adds up nanoseconds on one thread: it gave 189 for a plan that measured 171 to 194. With helpers it multiplies that by 2.6 and divides by the threads. The factor was 1.45 with the machine half idle and about 2.1 with it busy;
+the rest is a margin, chosen from the failures above. The work that only the switch's thread can do must fit one core by itself.
+
+In virtual time that admits 113 of the mix on six switches and 122 on eight, with "over 2,000 destinations" at 0.25 among them. One switch measured the 113 in 50 ns a record. Counters alone allowed 150 to 170 on six switches and 215 to 222 on eight.
+
+### With the stricter admission
+
+`c38301e` alternated with `3041888`, by the command above, on a VM that ran nothing else. Every switch was in every first answer, and no answer was wrong.
+
+| code | seed | stolen, s | admitted | answers `ok` | any answer read: p50, max, ms | the busiest uplink, kB an epoch |
+| --- | ---: | ---: | ---: | ---: | --- | ---: |
+| `3041888` | 746143 | 1.8 | 57 | 100% | 796, 1,183 | 308 |
+| `c38301e` | 481663 | 0.9 | 110 | **98.2%** | 388, 554 | 885 |
+| `3041888` | 951494 | 0.8 | 58 | 100% | 42, 249 | 280 |
+| `c38301e` | 508860 | 6.2 | 124 | 100% | 366, 983 | 396 |
+| `3041888` | 833179 | 0.4 | 56 | 100% | 87, 550 | 301 |
+| `c38301e` | 608826 | 0.9 | 131 | 100% | 457, 798 | 350 |
+
+So the factor of 2.6 stays. There is little to spare: a switch that is not behind answers in under 100 ms, and most epochs took longer. The host was also quieter than in most of the runs that failed.
+Seed 508860 degraded 4 answers in its warm-up. Seed 481663 was run once more, to read its reasons in full, but then admitted 131 queries, all `ok`. Eight clients submit at once, so a seed does not fix which are admitted.
+
+The run that degraded answers had admitted "over 2,000 destinations" at 0.25. This scenario admits it first, and **failed all three times:**
+
+```
+highwater lab bench dense-distinct --switches 6 --warm-up 3 --epochs 6
+```
+
+| seed | admitted beside the two examples | answers `ok` | that query: epochs `ok`, and its worst epsilon | any answer read: p50, max, ms | the busiest uplink, kB an epoch |
+| ---: | ---: | ---: | --- | --- | ---: |
+| 614168 | 114 | 98.1% | 3 of 6, 0.418 | 366, 1,040 | 897 |
+| 631015 | 112 | 97.5% | 2 of 6, 0.418 | 827, 1,266 | 939 |
+| 273974 | 111 | 98.2% | 3 of 6, 0.418 | 124, 673 | 927 |
+
+Again every switch contributed and no answer was wrong. But sums such as `volume-1` and `volume-2` were degraded at 80% of their envelope, **which admission promises will not happen.**
+The reasons name a switch's budget, and for the distinct count its uplink. **The cause is not known, and this is not mended.** A like set of queries was all `ok` in [one epoch of virtual time](distinct-counts.md#cheaper-distinct-counts), and in the first run above only every other epoch or so was bad.
+A guess is that a switch which runs a little behind has less of the epoch left in which to send.
+
+### One core
+
+```
+java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 8 -i 4 -jvmArgs @deploy/jvm/switch.options
+```
+
+Side by side, the code from before this work read 5.6 ± 0.5 million records a second, and today's 4.9 ± 0.3. The benchmark runs the coordinators' tuner on the same thread, which has grown from 4% of it to 10%, and distinct counts do more for a pair.
+The profile is flat: sums take 17%, pairs 16%, decoding, classifying and hashing pairs 10% each, and the tally 7%. We found no design that halves that.
+
+### Wrong guesses
+
+- **That one switch on four cores predicts six on 24.** It was 1.4 times too good, as [the second round](#full-links) had already hinted.
+- **That false sharing was much of the cost.** Padding the tables' objects changed nothing that we could measure. It stays, as the collector may lay objects out differently in any run.
+- **That pausing in spin loops would help the core's other thread.** We could not show it, and the runs with the most stolen time had it, so the threads only yield.
+- **That an IPv6 record always belongs in the IPv6 table.** A key without addresses is the same in both families. `DifferentialTest` found that at once. In it and the other tests of accuracy, one switch now counts on real threads.
+
+## Decoding traces
+
+### The problem
+
+A switch has about 80 ns for each record, reading included, so the aim for IPFIX was 10 ns. A lab
+process holds up to 4,000 readers and a lone switch must stay under 96 MB, so a reader may keep
+neither a mapped file nor garbage for each record.
+
+### What was chosen without measuring
+
+- **No library.** The pcap and IPFIX libraries for Java that we know make objects for each packet or
+  field, or need libpcap. None was benchmarked.
+- **One 64 kB array and `FileInputStream`.** The longest IPFIX message fits, and a shorter file gets a
+  shorter array. Mapped pages would count as resident, and an interrupt closes a `FileChannel`.
+- **Skipping still reads everything.** A jump could miss a redefined template, which would make every
+  later record silently wrong. So a skip reads each record's time and nothing else.
+
+### What was measured
+
+8 million records from the page cache, system calls included; median of 9 passes; JDK 17 on a
+32-core AMD EPYC VM, shared with other work:
+
+```
+mvn -q -Dquick test-compile -pl traffic -am
+java -cp core/target/classes:traffic/target/classes:traffic/target/test-classes org.highwater.traffic.DecodeSpeed
+```
+
+| ns a record | all IPv4 | a tenth IPv6, at random | the same, skipped | pcap, 54-byte frames |
+| --- | --- | --- | --- | --- |
+| offsets and masks in arrays, one loop for every template | 19.7 | 22.0 | 8.3 | 26.1 |
+| **with `FixedLayout`** for the usual template | 9.8 | 14.4 | 8.2 | 28.1 (same code) |
+| the same, with `-XX:TieredStopAtLevel=1` | 32.4 | 37.1 | 12.8 | 63.3 |
+
+Both versions read any integer as the 8 bytes that end where it ends, under a mask, so reduced sizes
+and absent fields cost no branch. The guess that this alone would reach 10 ns was wrong by a factor
+of two. `FixedLayout` keeps the offsets in final fields, the row in a local, and finds TCP without a
+branch; these were changed together, so their shares are not known.
+
+The aim is met for IPv4 and missed for mixed traffic. Records in time order change template at each
+IPv6 record, so a set holds about five, and the extra 4.6 ns is most likely two mispredicted branches
+a set (reasoned, not profiled). The same would explain why skipping got no faster. A switch without
+the optimising compiler would spend nearly half its 80 ns here.
+
+### Checking
+
+Every record of ten captures made by others is compared with tshark or ipfixDump (`RealCapturesIT`).
+That found one real mistake: a Cisco router sends samplingPacketInterval *without* a space beside its
+size and population, and the first reader called that rate unusable.
+
+`traffic/fuzz 120` ran Jazzer for two minutes on each format, with a 256 MB heap and 5 s for an input:
+6.6 million inputs for IPFIX files, 6.0 for pcap, 5.5 for pcapng, 1.9 for IPFIX and NetFlow datagrams
+and 1.7 for sFlow. It found nothing. Inputs were at most 4 kB, so the sliding of the 64 kB window and
+the cap on a file's templates were out of its reach; hand-written tests cover the window.

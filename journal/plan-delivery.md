@@ -1,8 +1,11 @@
 # A query saved at the last moment
 
+**Outcome.** A new query now leaves for the switches at once, from any coordinator, and a switch waits up to 2.5 s to begin an epoch until it knows that its plan is complete. When all coordinators were killed just after a 201, 3 of 80 queries lacked a switch for good, where 41 had.
+A window of about 10 ms remains.
+
 ## The problem
 
-[The fault campaign](final-check.md#earlier-rounds) failed three times in the same way. A query that was saved just as the majority was lost or regained
+[The fault campaign](runs/fault-check-before-the-rewrite.md#earlier-rounds) failed three times in the same way. A query that was saved just as the majority was lost or regained
 lacked some healthy switches for good, from its first epoch up to the first after the outage. A switch measures by the plan that it has
 when an epoch begins, and cannot go back.
 

@@ -1,4 +1,6 @@
-# One judge for two forms of a query
+# One validator for two forms of a query
+
+**Outcome.** Query text is translated to the JSON form and checked by the same validator, so the two forms cannot drift apart, and a mistake still comes back with its column.
 
 **Problem.** A query arrives as JSON or as text. Two validators would drift apart, and the text form has to say where a
 mistake is and how to mend it, which a JSON validator cannot.

@@ -1,5 +1,7 @@
 # The simulation, and what it found
 
+**Outcome.** The real switch and report path run in virtual time, about 500 faults a minute on each core, and any run can be repeated from its seed. Seeds found the eight faults of logic below, and nine planted defects were all caught. Only consensus is a model.
+
 The path from a switch to an answer is a few thousand lines of timers. Tests on real processes try a
 fault in tens of seconds and cannot repeat one exactly. The simulation runs the same classes in virtual
 time, about 500 faults a minute on each core, and any run again from its seed.
@@ -60,7 +62,7 @@ mended). Of seeds 5,001 to 8,000 one fails: 6857, as it should.
 
 ## A limit that remained
 
-[Since narrowed](storms-and-double-failures.md#4-reports-that-were-scattered-or-came-after-an-outage).
+[Since narrowed](relay-overload.md#4-reports-that-were-scattered-or-came-after-an-outage).
 
 Reports are held in memory, and a switch lets go of an epoch once it is in the answers. If both mergers of
 a shard then lose their copy, or one loses it and the other never had all of it (seed 6857), no revision

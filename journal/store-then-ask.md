@@ -1,5 +1,8 @@
 # Store, then ask: a report path that survives a storm
 
+**Outcome.** Reports stay on the coordinator that received them, and after the close the coordinators find the heavy keys together. In a storm with faults this missed the deadline in 2 of 29 epochs, where relaying every report missed it in 28.
+The price is a longer wait in calm traffic.
+
 [The report path](../docs/protocol.md) describes the result. This is how we got there, with the runs that failed.
 
 ## The problem
@@ -112,7 +115,7 @@ the traffic survives only failures that come before the cutoff. On shared virtua
 
 - A storm's first epoch is late. A dozen switches force the cutoff, and nothing has been thinned yet. An earlier cutoff for an epoch that is over the merge capacity would probably mend it, at the cost of a few more switches.
 - In one storm with no fault, `ok` fell to 88% in the last three of its 30 epochs, for a cause that we have not found.
-- On three coordinators, a storm and a failover together can cost an answer one or two healthy switches: see [the fault check](check-after-the-rewrite.md).
+- On three coordinators, a storm and a failover together can cost an answer one or two healthy switches: see [the fault check](runs/fault-check-after-the-rewrite.md).
 - Three coordinators of 8 cores admit only a quarter of the mix on `kestrel`, and 20,000 switches with 2,000 queries [still collapse](../docs/performance/growth.md).
 - Two failures, one after the other and both after the cutoff, need a third merge, for which there is no time.
 - A contributor can degrade an answer by declaring a large error or a low sampling probability. The answer names it, but the merge does not leave it out.

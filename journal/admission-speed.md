@@ -1,68 +1,0 @@
-# Deciding faster
-
-## The problem
-
-With all of `wide` on one machine, deciding the standard mix took 14.9 s, and a reply 1.2 s at p99. Most of the mix
-was refused, and a refusal searched for two offers by costing the query at 4,000 switches a dozen times or more.
-
-## How it was measured
-
-Three epochs of censuses from `wide,seed=1` were saved, and one thread gave the mix to an `Assessor`, four times over
-in one JVM. The figures are that thread's CPU time in the last three rounds. The machine, a 32-core AMD EPYC VM, was
-shared with heavy work, and the same code varied by up to 1.7 times. A hash of every refusal and offer was compared
-before and after each change, and never differed. `lab study admission` times assessments in much the same way.
-
-| | the mix | refused sums | refused distinct counts | p99 | costing the plan again |
-| --- | ---: | ---: | ---: | ---: | ---: |
-| before (`b19bff4`) | 5.3 to 5.8 s | 2.3 s | 2.6 s | 60 ms | 430 to 510 ms |
-| narrow search, address index (`ff0b782`) | 3.5 s | 0.7 s | 2.2 to 2.5 s | 52 ms | 265 ms |
-| after the distinct bound was sharpened (`558501a`) | 4.3 to 5.9 s | 0.3 to 0.6 s | 3.6 to 4.8 s | 107 to 134 ms | 180 to 260 ms |
-| secants (`8703b6e`) | 2.0 to 2.5 s | 0.5 to 0.7 s | 1.2 s | 39 ms | 240 to 290 ms |
-| a dearer bound again, and no repeated searches (`d5f3c4e`) | 1.7 to 2.6 s | 0.3 to 0.7 s | 1.0 to 1.4 s | 31 to 46 ms | 200 to 440 ms |
-
-## What helped
-
-- **Offers are searched for where the query was tightest**: at up to four switches. Only the result is tried everywhere.
-- **The first assessment makes no offers.** A refusal has to be repeated on a plan that is known to be current, and
-  both used to search. This is not in the table.
-- **Rows are sorted by address.** A test on the first 16 bits was meant to spare most rows a closer look, but a
-  carrier's customers share those bits. That look was a quarter of the profile.
-- **Secants for bisection.** A sampling level is a search over a search over a search. The outer two are nearly
-  straight lines. For 252 combinations of threshold, epsilon and traffic the levels were the same, in 136 ms and not 917.
-
-## Wrong guesses
-
-- That 4,000 switches were the cost. Half of it was the level of distinct counts, which no switch enters into. The
-  profiler hid this: it takes no samples inside `Math.log`. Timing each kind of verdict showed it.
-- That keeping the sample's addresses in columns would speed up a study. It made no difference here, where the rows
-  were read from a file and lie together. It was kept, since a coordinator's lie scattered, but that is not measured.
-
-## What is left
-
-In a coordinator that has just started, the JIT compilers took half of the CPU while 500 queries were decided. The rest was
-spread over the log, the ledger and the API, with no part above a fifth of the whole. The innermost search of the distinct bound still
-bisects. A study still costs every measurement again. With nearly 500 of them it was 43% of a coordinator's
-Java samples on `wide`, so a study that takes over a third of a second now comes every second or third epoch, unless traffic
-changes. That gain is by arithmetic, and was not measured. The price is that the model's error is corrected up to 10 s later.
-
-## The slowest replies
-
-Later the 99th percentile of a reply was 241 to 404 ms in short runs of `wide`, and 284 ms on `kestrel`, with 40 ms between sites. The verdict
-was not the cause. Against a survey of 4,000 switches it took 1.3 to 2.3 ms at the median and 7 to 13 at p99, refusals with their offers included.
-
-**The first requests.** With 8 clients, the p99 of 500 requests is set by the first eight. They waited while some 450 classes were loaded, most of
-them the address library's and lambdas. A warm-up existed, but its one query had no prefix and was never assessed. `WarmUp` now takes three
-through a made-up survey. On 3 coordinators and 50 `wide` switches, all on 4 cores of the overloaded machine:
-
-| | the slowest 201 | p99 | median of the 201s |
-| --- | ---: | ---: | ---: |
-| before, two runs | 917 and 829 ms, among the first eight | 634 and 657 ms | 101 and 125 ms |
-| warmed up, two runs | 326 and 399 ms, not among them | 326 and 410 ms | 110 and 158 ms |
-
-Refusals are now the slowest, at up to 768 ms. We take what is left for the wait for a core, but did not prove it, and this does not show that 200 ms is met.
-
-**Trips through the log.** A refusal was assessed, made current by a round with the leader, assessed again, and then written to the log to make
-it final for its idempotency key. At a follower each of the two trips is two round trips, and a caller could wait for another's round first:
-160 to 240 ms at 40 ms. Now the refusal carries its plan version, and the ledger turns it back only if a query was cancelled since. A booking
-that loses a race no longer asks the leader either, if the winner has been applied here already. This is by counting: the kernel here cannot
-delay packets, and `kestrel` was not run again.

@@ -1,114 +1,0 @@
-# Keeping a query `ok` inside its own envelope
-
-[The campaign at 3c2da1f](final-check.md#earlier-rounds) had 18 answers that were degraded though their own traffic was inside their envelope: 11 distinct counts, at up to
-2,046 times the epsilon asked, and 7 sums. They had been counted by hand, since `lab check` excused storms and outages.
-
-All runs here were on 7 cores of a 32-core AMD EPYC VM shared with other work, by the author of the mends, while other parts of the switch were changing too.
-
-## First the check
-
-`lab check` now has `ENVELOPE`: every degraded answer or revision, in any epoch, is held against its 201 by the oracle's count at all switches. On the old
-record of seed 102 it finds 17 of 38,863, where the hand count, of first answers only, had 6.
-
-`lab study envelope` had no faults, so it found nothing. It now has a storm after an outage, with some queries that were admitted in an earlier storm, and merges
-every epoch again without a third of the switches.
-
-| cause | reproduced by | before | after |
-| --- | --- | --- | --- |
-| A count was thinned for a backlog that was not its own | the study on `demo,seed=104,switches=25`; `CrowdedSwitchTest` | ε 203 for 0.3; 6.9 for 0.3 | `ok` |
-| The sum furthest over *last epoch's use* was coarsened, inside its envelope or not | `CrowdedSwitchTest` | ε 2 for 0.3 | `ok` |
-| A share had spent error against traffic that then went missing | the study without a third, on three fleets of 25 and one of 200, with 27 epochs each | 7 answers, and 17 at 200 switches, one at 1.6 times its epsilon | 0, and 4 that are at most 1% over |
-| An absolute threshold borrowed from lenders that had little of its traffic | `LoanTest` only | up to 1.67 times the credit | at most all of it |
-
-The last is my reading of the sums that healthy runs degrade just inside their envelope. **No study run showed one**, at up to 1,000 switches, with this mend or without, so it is not confirmed.
-
-## One rule for who is coarsened
-
-Only what is beyond its envelope at this switch. Those share what the others leave, and at least 15%. That replaced `spareInnocents`, the discounts in
-`mostToBlame`, the handicaps and their probation. The work was in knowing who is beyond.
-
-| evidence | verdict |
-| --- | --- |
-| Its pace so far (the old rule) | A burst looks like a storm. That is how the promise was broken |
-| Its reports against those reserved (also the old rule) | A crowded filter sends pairs again, so the neighbours' flood counts against it (reasoned) |
-| Send the lowest hashes first, and decide at the close | Needs no guess at all, but needs frames that can be withdrawn. Only reasoned about |
-| **Proof:** its exact traffic, or a small bitmap of its pairs (`PairGauge`), has passed the envelope | Chosen. But every epoch of a storm would spend the whole reservation first, and a backlog would never drain (reasoned) |
-| **Or it was proved in the last epoch, and its traffic has not eased** | Chosen as well. It is wrong only in the epoch in which a storm ends |
-
-I had planned to put each measurement's reserved bytes in the plan. The envelope is there already, and is what was promised; a reservation is only an estimate.
-
-Promise 2 needs a last resort, since admission books switch by switch and entry points move. A switch that would miss the first answer *even on a link that
-never failed* coarsens anything, those furthest into their envelope first.
-
-Three storm epochs of the study, on `wide,switches=25,load=0.25`, before and just after the rule (d4dc133):
-
-| seed | code | `ok` | the worst epsilon, times that asked | busiest uplink, kB |
-| --- | --- | --- | --- | --- |
-| 102 | before | 231, 229, 230 of 233 | 10; 4,200; 168 | 1,164; 897; 843 |
-| | after | 228, 230, 230 | 9; 16; 5 | 1,166; 1,022; 916 |
-| 107 | before | 299, 295, 296 of 299 | 1; 996; 1,513 | 1,197; 983; 936 |
-| | after | 297, 296, 297 | 2; 6; 3 | 1,197; 946; 1,038 |
-
-At the admitted traffic and at twice that, the busiest uplink grew by about 1%.
-
-**The price.** A storm's first epoch costs its whole reservation whatever the backlog, so a switch that was held up then catches up later.
-And when the whole mix is forced on an idle network, so that nearly all is beyond a tiny envelope, the first epoch of traffic is worse: 411 `ok` of 500
-against 421 on 200 `wide` switches, and 217 against 382 on 25 at 2.5 times the load. Later epochs are within about 3%.
-
-**Wrong guesses.** Pairs come fastest early in an epoch, so I forecast them as a power of the time, of 0.7 or 0.5. That filled the uplink (1,060 kB, not 790) and
-saved no answer: a later cut has to be deeper. Thinning early to protect last epoch's claims degraded 10 counts of a mix that fitted, and was removed.
-
-## Standing alone
-
-A switch's gates and random rounding were priced by the network's traffic, less its largest switch. A share's threshold shrinks with every switch that is missing,
-so no such bound is safe against all failures. Only a switch's own traffic is. I expected that to be far too dear:
-
-| million reports an epoch: as admitted, twice, storm | by the network's traffic | by its own, with loans | by its own, with none |
-| --- | --- | --- | --- |
-| `demo`, 25 switches | 0.48, 0.81, 1.40 | 0.48, 0.81, 1.42 | 0.48, 0.81, 1.32 |
-| `wide`, 200 switches | 1.35, 2.23, 3.11 | 1.45, 2.52, 3.82 | 1.45, 2.03, 2.39 |
-
-Neither had any answer degraded without a third of the switches. Random errors cancel only over many switches, so a small fleet gains nothing from them.
-Switches now stand alone in a fleet of up to 100, and for a share of matching traffic that enters at a few switches, which were 15 of the 17 failures at 200.
-The processor's cost of the lower gates was not measured, so a switch with over 2 million records an epoch keeps the network's gates.
-
-## A third of a large fleet
-
-That left the promise broken when many switches of a large fleet are missing. There nearly all credit goes on random errors, which shrink only as the root of
-the traffic that is left. `lab study envelope --workload wide,seed=1,switches=1000 --epochs 2 --unchecked` admits 462 queries, and none is degraded inside its envelope
-while all switches contribute. Without a third of them, 30 to 47 shares were in each calm epoch, by up to 16%. The envelope does not excuse that, and neither do `lab check` and the study.
-
-Counting on only 0.6 of the lower bound (`Outlook.thresholdAtLeast`) cured it in all nine epochs of one run. It cost 13% more reports at the admitted traffic and 23% more at twice that, in every
-healthy epoch, and would lower the gates too. But the gates need not follow, as they have only a twelfth of the error. Pricing variance alone, with the same command and `--epochs 1`:
-
-| part counted on | degraded without a third, in the nine epochs | million reports: as admitted, twice |
-| ---: | ---: | ---: |
-| 1 | 182 | 9.9, 18.9 |
-| 0.75 | 0 | 10.5, 19.6 |
-| 0.65 | 0 | 10.7, 20.1 |
-| 0.55 | 0 | 11.1, 20.5 |
-
-We took **0.7** (`SumAllowance.surviving`), and admission costs sums by it too: a promise is worth 6% more reports. `MissingSwitchesTest` fails without it.
-
-Taking the loan out of admission's model too cut `wide,seed=107,switches=25,load=0.25` from 299 admitted to 259, though the study gave the same figures there with and without loans. So the model was left.
-
-## On real processes
-
-`lab sim --seeds 1-1000` passed on the final rule.
-
-`lab chaos --isolate --workload wide,switches=25,load=0.25 --seed S --coordinators N`, three at a time, with every kind of fault once. The last two had
-`--kinds pause-third,cut-third --faults 30 --oracle-epochs 10`, to hold busy switches up in storms.
-
-| code | seed | voters | load average | degraded inside the envelope, of answers and revisions | other checks |
-| --- | --- | --- | --- | --- | --- |
-| the rule, as in d4dc133 | 102 | 5 | 54 | 0 of 40,713 | passed |
-| | 107 | 3 | 54 | 0 of 44,213 | passed |
-| | 108 | 5 | 53 | 0 of 41,731 | **failed**: `LATE_REPORTS`, 2 of 127 |
-| and the mend below | 108 | 5 | 31 | 0 of 39,353 | passed |
-| | 201 | 3 | 27 | 0 of 30,126 | passed |
-| | 202 | 3 | 27 | 0 of 33,269 | passed |
-
-**The failure is probably the price above.** The storm's busy switch was paused for its first two epochs, and a coordinator was killed 5 s after it woke. Its revisions
-came up to 1.9 s later than the check allows. In the study a tripled storm read only 1.2 to 1.5 envelopes on the gauge, and 1.15 was needed for the next epoch to know early.
-So it may have paid in full for every epoch. The gauge already reads low, and that second margin is gone. The failure was not reproduced, and a seed does not fix how faults fall
-among storms, so the later passes do not prove the mend. In seed 202, with faults back to back, a storm's first epoch got its last revision after 30.7 s.

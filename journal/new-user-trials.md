@@ -1,42 +1,0 @@
-# Trying it as a new user
-
-Someone who wrote none of it follows the README and the tutorial word for word. Two earlier readings are recorded only by their mends, `2d71291` and `bc66cd6`.
-
-**At 9ec5d9c,** from a fresh clone and an empty Maven repository, on two cores (`taskset -c 30,31`) of a busy 32-core AMD EPYC VM: the demo's first answer came
-53 s after the command, build included, and every step of the tutorial worked. `mvn verify` passed at the first try in 24 minutes: 592 tests, and 11 skipped for want of captures.
-The tutorial left three things unexplained, mended in `5c28433`: the envelope, an offer given as a fraction, and `watch` repeating the newest answer.
-
-## As a network operator, on routers' exports
-
-**At e383755, all five of an operator's jobs could be done, and a real GoBGP peer received the route.** Three examples in the docs were refused or failed as written, and are mended.
-Samples make a follow-up much coarser than the docs said. One wrong answer was found, and [is closed](proof-review.md#sampled-input).
-
-The set-up followed [the rehearsal](../docs/how-to/deploy.md), on two cores of a 32-core AMD EPYC VM at a load of 20 to 33: three coordinators, one router with 41 Gbit/s as sFlow at 1 in 1,024 and 0.1% of datagrams lost,
-and two with unsampled IPFIX and timeouts of 10 s. The routers were a script, but for one run of softflowd. Every command came from the docs. The tester also reviewed the proof, and had read the listener's code before the
-console and the later runs. Every figure is from one run.
-
-| job | result | where it stuck |
-| --- | --- | --- |
-| Who is attacked, how and where; drop it | The console listed the victims, and one click gave protocol, port, source, router and interface. A 40 Gbit/s flow in IPFIX had its route at the peer after 20.5 s. It was withdrawn 33 s after the flow stopped, with a hold-down of 20 s | The follow-ups ask for 2% of a key's traffic, and got **80%** for 20 Gbit/s of samples, which would hide an attack with two vectors. For a key in flow exports they got 30%, and said "No matching traffic" until the first revision |
-| Top talkers and customers | Listed, with `> 3 Gbps WITHIN 30%` and `--top 10` | All four queries of the history guide were refused at 0.5%. One must still choose a threshold. ASNs need a list of one's own, and were not tried |
-| 03:00 last night | `query history --from 03:09`, and Prometheus at a past time, some minutes later | The scrape failed with "certificate signed by unknown authority": the guide lacked `ca_file` |
-| Over 10 Gbit/s to any of 5,000 customers | One query, over prefixes from /18 to /26. It named "Acme, Inc.", and was `ok` in 70 of 70 epochs, at 0.111 to 0.124 | The README's and the guide's `WITHIN 10%` was refused. The offer of 15% worked |
-| A Grafana panel | The dashboard's expressions for bytes ran on a real Prometheus | Grafana itself was not tried |
-
-The faults of [the earlier trial](sampled-input.md#the-problem) were tried again:
-
-| then | now |
-| --- | --- |
-| Admitted at 10%, and always degraded; a 5 Gbit/s host fired a 10 Gbit/s alert at 1 in 8,192 | Refused, with offers. When the router changed to 1 in 8,192, standing queries said `degraded` and why, and 5 and 8 Gbit/s did not fire |
-| A sampled switch degraded a query whose traffic it never saw | **Refused instead:** 1 Gbit/s to one address was offered an epsilon of 0.8. With a `device` filter it achieved 0.02 |
-| A steady 8 Gbit/s read as 16 | It read 8.00, and never fired. **Without start times in the records it still read 16,** which is now closed |
-| softflowd at 4,000 packets a second in 2,000 flows gave no data | It is in every revision with default settings, and read 3,760 to 4,200 |
-| `status` said that all was well | It exits with 7, and names the queries; `devices --problems` gives each switch's reason |
-| 0.1% loss voided ten epochs in twelve | A share was `ok` in 70 of 70 |
-| IPFIX 315 beside flows was dropped silently | 8.19 Gbit/s was sent, and read |
-
-Also seen, and not changed:
-
-- An exporter that restarted on another source port left its switch `missing` for 12 epochs, so an attack that began then got its route after 71 s. The log blamed `trust_silence`.
-- The offer that leaves switch 0 out is written `device IN (1-1048575)`, where `device != 0` would be plainer.
-- A follow-up whose attack has ended is `degraded`, for too few samples, and makes `status` exit with 7 until it is cancelled.

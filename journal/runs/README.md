@@ -1,0 +1,22 @@
+# Records of runs
+
+These are records of campaigns, benchmarks and reviews, oldest first within each group. A run that failed stays on the record.
+[The results](../../docs/performance.md) have the current figures, and [the journal](../README.md) the decisions that followed from these.
+
+## Fault tests
+
+- [The first campaign](first-fault-campaign.md)
+- [Faults on separate machines](faults-on-separate-machines.md)
+- [The promises, checked before the report path was rewritten](fault-check-before-the-rewrite.md)
+- [The promises, checked after the report path was rewritten](fault-check-after-the-rewrite.md)
+- [Tests that were changed after they failed](test-changes.md), and what a second reader made of each change
+
+## Benchmarks
+
+- [The baseline](baseline.md)
+
+## Reviews
+
+- [The accuracy proof](proof-reviews.md)
+- [The structure of the code](structure-reviews.md)
+- [Trying it as a new user](new-user-trials.md)

@@ -1,0 +1,275 @@
+# Tests that were changed after they failed
+
+When a test fails, the system is fixed. If the test is wrong, it is replaced by one as strict, and someone
+who did not write the change checks it. These are those checks.
+
+| change | was the old test wrong? | is the new one as strict? | outcome |
+| --- | --- | --- | --- |
+| `ConsoleFaultsIT`, dbf1b2e | yes | yes | kept |
+| `ScenariosIT`'s traffic, 9f81ccf | yes, for one attack | no | the uneven traffic is back for everything else |
+| "capacity comes back", f7fabe9 | yes, but not in its rounding | no | replaced |
+
+## The console's second fault
+
+The old test killed coordinator 0, froze 1, restarted 0, and expected answers. The promise is about a
+majority of *caught-up* voters, and a restarted one is not that until it knows that its disk is current.
+[Recovery](../../docs/recovery.md#limits) lists this very wait, and `RecoveryIT` and `JudgeTest` demand such
+waits. So the test asked for more than is promised. It is a real cost all the same: with three voters, one
+frozen and one restarted is an outage until the frozen one returns, or an operator forces a start.
+
+The new test keeps every assertion, and still regains its majority with one coordinator frozen. It adds
+one: the console must leave the frozen coordinator *that it is using*. The old one froze coordinator 1,
+whether or not it was in use.
+
+## The spread attack's traffic
+
+The claim was that the proportional attack was not above the threshold on 16 uneven switches. The oracle
+agrees. Over 20 epochs the attack was 0.88 to 1.10 times the threshold on `demo,seed=1,switches=16`, inside
+the band of 0.75 to 1.25 in which a key need not be listed. On the new traffic it was 1.44 to 1.50.
+
+But the changed constant also fed `before-traffic`, both storms and the two other attacks. They went from
+16 uneven switches with heavy-tailed records to 8 equal ones with single packets, and a twelfth of the
+address pairs for each record. That is easier, and a storm that redraws the switches' sizes does little
+where all are alike. They now run on the old traffic again, and pass. `spread` has a cluster of its own.
+
+## Cancelled capacity comes back
+
+Greedy queries fill the network, are cancelled, and are offered again. At first 90% of them had to fit.
+Rounding that down let 4 of 5 pass, or 1 of 2, so it was looser. With the rounding taken out,
+`ScenariosIT` failed with 25 of 28. Six runs of `lab bench churn` on one switch then showed why:
+
+| seed | counters reserved before the greed | after the cancel | fitted again | booked again, of the budget that refused |
+| --- | ---: | ---: | ---: | ---: |
+| 1 | 3,366 | 3,666 | 30 of 30 | none refused |
+| 1 | 3,637 | 3,619 | 29 of 32 | 99.8% |
+| 1 | 5,934 | 5,998 | 28 of 28 | none refused |
+| 4 | 11,495 | 11,642 | **8 of 10** | 97.4% |
+| 5 | 4,749 | 5,151 | 18 of 20 | 99.2% |
+| 6 | 3,661 | 3,688 | 45 of 46 | 91.0% |
+
+Of 60,300 counters, at most 402 more were held afterwards, so nothing leaks. But costs follow the traffic,
+and a query's moved by up to 16% between the two offers. The last to fit are the cheapest, down to a
+thirtieth of the dearest, so a slight rise in price loses several of them. Counting queries was the mistake,
+and rounding did not cure it: 8 of 10 fails either way. It was also too lenient, as one refused query
+passed however much of the capacity it stood for.
+
+`Readmission` now counts cost. A budget may refuse a query the second time only if those that fitted hold at
+least 90% of what all held there the first time, with no rounding. Four of five equal queries fail it, as
+`ReadmissionTest` shows. Its first run in `ScenariosIT` gave 99.5%, with 27 of 29.
+
+This replacement was written by the reviewer, and has not itself had a second reader.
+
+## What the first whole run of the tests found
+
+Each part's tests had passed on their own. The first run of all of them, with `CI=true` on a 32-core AMD EPYC VM
+whose load average was 60 to 140 from other work, had seven failures and a skip. Two failures looked like timeouts
+from that load. The nodes' logs showed that both were hangs.
+
+### Where the system was wrong
+
+| test | what happened | change |
+| --- | --- | --- |
+| `MembershipIT.aLeaderThatCannotApplyGivesWay` | The jammed leader gave way, but won the next election. Ratis calls a leader ready only once it has applied an entry of its term, and we watched only ready leaders. Nothing was acknowledged again | A leader that is not ready and applies nothing for 1.5 s steps down. A new test forces such an election |
+| `MembershipIT.replacesTheLeaderAndChangesRoles` | A listener hung as it became a voter. Ratis 3.3.0 waits for the old election timer's thread while holding a lock that the thread takes at each tick. We read this from the log and the source; there was no thread dump | `ListenerTimer` ends that thread when a listener starts |
+
+### Where the test was wrong
+
+No limit, timing, workload or seed was changed.
+
+| test | what was wrong | change |
+| --- | --- | --- |
+| `SwitchPortIT`, all four | Its client cast Netty's TLS context to the JDK's, which broke when native TLS came onto the class path | It asks for the JDK's. The assertions are the same |
+| `LabIT.aProcessThatCannotStart...` | It used `-Xnonsense` to keep a JVM from starting. Coordinators now ignore unknown JVM options, since one of theirs exists only on Linux | `-Xmx1k`. The assertions are the same. Coordinators have since stopped ignoring them, and it uses an unknown option again |
+| `SpeedIT` | It prints figures and runs only on request, so it counted as skipped, which `.ci/run` refuses | It is `SpeedBench`, and runs when named |
+| `CoordinatorTest` | Its ports overlapped those of the labs (seen in the code, not as a failure) | Lower ports |
+| `.ci/run` | It excused any skip that mentioned a capture, tcpdump's included | It excuses only `RealCapturesIT` |
+
+Each of the two new checks fails with its fix taken out. A second reader, who wrote none of them, found the changes to `SwitchPortIT`,
+`LabIT`, `CoordinatorTest` and `.ci/run` as strict as before, or stricter. The same reader went through `Readmission`: it fails if nothing
+was admitted, or if any refusal leaves over a tenth of the short budget unused, so it is as strict as the count that it replaced.
+
+## The soak's clients
+
+The [soak](../../docs/performance/soak.md) failed with 410s, because `Audience` resumed an idle operator's stream from an event past the
+retention. It now starts such a stream from its new queries' first epoch. A second reader found it as strict: what is due still follows from the
+submissions, and an undelivered answer still counts as missing. The soak has not been repeated.
+
+## With the mends for the soak
+
+- `RecoveryIT` once timed out while forming its cluster: a node never answered the test's first request, though all three logs show a
+  healthy cluster. The likely cause, not proven, is a JVM warning on the standard output, which carries the replies. Those warnings now go to
+  the error output. No limit, timing or assertion changed.
+- `StoreTest` asked that the newest dropped row be unreadable. The store now drops whole files, so it asks that of a row 59 epochs
+  older, and its limit on the disk fell from 150 to 100 MB. `LedgerTest` still holds expiry to the epoch.
+
+## Every change from 1aeadbe to 26e776e
+
+A second reader, who wrote none of them, read each change to an existing test, and to the lab's checks and workloads. `lab.history`, `chaos`, `bench`,
+`mix` and `lab/campaign` have not changed, and neither has any generated record. Tests that are wholly new were not judged.
+
+| change | as strict as before? |
+| --- | --- |
+| `KeyTableTest` was deleted, and `ShardMergeTest` added | **No.** The new test covers more, but only the old one forced hashes to collide. The reader restored that for the new table, and it passes |
+| `StoreTest` | **Looser** on when a dropped row goes, stricter on the disk. That follows the store's new rule, and `AnswerBook` checks the epoch before it reads. `AuditBook` does not, so coordinators may differ in how far back their audit logs go |
+| `Profile.WIDE` has 1,000 switches to a process, not 250 | The records are the same, but **the machine's work is lighter**, with 4 JVMs for 16. Figures for all of `wide` on one machine are not like for like with older ones. `lab chaos` does not use it |
+| `BoundsTest` | Yes. It keeps its limits, names the 2^30 pairs that ample levels are planned for, and adds a thinly spread envelope |
+| `ClassifierTest` | Stricter: the same comparison, a limit on the classes, and whole batches |
+| `HealthySwitchesContribute` | Stricter: two failures of five are no longer excused |
+| `DifferentialTest`, `Pipeline`, `NaiveCount` | Yes. The assertions are the same, and half of the switches now select ahead as helpers do |
+| The oracle's `Projection`, and `QueryJsonTest` | Yes. An IPv4-mapped address ends in dots, as RFC 5952 recommends. The oracle changed with the product, but not by its code |
+| `LabIT` | Yes: another option that no JVM starts with |
+| `RecoveryIT`'s `Node` | Yes: only the JVM's warnings have moved |
+| `StillFleet`, `Victims`, `Network`, `ReportFuzzer`, `HostileSwitchTest`, `LoanTest`, `SumCreditTest`, `BloomPairFilterTest` | Yes: they follow new names, signatures and formats |
+| `ArchitectureTest`, `AssessorTest`, `SettlementTest`, `StudiesTest` | Only additions |
+
+## The tests of 26e776e and bd583ce
+
+Another second reader, who wrote neither mend, read both.
+
+| change | as strict as before? |
+| --- | --- |
+| `LoanTest` | Yes. The old case is untouched, and one is added |
+| `PairThrottleTest` | Yes. The old cases keep their loads and limits. Their driver now takes a load for each slot and a first backlog, and they give it the same load for all and none, which is the same arithmetic |
+
+The new case of `PairThrottleTest` has a narrow reach. Its innocent counts use 30% of the uplink, under the 40% that is spared, and it does not ask
+that the backlog shrinks.
+
+## `ScenariosIT` on slow machines, and the simulation's plans
+
+Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
+
+| change | why, and how strict it is |
+| --- | --- |
+| `ScenariosIT` | It failed on two busy cores, as it guessed beforehand when its queries would stand, from the time that two clusters took to start. Now two clusters play a script that stays idle until every query is admitted, and their traffic starts three epochs later. Workloads, queries, events, their distances and all criteria are the same. The guess also failed a run that took over about 20 s to admit; that is no longer checked here, and `lab bench` reports the time |
+| `Bench.drive`, `ScriptedSource` | For that: the workload can be named after the admissions, and an idle script is read no further than the next epoch |
+| The simulation's `Operator` | Stricter: one more query or cancel close to each fault's start and end. So every seed is a different run than before |
+| `PlanArrives` | New. It checks much of what `LateNotLost` excuses |
+
+## With the rule that nothing inside its envelope is coarsened
+
+Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
+
+| change | why |
+| --- | --- |
+| `PairThrottleTest`: `anOverloadLeavesLittleAtTheClose` and `soDoesOneThatBeginsInMidEpoch` keep their loads and limits, but their counts are now beyond their envelopes from the start | Six cases failed, with 129 to 331 kB waiting for limits of 100 and 150. Their envelopes filled the uplink, and the old throttle met the limits by thinning counts that were still inside. The old cases with the old envelopes are now `aStormsFirstEpochStillMakesTheFirstAnswer`, with a **looser** limit of 350 kB |
+| `BacklogTest` | A new signature; it had not failed |
+| `StudiesTest`, through `EnvelopeStudy`; `CheckerTest` | Stricter: an outage, and a third of the switches failing; the new check `ENVELOPE` |
+
+## With the thinned tally
+
+None of these had failed. Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
+
+| change | why |
+| --- | --- |
+| `FlowTallyTest` | New signatures, and a new test of thinning. `endsWellBeforeTheCloseAndStaysEnded` is gone, since the tally no longer decides when it ends. `DeferralTest` is new, and checks each way of ending against the truth, but not the time |
+| `SieveTest` | `pour` returns what is left, not whether it took all |
+
+## With the outboxes between coordinators
+
+Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
+
+| change | why |
+| --- | --- |
+| `AcknowledgementsTest` is now `ReceiptTest` (since renamed `CustodyTest`) | Its class was replaced. The three cases are kept, for one frame at a time, and two are added |
+| `FullLinksTest` | New. Its first draft asked for whole switches worth 85% of the link, a guess. It failed at 33 to 47%, which showed a real fault. After the mend it reached 75 to 87%, and **the limit was lowered to 70%** before it was first committed as passing. When a later change fell below that, the system was changed |
+| `ReportFuzzer`, `SwitchPortIT`, the API tests' `Node` | New signatures |
+| `PairThrottleTest`, `RecoveryIT` | Only additions |
+
+## Every change from 748c5cc to e8669c8
+
+A second reader, who wrote none of them, read each change to an existing test, and to the lab's checks. `lab/campaign` has not changed, and no check or invariant was loosened or removed.
+
+| change | as strict as before? |
+| --- | --- |
+| `PairThrottleTest` | **No.** The old cases could only be met by thinning counts inside their envelope, which breaks promise 5, so they had to change. But one limit of 350 kB replaced 100 and 150, where six cases need 129 to 331 and one needs 82. The reader gave each its own: 100 kB as before for that one, and the next 50 kB for the others. A storm's first epoch really does leave more at the close than it did |
+| `FlowTallyTest` | **No:** nothing checked any longer that the tally ends before the close. The reader restored that in `DeferralTest`, on the meter. It is now by 4,550 ms, not 4,400, as the tally ends with the reports in advance. The rest is as strict |
+| `AcknowledgementsTest` to `ReceiptTest` | Yes: the same three cases, at the same times |
+| `ScenariosIT`, `Bench`, `ScriptedSource` | Yes in traffic and criteria. It no longer fails a slow admission, which it did only by accident |
+| `HostileFleetTest` | Stricter: the two old fleets, and one that reports in advance |
+| The simulation, `SimulationTest`, `lab.history`, `CheckerTest`, `EnvelopeStudy` | Stricter: more changes of plan, one more invariant and four more checks. The seeds give other runs than before |
+| `JvmCommands` | The records are the same, but packed switches get twice the threads, so times on one machine are not like for like with older ones |
+| `FloorTest`, `SieveTest`, `BacklogTest`, `ShardMergeTest`, `BalanceTest`, `Victims`, `ReportFuzzer`, `SwitchPortIT`, `Pipeline`, `Besieged`, `SettlementTest`, the API tests' `Node` | Yes: they follow new signatures and formats |
+| `BloomPairFilterTest`, `LoanTest`, `LedgerTest`, `AssessorTest`, `RecoveryIT`, `ObservedErrorTest` | Only additions |
+
+`FullLinksTest` is new, so its 70% holds the code to what it does, and to no promise.
+
+## Every change from e8669c8 to c6a2983
+
+Another second reader, who wrote none of them, read each, and the last reader's own two edits. `lab/campaign`, `lab.chaos` and `lab.history` have not changed. No test was loosened or removed.
+
+| change | as strict as before? |
+| --- | --- |
+| The last reader's `PairThrottleTest` | Stricter than what it replaced: the same seven loads, six with a lower limit. Six are still looser than before d4dc133, as said above |
+| The last reader's `DeferralTest` | Stricter: the old cases have the same queries. The new one looks at 3,800 and 4,550 ms, so it allows any end between them |
+| `HasteTest` | Stricter: after an election a merger must wait past 2,350 ms, not 2,000. A case is added for a log that is always slow |
+| `LedgerTest` | Stricter: the same cases, and a repeated refusal must name its budget |
+| `CollectorTest` | Yes: three cases moved to `SflowCollectorTest` word for word |
+| `HeldPlanTest`, `SenderTest`, `SwitchInboxTest`, `Besieged`, `NarrowMesh`, `LiveSourcesIT` | Yes: they share one virtual clock. `NarrowMesh` still begins with 20 ms each way |
+| `Browser`, `Program`, `MonitoringIT`, `LiveTrafficIT` | Yes: they share one search for programs, which still fails in CI |
+| `CustodyTest`, `ShardMergeTest`, `ReportFuzzer`, `Victims`, `HostileFleet`, `Pipeline`, `lab.micro`, two patches in `lab/defects` | Yes: new names and places. The defects were not planted again |
+| `AssessorTest`, `FullLinksTest` | Only additions |
+
+Two mends of 9f55b73 have no test of their own. `RivalsTest` checks `Rivals.outdo`, but the fault was in the order of `Occasions.leavesToRival`. And none was added for the 80% of `Backlog`.
+
+## The test of a link that gets longer
+
+The first draft of `FullLinksTest.aLinkThatGetsLongerStillCarriesWhatAnswersNeed` also asked that no link be congested. The mend [did not achieve that](../relay-overload.md#what-the-remedies-broke),
+and **that assertion was dropped** before the test was first committed. It still asks for every switch in every answer, and fails without the mend.
+
+## Every change from 3041888 to c38301e
+
+A second reader, who wrote none of them, read the changes to the checker, the simulation and the tests that are named here. Of the other
+existing tests, the reader read the lines that were removed or the assertions that changed. New tests were not reviewed, but for `CustomersIT` and `MitigationIT`.
+`lab/campaign`, the faults of `lab chaos`, `SimulationTest` and the simulation's invariants have the same limits and seeds as before.
+
+| change | as strict as before? |
+| --- | --- |
+| The checker, without `--live` | Yes, with one exception. The oracle stopped checking the `total` of an answer that names switches in `sampled`, so the system could excuse itself. The checker now rejects that field, as no generated input is sampled. `lab bench` still takes the answer's word |
+| The checker, with `--live` | **No.** It owed nothing to the switches on flow exports, so a run in which none of them ever contributed would have passed. `EXPORTS` now demands them in a revision. Two excuses remain: the two switches with flawed input are owed no place in any epoch, and a paused or cut-off switch is owed no revision |
+| The checker's `ENVELOPE` | It had not changed, but the promise had: an envelope can grow, and the check used only the first. It now uses the one in force |
+| `MitigationIT` | **No.** Its first draft failed because the query's first epoch had no data, and the assertion that nothing is degraded was dropped whole. Only that epoch needed excusing. It now asks that no answer from the attack's start is degraded, and passed on its first run |
+| `CustomersIT` | Yes. It starts at the latest of the queries' first epochs, not at the last query's. The old epoch could precede a query's life. The oracle still checks every revision from each query's own first epoch |
+| `CommandLineIT` | Yes. The device's row has a new, empty column, and `--first` selects what was the default. The race in listing a new switch was mended in the system |
+| `AdministrationTest` | Yes: an exact count, now of the 16 enrolled switches, as the contract has it |
+| `SenderTest` | Yes. The old cases keep their assertions, and now acknowledge frames, since the sender has a window. Two cases are new |
+| `PairThrottleTest` | Yes in loads and limits. The case of a ration went with rations, and three are new |
+| The simulation | Stricter: four more kinds of fault, and storms. Every seed is a different run than before. `BUSY_MACHINE` never pauses the log's leader, because the model would depose it at once, so a busy leader is met only by `lab chaos`. The model's hand-over of the lead takes at most 800 ms, where the real one has taken 1,336 under loss |
+| `CollectorTest` | Slightly weaker: it no longer asks for the order of an epoch's records, nor for the exact number that a full buffer drops. No promise rests on either |
+| `LiveTrafficIT` | **Weaker** for exporters that capture live: the estimate must be within 5% of the rate, and the interval need not hold it. The other inputs are still held to their intervals, and the exact total has moved to `RouterExportsIT` |
+| `AssessorTest` | Yes. Two figures follow the new reserve of 4%, and the case of sampled input follows the new contract |
+| `TimeBudgetTest` | Yes. Its documented capacities fell with the measured cost of a merge |
+| `Besieged` | Stricter: it waits for every query's answer, not for the first |
+
+These tests were deleted with the mechanisms that they tested.
+
+| deleted | what guards its promise now |
+| --- | --- |
+| `ShardMergeTest` | `MergeTest`, with the same property |
+| `BalanceTest`, `HasteTest`, `RivalsTest`, `RationTest`, `OverloadTest`, a case of `SwitchInboxTest` | They tested remedies that are gone. The deadline is in `TimeBudgetTest`, the simulation and `lab chaos` |
+| `CustodyTest`, `ForwarderTest` | No unit test asks that a report outlives any two of five coordinators. The simulation and `TWO_DOWN` check its effect |
+| `RouteTest` | `ViewTest`, since coordinators now judge a home. A switch's own move has only the simulation and `lab chaos` |
+| `FullLinksTest` | **Nothing automatic.** The simulation's links have no capacity, and `SendWindow` and `Replication` have no test of their own. So no test has full links between coordinators, or a window on a link that gets longer. There are `lab/overload`, by hand, and `slow-link` in the campaign |
+
+The reader's own changes to the checker and to `MitigationIT` are reviewed in the next section.
+
+## The checker's new checks, and the last changed tests
+
+Another reader, who wrote none of them, read 6e236a2 and the test changes in f7ce193 and c38301e, and ran nothing. 4712747 changes no test.
+
+| change | as strict as before? |
+| --- | --- |
+| The checker | Yes. `ENVELOPE` uses the larger of the first and the grown envelope, so it excuses fewer answers. `FORM` rejects more, and `LATE_REPORTS` is unchanged. `EXPORTS` and `ENVELOPE_KEPT` are additions |
+| `MitigationIT` | Yes. It only gains an assertion |
+| `BacklogTest` | Yes. The old cases keep their assertions, with an uplink that is not full, and one case is new |
+| `AssessorTest` | Yes. c38301e only adds a case |
+| `TimeBudgetTest` | Its figures are still exact. But **it no longer covers what is admitted**, which the table above missed. Its property holds `mergeCapacity` to the deadline, and admission now allows the headroom times that: about 246 million reports for three coordinators, where the property covers 123. No test holds `reportsWithinDeadline` to the deadline, and `capacityOfOneMerge` has only one example figure |
+
+**`ENVELOPE_COVERS` is faithful to the contract, and its failures stand.** It takes the last whole epoch before the request, the envelope in the 201, and the matching traffic
+in total and at the busiest switch. The contract excuses neither storms, nor failed switches, nor late exports. The check has four limits.
+
+- A retried request is dated by its first attempt, even if that reached no coordinator. After a long outage, admission is therefore held to an older epoch than it saw, which can err either way.
+- A distinct pair counts at each switch that it enters at, as it does in `ENVELOPE`. If the contract's total means different pairs in the whole network, the check asks for more than the contract.
+- It counts every admitted query, not only those admitted under traffic. That makes no difference in `lab chaos`, which waits for traffic first.
+- A run with fewer than 200 admitted queries is not checked, and `CheckerTest` has no case that breaks this promise.
+
+Nobody has counted how many of the campaign's low envelopes belong to retried requests or to distinct counts.

@@ -1,118 +1,0 @@
-# A switch in a small process
-
-## The problem
-
-Each of 4,000 switches is a process of its own, which may keep 96 MB resident (the goal is 64). It needs
-the optimising compiler, since a busy one counts millions of records a second. A JVM left to itself took
-over 150 MB.
-
-## How it was measured
-
-`lab up --profile kestrel,seed=1,switches=12 --coordinators 1`, with the standard mix offered. On so few
-switches 77 of its 500 queries were admitted. The 12 switch processes were then restarted from their
-`command`, two with each set of options, and read from `/proc` after 60 s. OpenJDK 17.0.15, on a 32-core
-AMD EPYC VM shared with other work. Each figure is one process; the two of a row had different traffic.
-`lab fleet usage --data DIR` shows the same figures for any lab.
-
-| options | resident MB | peak MB |
-| --- | --- | --- |
-| the JVM's defaults | 152, 156 | 152, 156 |
-| A: serial collector, 2 MB young generation, two compiler threads, native heap trimmed every 5 s | 92, 95 | 96, 99 |
-| B: A, with unpooled Netty buffers and a heap kept close to what is live | 88, 83 | 91, 90 |
-| B with a class-data archive of the switch's own classes | 81, 81 | 85, 84 |
-| B with less inlining | 90, 84 | 92, 90 |
-| **C: B with the optimising compiler alone, no tiers** | **74, 74, 73, 73** | **86, 86, 79, 76** |
-| C with the archive | 70, 73 | 70, 73 |
-| the same, and no inlining of Netty and big-number arithmetic | 72, 70 | 76, 79 |
-| the same as "C with the archive", with one malloc arena | 70, 70 | 82, 81 |
-| the same, with 64 arenas | 71, 70 | 71, 72 |
-
-## The choice
-
-C, in `deploy/jvm/switch.options`. The launch script and the lab read that same file.
-
-Every row also has a lean start: `SwitchProcess` and `LabSwitch` are main classes of their own, and the
-agent's manifest names the only jars that they open. That was done first, and its share was not measured.
-
-The surprise was the first compiler tier. Dropping the *optimising* compiler is the usual way to a small
-JVM, but dropping the *quick* one saved over 10 MB here, at no cost in CPU that showed over a minute. The
-price (reasoned, not measured) is that new code runs interpreted for longer.
-
-Wrong guesses:
-
-- That class-data sharing would matter most. On top of C it saved about 2 MB, and under a second of CPU at
-  the start. An archive is tied to one JDK build and one set of jars, so it would have to be made on each
-  machine. We left it out. The JDK's own archive is in use.
-- That malloc arenas would. With periodic trimming their number made no difference. The launchers still
-  set `MALLOC_ARENA_MAX=2`, for JDKs that lack `TrimNativeHeapInterval`.
-- That less inlining would lower the compiler's peak. It did not, measurably.
-
-The goal of 64 MB is not met. About 23 MB of each figure is the JVM's own mapped files, which all the
-processes of a machine share. These runs did not fill the 2.5 MB send buffer, and full counter tables
-were not checked for.
-
-## Many processes on two cores
-
-Compiling is most of what a young JVM does. `lab up --profile demo` pinned to two cores, while the rest
-of the machine was overloaded, one run each:
-
-| | until all were connected | CPU of 3 coordinators | CPU of 16 switches |
-| --- | --- | --- | --- |
-| with the optimising compiler | 50 s | 54 s | 44 s |
-| with the quick compiler only | 31 s | 29 s | 29 s |
-
-So the demo, and a lab with fewer cores than coordinators, use the quick compiler only.
-
-## The peaks
-
-On `kestrel` a quarter of the 4,000 processes passed 96 MB at some moment, up to 114. A run of 90 s did not show it: its
-peaks were 77 to 86 MB. Code that runs a few times a second is compiled only after many minutes, so we hurried that with
-`-XX:CompileThreshold=300`, sampled resident memory every 50 ms, and laid it beside `-XX:+PrintCompilation`.
-
-The packet path was not the cause. Single compilations of class loading, TLS, Netty's pipeline, protobuf's parser and
-`Program`'s constructor each took 15 to 29 MB, with all that they inline.
-
-`lab up --profile kestrel,seed=1,switches=8`, with churn and that threshold, for 130 to 170 s:
-
-| options | queries | peak MB |
-| --- | ---: | --- |
-| as before | 234 | 97 to 108 |
-| a limit of 8,000 nodes on any compilation outside the packet path | 234 | 92 to 99 |
-| no inlining of those libraries | 234 | 85 to 90 |
-| the same, with the whole mix | 500 | 99 to 104 |
-| **and protobuf's largest methods not compiled at all** | 500 | **87 to 90** |
-
-At the usual threshold, with 500 queries for 100 s, each switch was run both ways. Peaks were 86 to 95 MB before and 82 to 90
-after. CPU outside the compiler was 7% higher in sum, but single switches differed by up to a third either way on the overloaded
-machine, so that may be noise. This has not been repeated on 4,000 processes.
-
-## The peaks again
-
-On 4,000 processes with the whole mix, nearly all still peaked above 96 MiB, at 104 in the median. So we ran five `kestrel` switches at equal rates,
-with 500 queries submitted before the traffic and churn, and laid resident memory beside the compiler's log again. Figures here are in 10⁶ bytes,
-in which the limit of 96 MiB is 100.7. Each is one process.
-
-Of about 90 MB at rest, 20 were the heap, 16 class metadata, 14 the JVM's library, 12 its class archive, 10 the C heap and 6 code. The largest steps on top
-were compilations of `Meter.measure` with all its stages inlined (7 to 11 MB), and of the classifier's builders (4 to 7), which churn makes hot after some minutes.
-
-| for 150 s, with `-XX:CompileThreshold=2000` | at rest | peak | JMH `PacketPath`, 500 queries, million a second |
-| --- | ---: | ---: | ---: |
-| as before | 88 | 96 | 6.1 |
-| A: old programs held weakly, and the class archive not moved | 85 | 92 | |
-| old programs held weakly, and no class archive | 84 | 90 | |
-| A, a 1 MB young generation, a tighter heap, no escape analysis | 82 | 89 | |
-| B: A, a tighter heap, no type profiles of arguments | 83 | 93 | |
-| B, with less inlining everywhere | 84 | 87 | 5.8 |
-| B, no inlining of whole classes near the packet path | 84 | 89 | 5.4 |
-| the same, with less inlining and fewer loop transformations | 83 | 86 | 5.8 |
-
-The last three cost speed, or seemed to: JMH's errors were 0.2 to 0.5. We kept A and the tighter heap, and named only methods that are called once for
-a batch, a block or a plan. Two JMH runs each way gave 6.0 and 5.3 with that, and 6.1 and 5.5 without, which is within their errors.
-
-| for 7 minutes, at 150,000 records a second (one switch 105,000) | at rest | peak |
-| --- | ---: | ---: |
-| the old options, at the usual and the low threshold | 84, 86 | 94, 94 |
-| **the new, twice at the usual threshold and once at the low** | **82, 82, 84** | **86, 86, 88** |
-
-Both rows hold old programs weakly. The peak is now 4 MB above the rest, where it was 8 to 10. **The fleet's 104 MiB was never reproduced here**: the highest
-was 100 MB, or 95 MiB. That the same compilations made it, later in a 25-minute run, is a guess. `JvmOptionsTest` fails if a method named in the options is renamed.

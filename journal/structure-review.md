@@ -1,159 +1,0 @@
-# Reviews of the structure, by people who wrote none of it
-
-There have been three. Each uses the names and sizes of its time; [the third](#the-third-review) has the present ones.
-
-The review began at `8f043f1`: 594 Java source files and 52,400 lines, without tests. It followed one
-packet and one query through the code, read the opening comment of every class in `agent`, `coordinator`
-and `wire`, and read the four longest classes whole. The whole tree was searched mechanically for circles,
-repeated runs of six lines, unused names and libraries, and classes of the same name. It was not a reading
-of every line, nor a search for bugs.
-
-## Found
-
-Both ways run in one direction: [eight steps for a packet, five for a query](../ARCHITECTURE.md). The report
-path and the saved state meet only in the four types of `coordinator.catalog`. There was no circle between
-packages or modules, and `ArchitectureTest` already forbade one. No dead class or method was worth removing.
-
-The faults were those of parts written side by side: 33 class names were used more than once, and the
-same small job was done in several places.
-
-## Mended
-
-| found | mended |
-| --- | --- |
-| `SumCounter`, 414 lines, counted, kept the account of error, and rounded | `SumCounter` (255), `SumCredit`, `SumReports`. All that a summary declares as spent now changes in one class |
-| `Uplink`, 388 lines, ordered coordinators, chose a home, and sent | `Uplink` (296), `Routes`, `Sender`. One constant had stood for two timers; each has its own |
-| `Mesh` also counted voters and kept the cluster's time | `Majority` |
-| *frame* and *connection* meant other things in the log's transport | `LinkMessage`, `LaneCaller` |
-| *report* also meant a benchmark's result and the checker's text | `Scorecard`, `VerdictText` |
-| the coordinator had two each of `Answers`, `Limits`, `Membership`, `Requests`, `Roster` and `Verdict`, and a `Gate` unlike the switch's | `AnswerReads`, `TokenLimits`, `MemberSteps`, `LeaderRequests`, `RaftMembers`, `StartDecision`, `Authorizer` |
-| the lab reused `Tally`, `Contribution`, `Spread`, `Table`, `Watch`, `Simulation`, `Cluster` and `Outcome` | each has a name of its own |
-| `host:port` was parsed in three ways in the product | `wire.config.Addresses` alone |
-| the lab declared HdrHistogram and never used it | dropped |
-| 2 of 80 packages said what they are for | all do |
-| the docs spoke of *the contract* without saying what it is | [defined](../docs/guarantees.md) |
-
-**How we know that the three splits changed nothing.** The simulation is deterministic, so it can be compared
-before and after. `./highwater lab sim --seeds 1-200` gave the same count of checks for each invariant, and no
-failure. The `--trace` of seeds 1 to 10 was the same byte for byte. A four-switch `lab study admission`, and
-the first ten rows of `lab study policies`, which fill the counters, gave the same figures. Speed was not
-measured again; the loops that run for each record were not touched. The renames and the parsing of addresses
-were checked by the compiler and some unit tests, not on real processes.
-
-## Left
-
-- **Four classes are over 300 lines:** `Mesh` (344), `Ingest` (331), `Switch` (327) and `PairSampler` (306).
-  `Mesh` would next lose its placing of shards.
-- **Fifteen class names still occur twice,** never twice in one module of the product. Nine pairs are across modules. Six are
-  inside the lab, where faults on real processes and simulated ones each have a `Fault`, `FaultKind`,
-  `Findings` and `Saved`.
-- **Two words for a switch:** the API and `DeviceSet` say *device*, and the module is `agent`. The API's word is
-  fixed, and `switch` cannot name a Java package.
-- **`lab sim` and `lab simulate`** are different things: faults in virtual time, and studies of policies. The second is now `lab study`.
-- **Two transports between coordinators,** `wire.link` and `coordinator.log.link`, each put TLS and lengths on
-  Netty. The second, with its own appender, [replaces Ratis's](log-transport.md), and is the largest piece of
-  hand-written code that a library also offers.
-- **Hand-written on purpose:** `SumTable` and `KeyTable` are hash tables for the hot path, and `Pacer`
-  is a sliding window and not a token bucket. The client's 80-line `EventParser` could be a library's, at the
-  price of the client's only dependency beyond `core`.
-- **Four runs of identical lines.** `SumTable` probes IPv4 and IPv6 in two loops, in the hot path. The simulation
-  counts a switch's bytes apart from the product, which it checks. The other two are argument lists in the lab.
-- **The command line carries the lab.** `ConnectionOptions` finds a local lab through `lab.launch`, and the
-  launcher names the command's main class in a string. So operators install the lab's jars too.
-- **`agent` has few tests of its own.** Its counting and its uplink are tested from `lab`, so
-  `mvn test -pl agent` proves little.
-
-# The second review
-
-Five people then worked side by side on speed, cost and faults, and added about 11,000 lines to `1aeadbe`. Another
-reader who wrote none of it followed both ways again as far as they had changed, read the opening comment of
-each new class, and read about thirty classes whole, in `agent`, `merge`, `admit`, `publish` and `ingest`. The compiler's symbol tables were
-searched for members and parameters that nothing reads, and the documents for names that no longer exist. It
-was quick, and not a search for bugs.
-
-## Found
-
-The packet's way still has eight steps and the query's five, and there is still no circle. Almost nothing was
-dead: what had been replaced had been deleted. The faults were again those of parallel work. `agent.count` had
-grown to 31 classes and 4,100 lines, and five words had each been taken twice.
-
-## Mended
-
-| found | mended |
-| --- | --- |
-| `agent.count` selected, counted sums, sampled pairs, kept budgets and sampled traffic for admission | `agent.select` (6 classes), `count.sum` (9), `count.pair` (7), `count.account` (4) and `agent.census` (4), with `Meter` alone in `count` |
-| the pairs' filters held the whole `SumCounter` to read one number | they are given the number. `ArchitectureTest` now keeps sums and pairs apart, and `select` away from all counters |
-| a `Sieve` that *sifts* in the switch, and another in the merger | the merger's is a `Sketch` |
-| *tally*, `Search`, `AddressIndex` and `Timetable` each meant one thing in the switch and another in the coordinator | `merge.KeyCounts`, `classify.V6Search`, `admit.AddressOrder`, `admit.StudySchedule` |
-| `PairSampler` was opened in two calls and closed in two | one each |
-| how full a sweep leaves the table was written in the switch and in admission, and what makes a switch *busy* in three places | `Budgets.FULL_AFTER_SWEEP`, `SwitchCensus.BUSY_RECORDS` |
-| `Fit`, 318 lines, also worded refusals | `Shortage` |
-| an unread field, a dead assignment, a second `TCP`, a hand-made thread factory | gone |
-
-The split has a price: about 115 declarations became public, among them the arrays of `Selection`.
-
-**How we know that it changed nothing.** The commit, `c631305`, was compared with its parent, `7e32d04`. `./highwater lab sim --seeds 1-100`
-gave the same count of checks and no failure, and the `--trace` of seeds 1 to 10 was the same byte for byte. So were the tables
-of these two, which fill the counters and the uplink, apart from one line of timings:
-
-```
-./highwater lab study envelope --workload wide,seed=1,switches=8 --epochs 1 --unchecked
-./highwater lab study admission --workload wide,seed=1,switches=4 --epochs 1 --unchecked
-```
-
-Speed was not measured again; the loops that run for each record were moved and not changed.
-
-## Left
-
-- **Three classes are over 300 lines:** `Switch` (339), `SumTable` (330) and `SumCounter` (317). `Switch` would next
-  give its choice of when to read to `Timetable`, and `SumCounter` its staging of updates to `SumTable`.
-- **Three packages have 25 to 30 classes:** the coordinator's `api`, `admit` and `log`. `admit` is the next to
-  split, into surveying, costing and deciding.
-- **Nineteen class names occur twice.** All but `Reply` (client and API) involve the lab or the command line.
-- **Packed items are decoded by hand.** The shifts and masks of `Selection`'s lists recur in the loops that read them.
-  Those run for each record, so they were left until a change can be timed.
-- **`Meter` knows the order** in which a dozen parts must be opened. Only a comment on `Outlook.open` says that it matters.
-- **`Publisher` names its occasions in strings,** which are both a metric's tag and something that it compares.
-- **`lab.policy.VirtualSwitch` has its own copy of `Timetable`'s moments,** rounded to its steps, and lacks those of the
-  heaviest switches. Studies in virtual time therefore tune those less often than the product does.
-- **Hand-written on purpose:** `Crossing` searches whole numbers and must know on which side it ends, and `BitSink` has
-  no equal among the product's libraries. `Huffman` only wraps zlib.
-- **The two transports, the two words for a switch and the lab's jars in the command line** are as the first review left them.
-
-# The third review
-
-Six people had worked side by side since `748c5cc`. A reader who wrote none of it read most of the new classes of `agent` and `coordinator`
-whole, and the changes to `wire`; not those to `lab`, and little of `admit`. The tree was searched mechanically for circles, repeated lines, unused names,
-classes of the same name, broken links, and metrics and settings that the reference lacks. It was not a search for bugs.
-
-## Found
-
-The two ways still have eight steps and five. There was no circle, no broken link and no dead code worth removing. The one fault that
-mattered was outside the product: **two of the eight defects in `lab/defects` no longer applied**, so `lab/plant` would have stopped at them. Only a line in
-`CONTRIBUTING.md` had guarded against that.
-
-## Mended
-
-| found | mended |
-| --- | --- |
-| the patches `2-on-time` and `5-refused` | they apply again, and `.ci/run` checks that all do. They were not planted and run again |
-| the coordinator had two each of `Ration`, `Outbox` and `Receipt`, and shared `Packing` with the lab | `admit.Portion`, `alert.Deliveries`, `peer.Custody`, `admit.PackedKeys` |
-| *advance* was a switch's report and a merger's first reading; *lend* was of credit and of counters; *overflow*, *vouch* and *ahead* each had a second meaning; *spill* was another word for reporting early | `ShardMerge.workAhead`, `SumCounter.cede`, and other renames. [The word list](../ARCHITECTURE.md#words) has the new words |
-| `lab.micro.Rehearsal` did not say what it is | `LoneSwitch` |
-| a merge's occasions were strings | `Occasion` |
-| `QueryBook` (302 lines) also worded quotas, and `CollectorTest` (319) also tested sFlow | `QuotaUse`, `SflowCollectorTest`. No Java file is over 300 lines |
-| six tests each wrote a clock, and three a search for a program | `Clock.of`, `Installed` |
-| the timers' table lacked seven timers, and the reference two events and the values of `occasion` | added |
-
-**How we know that it changed nothing.** The commands of [the second review](#the-second-review) were run before and after, at `e8669c8`, with 40 seeds and not 100.
-Their output was the same byte for byte, apart from the line of timings. In the code that runs for each record only names changed, so speed was not measured again.
-
-## Left
-
-- **`SumTable` has exactly 300 lines,** and three places write out the same draw below a bound. Both are in the hot path, where `switch.options` limits
-  the depth of inlining, and a change could not be timed on a busy machine.
-- **Overload has six words:** *congested*, *crowded*, *short*, *pressed*, *overloaded* and *strained*. They are six conditions, [now named in one table](../docs/protocol.md#overload),
-  but kept in five classes, and `ReportNode` and `Publisher` combine them in three ways. One class should own them. That would change code whose only real test is a long run.
-- **`LoneSwitch` has its own moments** for progress and tuning, not `Timetable`'s. Changing them would move the figures of the packet path.
-- **`admit`, `api` and `log` have about 30 classes each,** and twenty class names occur twice, none twice in one module of the product.
-- **Hand-written on purpose:** `RadixSort` sorts by a range of bits, and reuses its spare array.
