@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision. It opens with the outcome, and then gives the problem, every option that was tried with its numbers,
-what failed, and our wrong guesses. [The results](../docs/performance.md) have the current figures.
+what failed, and our wrong guesses. [The design](../docs/design.md) is the short version, and [the results](../docs/performance.md) have the current figures.
 
 Entries describe the code as it was at the commits that they name. Older ones use [earlier names](earlier-names.md) for some classes and ideas.
 `wide`, `kestrel`, `dense` and "the mix" are [the benchmark's workloads](../docs/reference/workloads.md).

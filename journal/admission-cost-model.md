@@ -229,7 +229,7 @@ At a headroom of 1.2 the two admit 498 and 499, and at 1.5, 494 and 495. Fleets 
 
 ### One switch's bad epoch
 
-On [4,000 real switches](../docs/performance/kestrel.md), churn then lost 63 of 120 arrivals. What a switch sent beyond the model was booked at once, and doubled. Among 4,000 some switch
+On [4,000 real switches](runs/kestrel.md), churn then lost 63 of 120 arrivals. What a switch sent beyond the model was booked at once, and doubled. Among 4,000 some switch
 always has a bad epoch, and one full switch refuses everything. An excess is now booked only once it has lasted two epochs. **That has a unit test, and was not run on `kestrel`.**
 
 ### Only reasoned about

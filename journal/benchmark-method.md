@@ -122,7 +122,7 @@ compared as well. This was reasoned, not measured.
 
 ## A fair rival
 
-The results are in [the comparison](../docs/comparison.md). This is how pmacct 1.7.7 came to be set up as it is. Measured on a
+The results are in [the comparison](runs/against-packet-sampling.md). This is how pmacct 1.7.7 came to be set up as it is. Measured on a
 32-core AMD EPYC VM, shared with other work, with `./highwater lab compare`.
 
 ### The problem

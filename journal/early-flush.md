@@ -49,7 +49,7 @@ machine can measure in time.
 
 Measured on an idle 32-core AMD EPYC VM, one run each, with
 `highwater lab bench --seed 7 --epochs 14 --warm-up 14 --dead-share 0.01`. Each thread's CPU time was read from `/proc` every 50 ms and
-added up by the time in the epoch, and async-profiler sampled one process of each kind. Over [300 epochs](../docs/performance.md#the-two-main-runs) the result was 153 ms at the median, and 249 at p99.
+added up by the time in the epoch, and async-profiler sampled one process of each kind. Over [300 epochs](runs/results-after-the-rewrite.md#the-two-main-runs) the result was 153 ms at the median, and 249 at p99.
 
 ### The problem
 
@@ -104,7 +104,7 @@ Only reasoned about:
 - **One coin for both parts,** which makes them a single rounding: a sixth more reports, not a third. But what is sent early would then depend on a coin whose step is not over, and
   through the uplink so would the table. The proof does not allow that.
 
-It also took the bytes against packet sampling from 0.58 to 0.65, together with the other changes of that time. And one machine that is [out of processor time](../docs/performance/scenarios.md), as in a storm,
+It also took the bytes against packet sampling from 0.58 to 0.65, together with the other changes of that time. And one machine that is [out of processor time](runs/scenarios.md), as in a storm,
 now does worse than before. We did not separate which change did that.
 
 ### Counts of 1 are left out

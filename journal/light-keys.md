@@ -75,7 +75,7 @@ That shows little: it had 5 shared cores, and the one busy switch was missing fr
 
 Bytes against packet sampling were not measured again at 4,000 switches, and nothing here should have moved that 0.82 much: it is
 light switches' reports, each a key of 3 to 16 bytes and a count. By my estimate, sorted keys, no count where it is 1, and credit
-lent the other way would together reach about 0.4, not 0.2. None was built. (That guess was wrong: [measured later](../docs/comparison.md#on-all-4000-switches), the ratio had fallen to 0.58.)
+lent the other way would together reach about 0.4, not 0.2. None was built. (That guess was wrong: [measured later](runs/against-packet-sampling.md#on-all-4000-switches), the ratio had fallen to 0.58.)
 
 ## What went wrong on the way
 

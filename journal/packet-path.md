@@ -15,7 +15,7 @@ The parts:
 
 A 100 Gbps link is 12 million packets a second, so a core has 83 ns for each. With the standard mix, a record of a
 `kestrel` switch matches 5.7 filters, 38 sums and 11 distinct counts. The first version took about 930 ns
-(`PacketPathBenchmark`, 4-core AMD EPYC VM). [Performance](../docs/performance.md) has the final figures. **The target is
+(`PacketPathBenchmark`, 4-core AMD EPYC VM). [Performance](runs/results-after-the-rewrite.md) has the final figures. **The target is
 missed:** after the third round a record takes 127 ns.
 
 ### First round: the loops

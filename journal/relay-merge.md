@@ -39,7 +39,7 @@ a second, while the fleet was complete. Having both always propose was not measu
 
 Sharding one measurement across machines needs its parts to agree on one set of contributors, which is a round trip
 after the close. We deal a large shard over the *cores* instead. The price is a ceiling: one
-distinct count must fit one machine. See [performance](../docs/performance.md#what-breaks-first).
+distinct count must fit one machine. See [performance](runs/results-after-the-rewrite.md#what-breaks-first).
 
 ## Merging faster
 

@@ -200,7 +200,7 @@ and 104 also contributors and revisions. A starved machine still breaks those pr
 
 ### The problem
 
-On [`kestrel`](../docs/performance/kestrel.md), losing the leader in a threefold storm left survivors taking each other for dead, 11 to 41% of
+On [`kestrel`](runs/kestrel.md), losing the leader in a threefold storm left survivors taking each other for dead, 11 to 41% of
 switches contributing, and answers up to 29 s late. [Earlier dampers](#6-overload-again) had cut the extra traffic, but not the waits.
 
 By reading, there were three causes. Frames went into a peer's socket as they came, without limit, so heartbeats waited behind them. They went

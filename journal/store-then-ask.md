@@ -43,7 +43,7 @@ The relay had lost a fifth of the switches by the storm's third epoch, before an
 
 ## What went wrong on the way
 
-All runs are of `kestrel`, seed 90417, on the machines of [the performance page](../docs/performance/kestrel.md), in one site. No answer that was checked was wrong in any of them.
+All runs are of `kestrel`, seed 90417, on the machines of [the performance page](runs/kestrel.md), in one site. No answer that was checked was wrong in any of them.
 
 | run | code | result |
 | --- | --- | --- |
@@ -108,7 +108,7 @@ the traffic survives only failures that come before the cutoff. On shared virtua
 
 ## What it cost
 
-- **The calm wait is longer.** The relay did most of a merge as reports arrived, and this design does it after the close. [The figures](../docs/performance.md) are on the performance page.
+- **The calm wait is longer.** The relay did most of a merge as reports arrived, and this design does it after the close. [The figures](runs/results-after-the-rewrite.md) are on the performance page.
 - **It is not as much simpler as we wanted.** Nine states of load became one. But the path has 130 numeric constants, against 162 and a target of 81, and 9,800 lines against 7,100.
 
 ## What is left
@@ -116,6 +116,6 @@ the traffic survives only failures that come before the cutoff. On shared virtua
 - A storm's first epoch is late. A dozen switches force the cutoff, and nothing has been thinned yet. An earlier cutoff for an epoch that is over the merge capacity would probably mend it, at the cost of a few more switches.
 - In one storm with no fault, `ok` fell to 88% in the last three of its 30 epochs, for a cause that we have not found.
 - On three coordinators, a storm and a failover together can cost an answer one or two healthy switches: see [the fault check](runs/fault-check-after-the-rewrite.md).
-- Three coordinators of 8 cores admit only a quarter of the mix on `kestrel`, and 20,000 switches with 2,000 queries [still collapse](../docs/performance/growth.md).
+- Three coordinators of 8 cores admit only a quarter of the mix on `kestrel`, and 20,000 switches with 2,000 queries [still collapse](runs/growth.md).
 - Two failures, one after the other and both after the cutoff, need a third merge, for which there is no time.
 - A contributor can degrade an answer by declaring a large error or a low sampling probability. The answer names it, but the merge does not leave it out.

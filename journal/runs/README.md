@@ -13,7 +13,13 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 
 ## Benchmarks
 
-- [The baseline](baseline.md)
+- [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
+- [Against pmacct and packet sampling](against-packet-sampling.md)
+- [The scenarios at full size](scenarios.md)
+- [An hour's soak](soak.md)
+- [How cost grows with switches and queries](growth.md)
+- [`kestrel`: 4,000 switches on separate machines](kestrel.md), with storms and faults
+- [All results after the report path was rewritten](results-after-the-rewrite.md)
 
 ## Reviews
 

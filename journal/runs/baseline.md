@@ -69,4 +69,4 @@ One run of `26e776e` degraded 6 answers of one sum. Every run is in `docs/perfor
 
 The later version had the first run again. Both versions were overloaded in the first of their three runs, in which the VM's processors waited over 700 s for
 the host's. The baseline's bytes grew fivefold and passed the uplink's budget; the later version's hardly grew, but it missed the deadline.
-[The figures](../../docs/performance/baseline.md) are in the docs.
+[The figures](against-the-baseline.md) are in the docs.

@@ -46,7 +46,7 @@ narrows it, just before the burst at the close. It was then [reproduced in virtu
 7.7 s to be ready on these smaller machines, against 4.1, and overdue answers then wait for the switches' backlog.
 
 Not run here: an inbound cut, slow disks, power loss at switches, and two faults at once. Five coordinators, a storm and a destroyed leader were run together
-[on `kestrel`](../../docs/performance/kestrel.md), and missed the deadline.
+[on `kestrel`](kestrel.md), and missed the deadline.
 
 ## Runs 1 to 4, on older code
 

@@ -90,7 +90,7 @@ was admitted, or if any refusal leaves over a tenth of the short budget unused, 
 
 ## The soak's clients
 
-The [soak](../../docs/performance/soak.md) failed with 410s, because `Audience` resumed an idle operator's stream from an event past the
+The [soak](soak.md) failed with 410s, because `Audience` resumed an idle operator's stream from an event past the
 retention. It now starts such a stream from its new queries' first epoch. A second reader found it as strict: what is due still follows from the
 submissions, and an undelivered answer still counts as missing. The soak has not been repeated.
 

@@ -6,7 +6,7 @@ No answer that was checked was wrong, and no process ended by itself.
 
 The machines were 8-core AMD EPYC VMs with 32 GB: 5 for coordinators, 40 for switches at 100 to a process, and one for the clients. The network was an overlay whose
 tunnels use the same cores, and carries about 150 MB/s on one connection. The traffic was generated: 200 million flow records a second, and 600 million in the storm.
-Each run offered the standard mix with churn, at a headroom of 2, on the code of `c38301e`. [The journal](../../journal/store-then-ask.md) has the runs that failed before it.
+Each run offered the standard mix with churn, at a headroom of 2, on the code of `c38301e`. [The journal](../store-then-ask.md) has the runs that failed before it.
 
 ## A storm, with faults
 
@@ -52,7 +52,7 @@ and the storm's within 2.0 s. With the leader killed that was 2.2 s when calm, a
 
 ## Not run
 
-A tenfold storm, which these machines cannot generate. It has only been run [in virtual time](../../journal/overload-at-the-switch.md#one-sampling-level-and-one-window-after-the-close).
+A tenfold storm, which these machines cannot generate. It has only been run [in virtual time](../overload-at-the-switch.md#one-sampling-level-and-one-window-after-the-close).
 
 ## To repeat it
 

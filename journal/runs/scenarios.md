@@ -1,11 +1,11 @@
 # The scenarios at full size
 
-The [benchmark's scenarios](../reference/bench.md#scenarios), on real processes. **No answer was wrong or missing, and no budget was
+The [benchmark's scenarios](../../docs/reference/bench.md#scenarios), on real processes. **No answer was wrong or missing, and no budget was
 passed. Only two of the six met their criteria:** `storm-down` and `dense`. A busy `wide` network admitted 496 or 497 of the standard mix's 500 queries, never all.
 When traffic began or tripled, **the first answers lacked half of it or more, and some missed the 3 s deadline.**
 
 Every figure is from one run at the default headroom, of `74932ab`, or of `993e956` for `churn`, which was not run again. What was replayed is all of
-[`wide`](../reference/workloads.md): generated flow records, 16 million a second. Everything shared one otherwise idle 32-core AMD EPYC VM: 4,000
+[`wide`](../../docs/reference/workloads.md): generated flow records, 16 million a second. Everything shared one otherwise idle 32-core AMD EPYC VM: 4,000
 switches in 4 processes, their traffic generators, 3 coordinators and the clients. It has 160 s of CPU an epoch, and steady traffic takes about 95.
 Its processors waited at most about 3 s for the host's in a run of `74932ab`.
 
@@ -96,7 +96,7 @@ queries, not with 250.** The commonest refusal was for a switch's processor.
 | checked whole | 3 answers |
 
 Memory was read once an epoch, and this VM seems to keep no high-water mark, so a brief peak may have been missed. Two minutes also say nothing of slow growth.
-[The journal](../../journal/packet-path.md#full-links) has earlier runs, one of which degraded an offered distinct count.
+[The journal](../packet-path.md#full-links) has earlier runs, one of which degraded an offered distinct count.
 
 ## To repeat it
 

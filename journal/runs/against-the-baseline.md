@@ -1,6 +1,6 @@
 # Against the baseline
 
-`74932ab` **admits three times as many queries as the [baseline](../../journal/runs/baseline.md), `6eb0c89`.** With them its coordinators use a third more CPU, and it sends
+`74932ab` **admits three times as many queries as the [baseline](baseline.md), `6eb0c89`.** With them its coordinators use a third more CPU, and it sends
 3.3 times the bytes. Its median wait was shorter, but **these runs do not show that it is faster:** the host was busy, and each version had one very bad run.
 On quieter hosts the baseline's median wait has been 222 to 385 ms.
 
@@ -48,7 +48,7 @@ Each row's worst is the worst of three, and need not be from the same run. The r
   and one was degraded. That is warm-up, and not in the tables. The baseline, with a third of the queries, lacked none there. In [three scenarios](scenarios.md) on a quiet host, at most one such epoch did.
 - Each version packs switches into processes in its own way, so their memory is not compared. Outside the overloads, the largest process had about 700 MB in the baseline, and 5,200 MB now.
 
-In the [comparison before this one](../../journal/runs/baseline.md#with-the-order-reversed-against-26e776e), `26e776e` admitted 475, with a median wait of 493 ms, 17.6 s of coordinator CPU and 157 MB.
+In the [comparison before this one](baseline.md#with-the-order-reversed-against-26e776e), `26e776e` admitted 475, with a median wait of 493 ms, 17.6 s of coordinator CPU and 157 MB.
 So the wait has halved since, and the bytes have grown by a fifth.
 
 ## One core
@@ -67,5 +67,5 @@ java -cp 'cli/target/lib/*' org.openjdk.jmh.Main 'MergeBenchmark.(merge|unpackAn
 ```
 
 **Both targets are missed.** That for merging includes decoding: the merger meets it, and the whole way from a switch's bytes does not. Machines differ: the packet path has
-[read 7.87 million](../../journal/packet-path.md#third-round-waiting-longer) on another, where the older code read 4.16. The baseline was not run again here;
+[read 7.87 million](../packet-path.md#third-round-waiting-longer) on another, where the older code read 4.16. The baseline was not run again here;
 it merged 13.1 million, without huge pages, and had nothing to unpack.

@@ -9,7 +9,7 @@ report thread was mostly reading switches' progress and writing their tuning, wh
 
 Every figure is from one run, on 8-core AMD EPYC VMs with 32 GB on an overlay network, whose tunnels use the same cores. Such
 VMs differ in speed by up to a factor of 2. Each coordinator had a VM, and so had the clients. What was replayed is
-[`growth`](../reference/workloads.md): generated flow records, 2,000 a second at the mean switch, with no busy switches, and the
+[`growth`](../../docs/reference/workloads.md): generated flow records, 2,000 a second at the mean switch, with no busy switches, and the
 standard mix with churn. A point has 8 measured epochs after 8 to 10 of warm-up, which is too few for a p99.
 
 Rows marked * are from commit `4772779`, before merging was redesigned. The others are from `009ccf0`, and their answers were checked

@@ -5,7 +5,7 @@ Highwater on the same traffic. In short: **for large shares of all traffic, samp
 earns its place on small filters, low thresholds and distinct counts, and by saying how far each answer can be trusted.
 
 The first two tables are single runs on a 32-core AMD EPYC VM that was heavily loaded by other work, so take CPU and wait as rough. What was
-replayed is a twentieth of [`wide`](reference/workloads.md): 200 switches, two of them at 200,000 flow records a second, and about
+replayed is a twentieth of [`wide`](../../docs/reference/workloads.md): 200 switches, two of them at 200,000 flow records a second, and about
 4.5 million packets a second in all.
 
 ## Keys, bytes, CPU and wait
