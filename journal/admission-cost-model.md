@@ -29,9 +29,9 @@ million records and 200,000 pairs an epoch. Counting its keys exactly showed why
 
 | change | result |
 | --- | --- |
-| More of the error to local thresholds (67% and 90% of it in sweeps, from 55% and 75%), lending, and reporting early the measurements slowest to refill, not the largest | sums alone on `wide`: from 388 `ok` of 420 to 420, and the busiest uplink from 972 kB to 112 kB |
-| Coarsening the few largest distinct counts, with [tighter pairs](distinct-counts.md) | distinct counts alone on `wide`: from 28 `ok` of 80 to 72 |
-| A sample of flows and a count of pairs in the census | without it, 60 million packets pass for 60 million pairs (reasoned) |
+| More of the error to local thresholds (67% and 90% of it in eviction passes, from 55% and 75%), budget transfer, and reporting early the measurements slowest to refill, not the largest | sums alone on `wide`: from 388 `ok` of 420 to 420, and the busiest uplink from 972 kB to 112 kB |
+| Degrading the few largest distinct counts, with [tighter pairs](distinct-counts.md) | distinct counts alone on `wide`: from 28 `ok` of 80 to 72 |
+| A sample of flows and a count of pairs in the statistics message | without it, 60 million packets pass for 60 million pairs (reasoned) |
 | Sizing the duplicate filter before it overflows, and leaving new sums their counters | first epoch of 60 `kestrel` switches: from 10 degraded to none |
 
 Tried and dropped: sorting pairs and packing them bit by bit took 6.5 bytes a report, and was not kept
@@ -50,14 +50,14 @@ exact duplicate filter. Printing modelled and real bytes for each measurement sh
 | The flow sample undercounts a busy switch's pairs | 34,000 to 41,000 for 50,000 | scale by the switch's own count |
 | Packing was fitted to one large measurement, but many share a batch | 5.9 bytes a pair modelled, 7.0 to 7.6 real | the saving depends on the measurement's pairs |
 | The compact filter was crowded, or grew in a first epoch, and so forgot | on `demo,load=2.5`, 76,000 reports in the first epoch and 54,000 in the next | size it from last epoch's pairs, and before the exact filter |
-| When lending began in mid-epoch, a lender lost credit that it had spent, and could not sweep | 515 kB of early reports from a switch of 88,000 records | it lends on later traffic only; none early |
+| When budget transfer began in mid-epoch, a lender lost error budget that it had spent, and could not evict | 515 kB of early reports from a switch of 88,000 records | it lends on later traffic only; none early |
 
 "Over 2,000 destinations" there is now modelled at 122 kB and uses 113; it was 80 and 121 to 151.
 
 Three things went wrong on the way. With true costs, distinct counts filled their 90% of the uplink and `demo`
 fell from 472 admitted to 330, so their part now starts at 70%. I then blamed lenders for being too large.
 Halving the size up to which a switch lends degraded 19 answers on `demo`, and cut 200 `wide` switches from
-193 admitted to 156. Lending less and less with size gave 172, and left 5 degraded on `demo,load=2.5`. Both
+193 admitted to 156. Transferring less and less with size gave 172, and left 5 degraded on `demo,load=2.5`. Both
 were dropped.
 
 | W | admitted before, after | not `ok` before, after | first epoch's uplink kB used before, after |
@@ -70,11 +70,11 @@ were dropped.
 
 **The fault test that found this still failed afterwards**, with degraded answers in 10 of 12 epochs
 (`highwater lab chaos --dir D --isolate --seed 101 --kinds cut-inbound --faults 4`). It has a fifth cause.
-Its clients began 0.3 s after the first epoch of traffic closed, before any census. Admission took the
+Its clients began 0.3 s after the first epoch of traffic closed, before any statistics message. Admission took the
 network for idle, and gave that query an envelope of 177 pairs at a switch that has 50,000. On the same
 traffic and real processes, with no faults and the clients started 14 s after `lab up`
 (`lab chaos --cluster`), all 2,016 answers of 10 epochs were `ok`. Admission could wait for the first
-census when it knows that traffic flows; that is not built.
+statistics message when it knows that traffic flows; that is not built.
 
 ### Where it stands
 
@@ -116,7 +116,7 @@ their first epoch, which breaks the promise. Later epochs were not run.
 ### A wrong answer
 
 The oracle caught one under the fixed-threshold policy, in the product's own code. A measurement whose
-credit does not grow was doubled at every sweep, until its slack wrapped around and was reported as none.
+error budget does not grow was doubled at every eviction pass, until its slack wrapped around and was reported as none.
 It now saturates. `highwater lab study policies --policy fixed --epochs 1` showed it, and
 `SumCreditTest` guards it.
 
@@ -137,13 +137,13 @@ refused, and ran them at 1.9 times the traffic. Answers not `ok` in the worse of
 I took the fleet's size for the cause, and it was only half of it. The other half was the discount for a light switch, which "can spill
 freely": it cannot for a hundred unfiltered queries. Full `wide` admits as many as before, and was not overbooked by such queries. The
 margin is blunt: the 25-switch `wide` of the fault campaign now admits about 240 of the mix, where 383 had been `ok` at that traffic.
-A model of each switch's own keys, in place of these fitted parts, is the real mend.
+A model of each switch's own keys, in place of these fitted parts, is the real fix.
 
 ## Can the whole mix fit at twice the traffic?
 
 No. This is how we know, and what was gained on the way.
 
-All figures are in virtual time, one run each, on a 32-core AMD EPYC VM shared with other work. Admission always saw three epochs' censuses of all
+All figures are in virtual time, one run each, on a 32-core AMD EPYC VM shared with other work. Admission always saw three epochs' statistics messages of all
 4,000 switches. Single switches' figures come from scratch harnesses that are not in the repository; for `kestrel` they ran 200 switches, each standing for
 20, beside the fullest ones. `highwater lab study envelope --workload W` runs the whole thing.
 
@@ -158,7 +158,7 @@ system is best known for. I expected loose estimates, and so first counted what 
 | `kestrel` | 213,000 | 873 kB | 1,190 kB | 980 kB | 190 kB | 1,060 kB |
 
 The columns with resends are by arithmetic on the next table, for 16,000 counters of filter. So a perfect model would refuse some on both. The uplink has little
-more to give: the pacer passes 1,141 kB an epoch, and TLS, TCP, progress and the census take about 75 of them (by arithmetic).
+more to give: the pacer passes 1,141 kB an epoch, and TLS, TCP, progress and the statistics message take about 75 of them (by arithmetic).
 
 ### A full filter should stop
 
@@ -176,11 +176,11 @@ records, and those that come late have little time to come again. Reports sent, 
 Stopping alone would have won on the lab's traffic and failed on brief flows. So a sixteenth of the blocks go on being wiped, and the rest join them once they have let more through.
 The chance of holding back a new pair is tracked as before, so the bound is untouched. My first version could loop for ever when a small filter filled, which the
 proof's reviewer found. The lab's traffic flatters this, since its busy flows have a record early in
-the epoch. Admission books the lab's figure, and learns of any other from the census.
+the epoch. Admission books the lab's figure, and learns of any other from the statistics message.
 
 A counter is then worth less to the filter, and sums that lack one pay about three times as much. With 30% of the pool for the filter, eight busy `wide` switches sent 754 kB of pairs and 255 of sums on average,
-and some were coarsened. With **26%** it was 791 and 193, and with 23% 825 and 169, with none coarsened. On `kestrel`, 23% coarsened pairs at half of the fullest switches.
-A busy switch's census no longer grows past 256 rows, which frees 640 counters just when they are short.
+and some were degraded. With **26%** it was 791 and 193, and with 23% 825 and 169, with none degraded. On `kestrel`, 23% degraded pairs at half of the fullest switches.
+A busy switch's statistics message no longer grows past 256 rows, which frees 640 counters just when they are short.
 
 ### The estimates
 
@@ -189,11 +189,11 @@ A busy switch's census no longer grows past 256 rows, which frees 640 counters j
 | before | 954 kB |
 | resends; the highest of many sketched counts is mostly error; keys' repeats from 16 switches and not one | 868 kB |
 | key bits were a fitted formula (38 bits a pair, for a real 31.5): now the real packer is run on sampled flows | 791 kB |
-| but the survey had cut those to 150 rows a switch, where a pack's header counts | **752 kB** |
+| but the traffic snapshot had cut those to 150 rows a switch, where a pack's header counts | **752 kB** |
 
 It really sends 563 kB before resends, at 89% of its envelope. On `wide` the old formula had been right by luck.
 
-`SumCost` also had a cliff. One switch, just past the point where sampling gives way to the sieve, was put at 45,000 counters where its neighbours had 38,000, and it used no more than they.
+`SumCost` also had a cliff. One switch, just past the point where sampling gives way to the count-min filter, was put at 45,000 counters where its neighbours had 38,000, and it used no more than they.
 The model now changes over where the two break even.
 
 Tried and dropped: counting a filter's hits as clustered only beyond two standard errors of chance. It admitted one more on `wide`, and put more envelopes below twice the true traffic.
@@ -218,7 +218,7 @@ I had meant to remove the ration, since it refuses some counts that fit. But eac
 | workload | admitted before | now | booked, kB | sent at twice the traffic, kB | not `ok` there, in three epochs |
 | --- | ---: | ---: | ---: | ---: | --- |
 | `wide,seed=2`, all 4,000 | 479 | 483 | 970 | 953 to 989 | none |
-| `kestrel,seed=2`, the 8 fullest | 308 | 487 | 1,046 | 864 to 1,051; in another run two of them 1,120 | nothing coarsened; answers were not made |
+| `kestrel,seed=2`, the 8 fullest | 308 | 487 | 1,046 | 864 to 1,051; in another run two of them 1,120 | nothing degraded; answers were not made |
 | `wide,seed=101,switches=25,load=0.25` | 238 | 335 | 896 | 915 to 1,002 | none |
 | `wide,seed=3,switches=200` | 304 | 346 | 895 | 928 to 968 | one, twice, at 1.1 times its epsilon; its envelope was not recounted |
 | `demo,seed=1` | 493 | 495 | 860 | 726 to 860 | none |
@@ -236,13 +236,13 @@ always has a bad epoch, and one full switch refuses everything. An excess is now
 
 | idea | why not |
 | --- | --- |
-| coupons of two bits fewer | about 3% after the higher probability, and far dearer for an epsilon of 0.1 |
+| coupons of two bits fewer | about 3% after the higher probability, and far more expensive for an epsilon of 0.1 |
 | a narrower union in the bound | 1% from its margin and 2% from weighing the two tails |
 | withhold each key's first pair | 25% more pairs must be sampled and remembered, and their resends take back the gain |
 | one filter entry for counts that share a pair | 3% of the bytes |
 | lend on `kestrel` as on `wide` | about 12%, for more reports at the mergers, which set the wait |
 | thin keys that the network knows to be far above the threshold | perhaps a quarter on `kestrel`, which would be enough there. It needs a cut for each key in the bound, and helps in no first epoch |
-| cost sums from each switch's own sample | a few hundred rows must stand for ten thousand draws. With pairs mended, the fitted model is within a tenth of real use on `wide` and `kestrel` |
+| cost sums from each switch's own sample | a few hundred rows must stand for ten thousand draws. With pairs fixed, the fitted model is within a tenth of real use on `wide` and `kestrel` |
 
 ### Envelopes on an idle network
 
@@ -292,18 +292,18 @@ about 40% more expensive, and the promises alone passed the limit. Packing is no
 | after ten minutes of churn, 150 arrivals in a storm | standing before | arrivals refused | standing after |
 | --- | ---: | ---: | ---: |
 | `wide`, first version | 491 | 142 | 350 |
-| `wide`, mended; cheap is 1% of a budget | 491 | 31 | 462 |
+| `wide`, fixed; cheap is 1% of a budget | 491 | 31 | 462 |
 | **`wide`; cheap is 2%** | 492 | 12 | 481 |
 | `kestrel,seed=90417`, first version | 494 | 142 | 353 |
-| `kestrel`, mended; cheap is 1% | 494 | 15 | 481 |
+| `kestrel`, fixed; cheap is 1% | 494 | 15 | 481 |
 | **`kestrel`; cheap is 2%** | 494 | 5 | 491 |
 
-These assess against the censuses of the storm's first epoch, with no query running, so switches' real use is not fed back. Letting cheap distinct counts ignore the limit on all
+These assess against the statistics messages of the storm's first epoch, with no query running, so switches' real use is not fed back. Letting cheap distinct counts ignore the limit on all
 distinct counts was also tried. It was dropped, since they then take the room of the sums in calm traffic.
 
 ### Envelopes
 
-With two epochs' censuses of `wide`, 159 of 500 envelopes were below the next epoch's traffic, nearly all at the busiest switch, and by up to 100 times. The cause is the heavy tail of flows' sizes: one flow that no sample
+With two epochs' statistics messages of `wide`, 159 of 500 envelopes were below the next epoch's traffic, nearly all at the busiest switch, and by up to 100 times. The cause is the heavy tail of flows' sizes: one flow that no sample
 has can be 80% of a customer's traffic. No confidence interval on a switch's own few rows covers that.
 
 | upper estimate of a sum | too low on `wide`, of 500 | sums too low on 60 switches, of 420 |
@@ -321,10 +321,10 @@ Raising takes the exact traffic from the answers, which every coordinator has. R
 
 | at twice the traffic, seed 1, the busiest switches that ran | reserved, kB | sent, kB | result |
 | --- | ---: | ---: | --- |
-| `wide`, the 492 admitted | 974 to 1,000 | 935 to 1,004 | nothing coarsened |
+| `wide`, the 492 admitted | 974 to 1,000 | 935 to 1,004 | nothing degraded |
 | `wide`, all 500 by force | 1,268 to 1,294 | 1,096 to 1,248 | 475 `ok` |
-| `kestrel`, 494, one switch in 50 | 877 to 897 | 832 to 892 | nothing coarsened |
-| `kestrel`, all 500 by force, one in 50 | 1,071 to 1,100; 1,201 at the fullest of all | 952 to 1,092 | nothing coarsened; the very busiest did not run |
+| `kestrel`, 494, one switch in 50 | 877 to 897 | 832 to 892 | nothing degraded |
+| `kestrel`, all 500 by force, one in 50 | 1,071 to 1,100; 1,201 at the fullest of all | 952 to 1,092 | nothing degraded; the very busiest did not run |
 
 There are 1,060 kB. So the model is right on `wide`, and only cheaper distinct counts can admit more there. `kestrel` is about a tenth short. Three changes took it from 481 to 494:
 
@@ -341,7 +341,7 @@ There are 1,060 kB. So the model is right on `wide`, and only cheaper distinct c
 | the same with 0.7% | 490, 484, 493 | 481, 475, 492 | 491, 487, 494 |
 
 On real processes, with all 32 cores, `highwater lab bench` admitted 487, 492, 487 and 487 on four new seeds. Every answer was `ok`, and none was wrong. The first run had 120 epochs, and the others 18, in which 484 to 490 stood. All four count as `FAILED`, since not all 500 were admitted.
-They ran before the mends of the storm's first epoch and of the two missed cases.
+They ran before the fixes of the storm's first epoch and of the two missed cases.
 
 ### Reserved against used on `backbone`
 
@@ -353,11 +353,11 @@ They ran before the mends of the storm's first epoch and of the two missed cases
 | 2 | 175; 270 | 59,807, 62,382 | 527, 480 | 1.00, 0.73 | 1.13, 1.03 |
 | 3 | 171; 286 | 58,663, 60,307 | 548, 531 | 1.00, 0.78 | 1.14, 0.97 |
 
-Counters needed include about 5,300 for the census and waiting pairs, which are outside every reservation. At twice the traffic, 11 to 53 queries were outside their envelope. No answer was degraded inside
+Counters needed include about 5,300 for the statistics message and waiting pairs, which are outside every reservation. At twice the traffic, 11 to 53 queries were outside their envelope. No answer was degraded inside
 its envelope in any phase, and 1 envelope in 2,443 was too low. Few queries fit, since the early distinct counts take half of the busiest switch's counters.
 
 On links where most sources have one destination, distinct counts sent up to 1.09 times their reservation, against 0.7 on the others, because they were costed by the busiest switch's keys. Such a switch's own flows now go through the
 real packer, which gave at most 0.95.
 
-**Not done.** Sums are still costed by a fitted formula. Running the real counting code needs some ten thousand records of a switch, and a census has a few hundred. A light switch
+**Not done.** Sums are still costed by a fitted formula. Running the real counting code needs some ten thousand records of a switch, and a statistics message has a few hundred. A light switch
 reserves fewer counters than it could use, on purpose, since it can report early. So "no switch uses more than it reserved" holds for the fullest switch, and not for each.

@@ -18,7 +18,7 @@ and write to 200 streams.
 
 ### What was built
 
-The merger renders each answer's JSON once. Beside it go the few fields that the ledger's rules need, so applying parses no
+The merger renders each answer's JSON once. Beside it go the few fields that the state machine's rules need, so applying parses no
 JSON, and a proposal that came second is turned down without being decompressed. The same bytes are then stored, served and
 streamed, which also makes "never changes, on any coordinator" true by construction.
 
@@ -26,7 +26,7 @@ A stream has no queue, only a position. It reads on from the last 24 MB in memor
 
 ### What was tried
 
-`AnswerPathBench` runs three real logs (TLS, synced), ledgers and APIs in one JVM, with 200 streams that share the queries
+`AnswerPathBench` runs three real logs (TLS, synced), state machines and APIs in one JVM, with 200 streams that share the queries
 between them. It times each burst from the first proposal until the last client has read its last answer, rendering included.
 
 ```sh
@@ -60,7 +60,7 @@ On three coordinator processes with four idle switches, 8 clients submitted 500 
 start, and the next two sets of 500 in 2.0 and 2.3 s (same machine, load average 57). That meets the 10 s that is needed and
 misses the goal of 2 s. A submission took 41 ms on average, of which the log's append was about 32 ms.
 
-I suspected the plan, which is copied at each submission. Timed alone, the ledger took 1.1 s of CPU for the first 500,
+I suspected the plan, which is copied at each submission. Timed alone, the state machine took 1.1 s of CPU for the first 500,
 while the JVM was cold, and 0.17 s for the next 500. So the copy is not the limit.
 
 ## How a client notices a silent coordinator

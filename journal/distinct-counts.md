@@ -99,7 +99,7 @@ and 15 to 20 sums were degraded in each of the last epochs; the filter is the li
 Admission's estimates lost more than any encoding had gained. It put the 80 counts at 2.3 MB for about 1.1: it took keys to repeat as
 seldom within one switch as across the network (47 bits a pair), and counted each flow as a pair. It now says 1.4 MB before resends.
 
-In a storm some count must be coarsened. Answers `ok` of 479 in the storm's epoch (`wide,seed=2`, three times the traffic, virtual time):
+In a storm some count must be degraded. Answers `ok` of 479 in the storm's epoch (`wide,seed=2`, three times the traffic, virtual time):
 
 | rule | `ok` | |
 | --- | --- | --- |
@@ -110,8 +110,8 @@ In a storm some count must be coarsened. Answers `ok` of 479 in the storm's epoc
 | **only one that has used half its envelope and is a fair part of the excess** | **471** | `PairThrottleTest` passes unchanged |
 
 The fault campaign then found what virtual time had not: with a backlog left by a fault, a storm's first batches are judged before any count
-has used half its envelope, and 44 answers inside their envelope were coarsened to nothing. The counts furthest inside now keep 40% of the
-uplink whatever the backlog. `PairThrottleTest` has that case, and failed before. My first mend spared them all or none, and failed it too.
+has used half its envelope, and 44 answers inside their envelope were degraded to nothing. The counts furthest inside now keep 40% of the
+uplink whatever the backlog. `PairThrottleTest` has that case, and failed before. My first fix spared them all or none, and failed it too.
 
 #### Only reasoned about
 
@@ -137,7 +137,7 @@ traffic, of the 1,060 that there are. On `wide` at twice the traffic, the mix's 
 | `dense`, beside both examples at their own epsilons (seed 3) | the example was refused | 149, all `ok` by the oracle in the one epoch run |
 | `backbone`, seeds 41 and 42 | 210, 171 | **165, 164** |
 
-Admission changed in other ways between the two columns, and on `kestrel` that is most of the rise: this change alone gave 481 on seed 1. `backbone` is short of counters. Its uplink no longer refuses the dearer distinct counts, which probably take the room of cheaper queries.
+Admission changed in other ways between the two columns, and on `kestrel` that is most of the rise: this change alone gave 481 on seed 1. `backbone` is short of counters. Its uplink no longer refuses the more expensive distinct counts, which probably take the room of cheaper queries.
 On real processes the example was run on one full link only, as 8 need about 16 cores: 10 of 10 answers `ok` at 0.243, and 540 kB an epoch (`--switches 1 --coordinators 1 --queries 2`).
 
 Three things changed: a duplicate filter that loses exactly a quarter, withholding in small fleets, and packing in runs. [Accuracy](../docs/accuracy.md#behind-a-lossy-filter) has the proof.
@@ -214,16 +214,16 @@ with the filter of keys about 15,000 more counters, which the sums would pay for
 
 ### Packing in runs
 
-Each doubling of the pairs that are sorted together saves about 2 bits a pair. Counters are dearer than that, but replacement selection doubles it for nothing: when 4,096 pairs wait, only the next quarter in key order is encoded.
+Each doubling of the pairs that are sorted together saves about 2 bits a pair. Counters are more expensive than that, but replacement selection doubles it for nothing: when 4,096 pairs wait, only the next quarter in key order is encoded.
 
 | `wide` twice, 80 counts | *model* | real packer |
 | --- | ---: | ---: |
 | batches of 4,096 | 1,088 | about 1,063 |
 | runs of 1,024 | 1,035 | |
-| and a slower sweep for IPv6 keys | 1,022 | **1,031** |
+| and a slower pass for IPv6 keys | 1,022 | **1,031** |
 | batches of 8,192, for 4,096 more counters | 1,018 | |
 
-So it gained 3%, half of what the model promised. My first version gained nothing (1,078): the sweep remembered only five bytes of its place, and the IPv6 keys of one network share those. It also sorts four times as much, which cost a typical `kestrel` switch
+So it gained 3%, half of what the model promised. My first version gained nothing (1,078): the pass remembered only five bytes of its place, and the IPv6 keys of one network share those. It also sorts four times as much, which cost a typical `kestrel` switch
 24 ns a record, so only a switch that uses over half of its uplink does it. With that, `PacketPathBenchmark` gives 5.35 million records a second with the lossy filter, and 5.2 with the old one and runs everywhere (two runs each, load 20 to 26).
 
 ### What would be next

@@ -19,7 +19,7 @@ from `/proc` and a flight recording of one process of each kind. One run each.
 | cause | evidence | change |
 | --- | --- | --- |
 | Sixteen JVMs compiled the same code | each compiler thread had used 51 s in the first two minutes, and was still at it | four processes of 1,000 switches |
-| A fleet that is behind had no gates | a switch told its progress only once it had caught up, so nobody's gates rose, and a record cost 1.7 µs, two thirds of it in the table of sums | progress goes out while behind; a switch that opens an epoch a second late presumes a fifth of the last epoch's traffic |
+| A fleet that is behind had no sampling thresholds | a switch told its progress only once it had caught up, so nobody's sampling thresholds rose, and a record cost 1.7 µs, two thirds of it in the table of sums | progress goes out while behind; a switch that opens an epoch a second late presumes a fifth of the last epoch's traffic |
 | Coordinators' heaps grew inside pauses | collector threads had spent 74 s in the kernel, touching new pages; the leader lost its term | the lab lets a large heap grow only for want of room |
 
 | | before | after |
@@ -36,7 +36,7 @@ The three changes were made together, so their parts are not known.
 Coordinators already sent a late switch the tuning of its own epoch, and I took that for enough. It is, for one late switch. When all are
 late, there is nothing to make the tuning from.
 
-Presuming a fifth can be wrong: a late switch whose network's traffic has just fallen further gates too coarsely, and the answer is
+Presuming a fifth can be wrong: a late switch whose network's traffic has just fallen further samples too coarsely, and the answer is
 degraded and says so. A switch that is on time presumes nothing.
 
 ### What is left
@@ -58,7 +58,7 @@ so we looked at who had the cores in that time. Nearly all 32 were busy from the
 
 | in the first 250 ms | CPU of all switches |
 | --- | ---: |
-| the next epoch's records, while its gates are still open | 2.5 s |
+| the next epoch's records, while its sampling thresholds are still low | 2.5 s |
 | rounding and encoding the sums, from tables that had left the cache | 2.1 s |
 | all else | 0.9 s |
 
@@ -72,19 +72,19 @@ our estimate. A fifth more, on a shared host, is enough to put it behind at the 
 | before (`748c5cc`, 300 epochs, another seed) | 476 | 486, 1,778 ms | 77 s | 158 MB |
 | two threads a core, dealt by id; one pass over the table at the close; merging while the last switches are awaited; light switches open the next epoch later | 496 | 439, 523 | 74 | 153 |
 | the next epoch waits 260 ms, not 60 (`0c6d843`) | 496 | 264, 357 | 74 | 152 |
-| **sums sent in advance** (`3d0ca1f`) | 497 | **221, 253** | 79 | 183 |
+| **sums flushed early** (`3d0ca1f`) | 497 | **221, 253** | 79 | 183 |
 
 Work on the packet path and on admission landed between the rows, so the columns for admission and CPU are not these steps' doing alone. A p99 of 14 epochs is about their maximum.
 
 The wait before the next epoch is only an order of work: no record is skipped, and a live source, whose queue is short, still waits 60 ms. It matters where switches share
 cores, as they do in every lab, and would do little on a switch that has its own.
 
-### Sums in advance
+### Early flushes
 
-A sum's reports all left at the close, since only then is its credit known. Five reports in six are a count of 1: a light key that rounding at random lifted. Such errors add as
+A sum's reports all left at the close, since only then is its error budget known. Five reports in six are a count of 1: a light key that rounding at random lifted. Such errors add as
 squares. So rounding at 85% of the epoch, and the rest again at the close, does not cost twice the reports. From one switch in virtual time, in kB, by a scratch harness around `lab.micro.LoneSwitch`:
 
-| when, and for what part of the credit | `kestrel`: at the close, in all | a light switch of `wide` |
+| when, and for what part of the error budget | `kestrel`: at the close, in all | a light switch of `wide` |
 | --- | ---: | ---: |
 | never | 59, 167 | 22, 27 |
 | 4.2 s, 0.8 | 42, 170 | 13, 32 |
@@ -116,5 +116,5 @@ That took back part of the bytes: a light switch's sums fell from 22.9 to 20.6 k
 - **That the seal cost 3 ms a switch.** So said a flight recording, mostly in the random generator, and we suspected false sharing. But attaching the recorder with `jcmd` set the compilers
   to work again and made the next epochs up to 3 s late, on an idle machine. It was measuring itself. A sampler that changes no class says 0.6 ms, though that was after the second pass had gone.
 - **That the heap's growth to 10 GB made the slow epochs.** They came and went at a steady 10.5 GB.
-- **That light switches were the ones to hold back.** With only them opening later, the median did not move: the 40 busy ones had half of the traffic, and open gates.
-- **That 0.8 of the credit would do for the advance.** Floors had spent 0.95 already, so most of `kestrel`'s sums were passed over.
+- **That light switches were the ones to hold back.** With only them opening later, the median did not move: the 40 busy ones had half of the traffic, and low sampling thresholds.
+- **That 0.8 of the error budget would do for the early flush.** Eviction thresholds had spent 0.95 already, so most of `kestrel`'s sums were passed over.

@@ -33,7 +33,7 @@ later in the [policy simulator](#does-adapting-pay).
 
 The blend seemed to need a global decision, because the bound has a square root in it: slack + √(variance).
 But a Chernoff bound at a *fixed* tilt is linear in both. A linear budget can be dealt out in proportion
-to each switch's own traffic, which adds up to the whole wherever traffic enters. So a switch earns credit
+to each switch's own traffic, which adds up to the whole wherever traffic enters. So a switch earns error budget
 as packets arrive, and spends it on whichever buys the coarser count. A customer at three switches gets
 deterministic rounding, and one at 4,000 gets random rounding, with nobody deciding so.
 
@@ -41,14 +41,14 @@ All that coordinators need to send is a *lower bound* on this epoch's traffic so
 variance. It is one message of about a kilobyte, the same for every switch. Being a lower bound, it cannot be
 wrong, only old. It leaves out the largest switch, so that it stays true when any one switch dies.
 
-The same idea shares memory. There is one table for all sums. A sweep takes each measurement's affordable
+The same idea shares memory. There is one table for all sums. An eviction pass takes each measurement's affordable
 threshold off its counts, and whatever survives keeps its counter. No allocator has to guess.
 
 [docs/accuracy.md](../docs/accuracy.md) has the proof.
 
 ### What it costs
 
-**Processor time early in each epoch.** The gate that spares most records a table update also follows the
+**Processor time early in each epoch.** The sampling threshold that spares most records a table update also follows the
 lower bound, so it is wide open until the first tuning arrives. On a `kestrel` switch we counted 5.0 table
 updates a record, 3.3 of them in the first second. A forecast would remove most of those. We kept the
 guarantee and took the cost: see [the packet path](packet-path.md).
@@ -60,11 +60,11 @@ guarantee and took the cost: see [the packet path](packet-path.md).
 - That the same constants would serve every delta. At delta 0.5 the first test failed: the bound for a key of
   one byte swamped the threshold. The tilt is now planned for a delta no looser than about e⁻¹¹.
 - That the mix would fit as it stood. It did not on `wide`'s busy switches, where about 400 of 500 answers were
-  `ok`. Cheaper pairs, and lending light switches' credit to busy ones, [narrowed the gap](admission-cost-model.md) but did not close it.
+  `ok`. Cheaper pairs, and transferring light switches' error budget to busy ones, [narrowed the gap](admission-cost-model.md) but did not close it.
 
 ## Does adapting pay?
 
-### With the sieve and floors
+### With the count-min filter and eviction thresholds
 
 `highwater lab study policies --workload wide,seed=1,switches=200 --epochs 2 --unchecked`, one run in virtual time, after
 [light keys had been made cheaper](light-keys.md). Rows marked * are from a run with `--epochs 1`, shortly before.
@@ -73,11 +73,11 @@ guarantee and took the cost: see [the packet path](packet-path.md).
 | --- | --- | --- | --- |
 | ours | 420 | 10.6 | 181 |
 | without tuning from coordinators | 420 | 10.8 | 182 |
-| without lending | 420 | 9.9 | 182 |
+| without budget transfer | 420 | 9.9 | 182 |
 | without shared measurements | 420 | 21.7 | 562 |
-| without the gate | 420 | 10.6 | 181 |
-| local thresholds alone: no gate, floor or random rounding | 420 | 10.2 | 143 |
-| without the sieve and floors: ours in the earlier table | 420 | 14.2 | 319 |
+| without record sampling | 420 | 10.6 | 181 |
+| local thresholds alone: no sampling threshold, eviction threshold or random rounding | 420 | 10.2 | 143 |
+| without the count-min filter and eviction thresholds: ours in the earlier table | 420 | 14.2 | 319 |
 | probability alone * | 67 | 17.4 | 1,115 |
 | the error dealt evenly over switches * | 274 | 11.0 | 1,068 |
 | exact counting * | 287 | 47.8 | 1,077 |
@@ -97,12 +97,12 @@ The 420 now leave room to spare, so the ratio cannot pass 420 to 330. With more 
 - **Twice the queries is still missed, and so is half the bytes.** An even split confines an overload by construction, and answers the
   cheap half of any mix. Ours, given twice what it can hold, degrades about as many; in service admission would refuse those. The rival never had
   all of a mix `ok`, even of 21 sums.
-- At 200 switches, tuning, lending and randomness now buy nothing. Lending still cost 15.9 MB in the second epoch, after a start
+- At 200 switches, tuning, budget transfer and randomness now buy nothing. Budget transfer still cost 15.9 MB in the second epoch, after a start
   in which the table overflowed. Randomness is for `kestrel`.
 - Four rows that overload our own switch code are worse than in the earlier table: probability alone, the even dealing, exact counting, and
   fixed thresholds with shared memory. The cause was not traced. Take the better of the two figures as the rival's.
 
-### Before the sieve
+### Before the count-min filter
 
 `highwater lab study policies --workload wide,seed=1,switches=200 --epochs 1`: one trace, the same
 budgets, the 420 sums of the standard mix, with nothing refused. The oracle checked each policy's epoch.
@@ -112,9 +112,9 @@ Two of the 200 switches are busy. One run, in virtual time; bytes are reports al
 | --- | --- | --- | --- | --- |
 | ours | 420 | 14.2 | 319 | 794 |
 | without tuning from coordinators | 411 | 12.0 | 1,086 | 731 |
-| without lending | 395 | 9.5 | 321 | 611 |
+| without budget transfer | 395 | 9.5 | 321 | 611 |
 | without shared measurements | 415 | 21.9 | 779 | 730 |
-| without the gate | 420 | 14.3 | 330 | 778 |
+| without record sampling | 420 | 14.3 | 330 | 778 |
 | local thresholds alone | 420 | 17.3 | 286 | 990 |
 | probability alone | 255 | 24.4 | 973 | 504 |
 | the error dealt evenly over switches | 296 | 31.6 | 1,022 | 1,220 |
@@ -130,9 +130,9 @@ Two of the 200 switches are busy. One run, in virtual time; bytes are reports al
   queries, **not the twice that was hoped for**, and it sends more bytes, since the even split drops what it
   cannot hold. Against fixed thresholds with shared memory it sends 39% of the bytes. Counting the first n
   queries that are all `ok`, or a larger mix, was not measured.
-- Dealing the error by traffic matters most, then local thresholds, then lending. Lending costs half as many
+- Dealing the error by traffic matters most, then local thresholds, then budget transfer. Budget transfer costs half as many
   bytes again.
-- The gate changes neither accuracy nor bytes here. It is there for the packet path's speed.
+- The sampling threshold changes neither accuracy nor bytes here. It is there for the packet path's speed.
 - Against packet sampling, on what that can answer, ours sends 24% of the bytes. The target is a fifth.
 
 ### Polling

@@ -34,8 +34,8 @@ mind. Each fault below but the last was shown by a failing test before it was fi
 | made-up measurements were tuned | up to 20,000 entries in the tuning sent to every switch | reading | only those of the plan are |
 | each change between home and standby drew the whole plan | a few bytes in, the plan out, without limit | reading | one such reply in 125 ms |
 | the cap on held bytes was for each run of a switch | four times as much by feigning restarts | reading | one cap for the switch |
-| negative figures in a census | they reached admission | reading | a bad frame |
-| censuses, and replies to a switch that never reads, could pile up | memory; a heartbeat too long for a peer | reading; no test yet | the latest census of each switch, 1 MB a heartbeat; a connection closes with 16 MB unsent |
+| negative figures in a statistics message | they reached admission | reading | a bad frame |
+| statistics messages, and replies to a switch that never reads, could pile up | memory; a heartbeat too long for a peer | reading; no test yet | the latest statistics message of each switch, 1 MB a heartbeat; a connection closes with 16 MB unsent |
 
 After the fixes, `coordinator/fuzz 300` on a 32-core AMD EPYC VM, shared with other work, ran 12
 million inputs through the parsers, 366,000 through the merge and 178,000 through the nodes, and
@@ -55,14 +55,14 @@ An audit later found faults of volume, and that revoking left damage behind. [Th
 ## Limits on every port, and revocation that undoes the damage
 
 Every port now bounds its connections, bytes and waiting time by one rule: whoever holds the most loses its oldest claim. The hash
-secret changes every minute and on every revocation. One switch's absurd census no longer blocks admission, but **a plausible lie can
+secret changes every minute and on every revocation. One switch's absurd statistics message no longer blocks admission, but **a plausible lie can
 still have queries refused** until the switch is revoked. [Security](../docs/security.md) has the limits themselves.
 
 ### The problem
 
 An audit of 3041888 killed a coordinator without a token, by 19,000 unfinished POSTs. It killed two more with one switch's key,
 at 5 kB/s, by claiming ever new plan versions. It read the hash secret, revoked the key, and then hid a scanner at ten times the threshold.
-One false census refused 50 of 50 queries for five minutes after its revocation. [The earlier search](#stolen-keys-floods-and-switches-that-lie) had used a fuzzer,
+One false statistics message refused 50 of 50 queries for five minutes after its revocation. [The earlier search](#stolen-keys-floods-and-switches-that-lie) had used a fuzzer,
 which cannot see faults of volume.
 
 These tests run real processes. All were run against the jars of 3041888 too, on three cores of a 32-core AMD EPYC VM.
@@ -73,7 +73,7 @@ These tests run real processes. All were run against the jars of 3041888 too, on
 | | pipelined requests for `/metrics`, never read | an operator got no reply in 2 s |
 | | a repeated TLS ClientHello, at each of the three other ports | 5,516 open files in 2 s, and no limit |
 | `StolenKeyIT` | 200 connections, each claiming another plan version | 200 plans in 3 s; now at most 11 |
-| | a census of 2^40 records | the first query tried was refused |
+| | a statistics message of 2^40 records | the first query tried was refused |
 | | the secret before and after a revocation; a seal by the old one | the plan has no schedule of secrets, so the test stops there |
 | | a revoked coordinator's key, at a dead coordinator's address | the switch spoke to it |
 | `SwitchPortIT` | another wire version, or none | served |
@@ -117,19 +117,19 @@ can say only that the other end does not speak our version, not which it speaks.
 - *Raising the plan's base version* would have needed no new field, but every switch would be missing from an epoch.
 - *Deducing a switch's secret from its plan version* is wrong when the merger's plan is the older one. So the seal names the secret, at 6 bytes an epoch.
 - *Putting the new secret in the command that revokes* hands it to a revoked coordinator, which still receives that entry. So the leader
-  proposes it afterwards, and the ledger ignores a proposal that was made before the latest revocation.
+  proposes it afterwards, and the state machine ignores a proposal that was made before the latest revocation.
 
 The period is a minute, and not a day, so that every long test and benchmark crosses several changes.
 
-### False censuses
+### False statistics messages
 
-An honest switch under attack and a liar send the same census, so any rule errs for one of them.
+An honest switch under attack and a liar send the same statistics message, so any rule errs for one of them.
 
 | rule for the busiest switch | result |
 | --- | --- |
 | believe it | one message blocks admission |
 | count it as at most 4 times the next | rejected by reasoning: an ordinary scan at one switch of a quiet network would get an envelope below its traffic |
-| the same, but believe up to a million pairs | the census of 2^40 counted as a million pairs. Beside one standing distinct count, that still refused a sum that needed 254 bytes |
+| the same, but believe up to a million pairs | the statistics message of 2^40 counted as a million pairs. Beside one standing distinct count, that still refused a sum that needed 254 bytes |
 | believe it up to that much; beyond it, count 4 times the next, and name it (chosen) | all four test queries fit |
 
 [Later trials](#attacks-on-a-running-cluster) narrowed what a plausible lie can do. The chosen rule stops broken switches and crude lies. An attacker who claims just under a million pairs is believed. For that case the refusal
@@ -141,13 +141,13 @@ was judged to matter more.
 The check "at most 64,000 counters" read a figure that threw before it could pass 64,000. An overrun now makes the switch decline the epoch and
 report its peak, so the check can fail. That figure is still the budget's own, so `CounterAuditTest` walks a meter's arrays by reflection and counts any that it does
 not know at 64 bits a counter. It found 61,431 counters at `wide`'s busiest switch and 58,792 at `kestrel`'s, in 4.4 and 4.3 MB of arrays. The audit of 3041888 had found 83,000 entries,
-because flows stayed in the tally after they had been counted. They are now dropped.
+because flows stayed in the flow cache after they had been counted. They are now dropped.
 
 ## Attacks on a running cluster
 
 With one switch's key, an attacker could **end a coordinator**, hold up every submission for 6 s, and have every query refused. With a viewer's token, one could keep
-operators waiting. Those are mended. No attack made an answer late or took the honest switch out of one, except by ending the coordinator.
-**A false census can still have some queries refused** until the key is revoked. [Security](../docs/security.md) has the limits.
+operators waiting. Those are fixed. No attack made an answer late or took the honest switch out of one, except by ending the coordinator.
+**A false statistics message can still have some queries refused** until the key is revoked. [Security](../docs/security.md) has the limits.
 
 ### How
 
@@ -159,16 +159,16 @@ or during a coordinator's failure.
 - *Churn*: three coordinators, of which one is attacked. The operator submits and cancels those queries instead.
 
 "Wait" is the longest from a close to its first answer, and the deadline is 3,000 ms. A switch that stays connected and never seals makes it about 1,800.
-The script that drove the trials was not kept. Each attack that was mended has a test, which fails without the mend.
+The script that drove the trials was not kept. Each attack that was fixed has a test, which fails without the fix.
 
 ### What got through
 
 | holding | attack | before | after | test |
 | --- | --- | --- | --- | --- |
 | a switch's key | 4 incarnations of 300 packs, each under 100 bytes and holding 4,096 pairs of an IPv6 key | out of memory | the switch is left out; wait 255 ms still, 437 with churn | `StolenKeyIT` |
-| | send no census, and stop being at home for 0.3 s in every 6 | 4 verdicts in place of 40, the slowest in 5.6 s | 39 verdicts, the slowest in 42 ms; 140 ms with churn | `CoverageTest` |
-| | a census of 5 records that needed 2 billion counters | 39 of 40 refused. On a simulated network, leaving the switch out did not help | none refused, still or with churn | `FalseCensusTest` |
-| | a census of 5 records and 2 MB of reports | 39 of 40 refused | none refused, still or with churn | `FalseCensusTest` |
+| | send no statistics message, and stop being at home for 0.3 s in every 6 | 4 verdicts in place of 40, the slowest in 5.6 s | 39 verdicts, the slowest in 42 ms; 140 ms with churn | `CoverageTest` |
+| | a statistics message of 5 records that needed 2 billion counters | 39 of 40 refused. On a simulated network, leaving the switch out did not help | none refused, still or with churn | `FalseCensusTest` |
+| | a statistics message of 5 records and 2 MB of reports | 39 of 40 refused | none refused, still or with churn | `FalseCensusTest` |
 | | make an earlier incarnation whole after a later one (found by reading, shown in the store only) | it took the other's place. With an old plan in its seal, no revision could then improve on the answer | the first to be whole stays | `ReportStoreTest` |
 | a viewer's token | ask for a list of 100,000 prefixes on thousands of connections | full collections of up to 0.6 s, for which the log's leader stepped down; with long labels an operator had no reply in 2 s | the operator's slowest reply took 139 ms | `FloodIT` |
 
@@ -182,24 +182,24 @@ A list's reply was built as a tree, on four threads at once. It is now written d
 
 | holding | attack | outcome |
 | --- | --- | --- |
-| a switch's key | a census of 999,000 pairs | The three sums fit. The distinct count is refused, in 10 of 40 verdicts still and 9 of 36 with churn, and offered without that switch |
-| | a census that claims 1 packet in 2^31 | 38 of 39 refused still, and 37 of 38 with churn. The switch is named. Leaving it out helps all but a share `OF TOTAL` |
+| a switch's key | a statistics message of 999,000 pairs | The three sums fit. The distinct count is refused, in 10 of 40 verdicts still and 9 of 36 with churn, and offered without that switch |
+| | a statistics message that claims 1 packet in 2^31 | 38 of 39 refused still, and 37 of 38 with churn. The switch is named. Leaving it out helps all but a share `OF TOTAL` |
 | | the largest slack, mass and level, with 300,000 keys that each reach the cutoff | the answers that count the switch are degraded; wait 246 ms still, 327 with churn |
 | | 500,000 keys with a mass of 2^50 | the sum is degraded; wait 959 ms still, 504 with churn |
 | a viewer's token | pipeline requests for the list, and hang up | they are still being served a minute later. That token's own requests time out meanwhile |
 
-Three more were found by reading and not run. A switch can give two coordinators different content for one epoch, and so perhaps block that epoch's revisions. It can take late credit, and list chunks, that other switches
+Three more were found by reading and not run. A switch can give two coordinators different content for one epoch, and so perhaps block that epoch's revisions. It can take backfill allowance, and list chunks, that other switches
 need. Frames that it has sent for the next 30 s outlive its revocation, and can keep its replacement out for that long.
 
-#### Why the false census is only partly closed
+#### Why the false statistics message is only partly closed
 
-An honest switch under a scan sends the same census as a liar, so a query that is dear there must either be refused or risk its accuracy. Two things limit the lie without
+An honest switch under a scan sends the same statistics message as a liar, so a query that is expensive there must either be refused or risk its accuracy. Two things limit the lie without
 deciding that.
 
 - A switch's word on its own use now at most triples what is promised there, so cheap queries fit. Where standing queries are promised a third of a budget, the lie works as before.
 - A query that leaves the switch out is no longer charged there. It used to be charged 16 counters, which was enough to refuse the offer.
 
-Of about 800 random censuses with extreme figures, some 58 had each query refused for counters or uplink before, mostly without such an offer. Afterwards one query was refused once, with the offer.
+Of about 800 random statistics messages with extreme figures, some 58 had each query refused for counters or uplink before, mostly without such an offer. Afterwards one query was refused once, with the offer.
 A fifth claimed sampled input, and had queries refused for accuracy both before and after.
 
 Two stronger rules were rejected by reasoning. Counting the busiest switch as the second busiest would under-reserve in every honest fleet. Admitting whatever is refused
@@ -208,7 +208,7 @@ the switches that may make it.
 
 ### What failed
 
-Nothing was refused in these, no answer was missing, and every process lived. All ran after the mends to the report path, unless marked.
+Nothing was refused in these, no answer was missing, and every process lived. All ran after the fixes to the report path, unless marked.
 
 | holding | attack | wait in ms, still | with churn |
 | --- | --- | --- | --- |
@@ -227,9 +227,9 @@ Nothing was refused in these, no answer was missing, and every process lived. Al
 
 The slowest submission with churn took 2.1 s, during the flood of unfinished lists and while the viewer's lists were being served by the old code.
 
-Without processes, 536 seals and summaries with extreme sampling figures left every answer finite and true of the honest switch, and none of the random censuses made admission throw.
+Without processes, 536 seals and summaries with extreme sampling figures left every answer finite and true of the honest switch, and none of the random statistics messages made admission throw.
 
 ### A failure that is not explained
 
-After these mends `EnvelopeIT` failed once: in its storm, a query that needed 141 bytes found none free at switch 2. It passed once on the commit before, and twice more with the
+After these fixes `EnvelopeIT` failed once: in its storm, a query that needed 141 bytes found none free at switch 2. It passed once on the commit before, and twice more with the
 new limit on what is promised logged. That limit never took effect in those two runs, and can only lower a reservation. So the cause is probably older, but it was not found.

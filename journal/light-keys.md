@@ -15,8 +15,8 @@ the counters went. With a local threshold d, a Misra-Gries table holds Σ min(1,
 
 | d, as a multiple of εT × the switch's part | entries held | of them above d |
 | --- | --- | --- |
-| 1.2 (no loan, as on `kestrel`) | 70,000 | 18,000 |
-| 2.1 (`wide`, with its loan) | 46,000 | 11,000 |
+| 1.2 (no budget transfer, as on `kestrel`) | 70,000 | 18,000 |
+| 2.1 (`wide`, with its budget transfer) | 46,000 | 11,000 |
 | 2.8 | 37,000 | 8,000 |
 
 So three entries in four were light keys on their way out, and no tuning of d would do: light switches had nearly nothing left to lend.
@@ -26,26 +26,26 @@ So three entries in four were light keys on their way out, and no tuning of d wo
 | design | result |
 | --- | --- |
 | Misra-Gries, as it was (`1aeadbe`) | with all 64,000 counters, 210 kB on `wide` and 320 to 380 kB on `kestrel`, much of it early reports. With 30,000, 88 and 98 sums degraded |
-| Sweeps pour light keys into one-byte cells with no keys | `wide` needs 43,000 in all and 140 kB; `kestrel` still 56,000 |
-| The same, with more of the credit for sweeps and less caution about absolute thresholds | 37,000 and 49,000 |
-| A quarter of the gate, and its part of the error given to thresholds | 2,000 to 4,000 fewer, for twice the sweeps. Dropped: the packet path needs the gate |
+| Eviction passes absorb light keys into one-byte cells with no keys | `wide` needs 43,000 in all and 140 kB; `kestrel` still 56,000 |
+| The same, with more of the error budget for eviction passes and less caution about absolute thresholds | 37,000 and 49,000 |
+| A quarter of the sampling threshold, and its part of the error given to thresholds | 2,000 to 4,000 fewer, for twice the eviction passes. Dropped: the packet path needs the sampling threshold |
 | 1.2, 1.6 or 2.2 cells for each depth of light traffic | 40,600, 37,100, 36,900 on `wide`: flat from 1.6 on |
-| **Floors** where a switch has little of the traffic: sample and hold, at half the tilt | `kestrel` 39,000, and 38 million reports for the mergers where there were 53 |
+| **Eviction thresholds** where a switch has little of the traffic: sample and hold, at half the tilt | `kestrel` 39,000, and 38 million reports for the mergers where there were 53 |
 | One-byte cells on `dense` (`4bda195`) | collapsed: 69 sums degraded, some 9,000 times too wide |
 | **Cells of as many bits as the counts need**, always rounded up | `dense` 10 degraded with all 420 forced in; `wide` as before |
-| Lenders keep 0.15 of their credit, not 0.3 | 20 kB less from a busy switch, for 28% more reports. Dropped |
+| Lenders keep 0.15 of their error budget, not 0.3 | 20 kB less from a busy switch, for 28% more reports. Dropped |
 | **Borrowing only when the table would not fit without** | 200 `wide` switches: from 15.9 MB an epoch to 10.6, from the third epoch on |
 
-The sieve is behind the table, not before it, since there it needed no change to a record's way. The packet path later
-[poured new keys at once](packet-path.md).
+The count-min filter is behind the table, not before it, since there it needed no change to a record's way. The packet path later
+[absorbed new keys at once](packet-path.md).
 
-A floor is applied in hundreds of sweeps, and Hoeffding's bound would charge for each. But exp(tZ − K(ty)), with y the key's count
-and K(x) = x − ln(1 + x), is an exact martingale under them, so only the last floor is paid for
+An eviction threshold is applied in hundreds of eviction passes, and Hoeffding's bound would charge for each. But exp(tZ − K(ty)), with y the key's count
+and K(x) = x − ln(1 + x), is an exact martingale under them, so only the last eviction threshold is paid for
 ([the proof](../docs/accuracy.md#sums)). That is what makes sampling beat slack on `kestrel`. On `wide`, 40 switches have half of
 the traffic, errors have too few chances to cancel, and slack wins. Each switch chooses for each measurement.
 
 Only reasoned about: one entry for bytes and packets, which would help the 30 unfiltered measurements alone; one sample of flows for
-all keys, whose variance is a gate's and so needs about as many more samples as it shares; and last epoch's heavy keys as a
+all keys, whose variance is a sampling threshold's and so needs about as many more samples as it shares; and last epoch's heavy keys as a
 watch list, which would degrade the first epoch of every new attack.
 
 ## Where it stands
@@ -74,27 +74,27 @@ On real processes, `highwater lab bench storm-up --switches 100 --seed 1` passed
 That shows little: it had 5 shared cores, and the one busy switch was missing from answers in both runs.
 
 Bytes against packet sampling were not measured again at 4,000 switches, and nothing here should have moved that 0.82 much: it is
-light switches' reports, each a key of 3 to 16 bytes and a count. By my estimate, sorted keys, no count where it is 1, and credit
+light switches' reports, each a key of 3 to 16 bytes and a count. By my estimate, sorted keys, no count where it is 1, and error budget
 lent the other way would together reach about 0.4, not 0.2. None was built. (That guess was wrong: [measured later](runs/against-packet-sampling.md#on-all-4000-switches), the ratio had fallen to 0.58.)
 
 ## What went wrong on the way
 
 - **Tiny counts.** A cell of one byte counts in 255ths of the depth. On a full link a packet is far less, so each took a whole
-  unit. I had rounded at random to avoid that, but every sweep paid for it, and the credit ran out.
-- **A sieve that grows stays as full as it was.** When waiting flows were released all at once, the depth was there before the
-  traffic: a small sieve filled to the brim and was copied. That cost 400 kB of early reports. The depth now waits for the traffic. A
+  unit. I had rounded at random to avoid that, but every eviction pass paid for it, and the error budget ran out.
+- **A count-min filter that grows stays as full as it was.** When waiting flows were released all at once, the depth was there before the
+  traffic: a small count-min filter filled to the brim and was copied. That cost 400 kB of early reports. The depth now waits for the traffic. A
   filter whose traffic grows a hundredfold late in an epoch should still meet this; that was not tested.
-- **An endless sweep.** Coarsening never shrank a sieve that had no light keys left. Now a coarsened measurement can drop
+- **An endless eviction pass.** Degrading never shrank a count-min filter that had no light keys left. Now a degraded measurement can drop
   everything without one.
-- **A switch that has just become busy** went on lending until it next told its progress. It sent 870 kB in a storm's epoch,
-  and 250 once it stopped at its first sweep.
+- **A switch that has just become busy** went on giving up budget until it next told its progress. It sent 870 kB in a storm's epoch,
+  and 250 once it stopped at its first eviction pass.
 - **Sums could not use their own claim on the uplink** for early reports, so the second epoch of a storm was worse than the first:
-  18 degraded against 1. It was 1 after this and the changes to the sieve.
+  18 degraded against 1. It was 1 after this and the changes to the count-min filter.
 
 ## `service-0` on `dense`
 
 It was degraded inside its envelope in real runs. The old code does the same in virtual time, with the first 12 queries on two full
-links, in their first epoch: the switch sends 1,008 kB where later epochs take 690, and then coarsens both the distinct count and
+links, in their first epoch: the switch sends 1,008 kB where later epochs take 690, and then degrades both the distinct count and
 `service-0`, the first and lowest of the mix's service thresholds. That is how a table that overflows behaves: early reports fill the uplink, and the
 measurement furthest over its claim pays. What made it overflow was not isolated, nor why real runs had it in later epochs too. The present code keeps all 12
 `ok` in each of four epochs, at 363 kB.

@@ -13,7 +13,7 @@ The parts, in the order of the work:
 [The campaign at 3c2da1f](runs/fault-check-before-the-rewrite.md#earlier-rounds) had 18 answers that were degraded though their own traffic was inside their envelope: 11 distinct counts, at up to
 2,046 times the epsilon asked, and 7 sums. They had been counted by hand, since `lab check` excused storms and outages.
 
-All runs here were on 7 cores of a 32-core AMD EPYC VM shared with other work, by the author of the mends, while other parts of the switch were changing too.
+All runs here were on 7 cores of a 32-core AMD EPYC VM shared with other work, by the author of the fixes, while other parts of the switch were changing too.
 
 ### First the check
 
@@ -26,13 +26,13 @@ every epoch again without a third of the switches.
 | cause | reproduced by | before | after |
 | --- | --- | --- | --- |
 | A count was thinned for a backlog that was not its own | the study on `demo,seed=104,switches=25`; `CrowdedSwitchTest` | ε 203 for 0.3; 6.9 for 0.3 | `ok` |
-| The sum furthest over *last epoch's use* was coarsened, inside its envelope or not | `CrowdedSwitchTest` | ε 2 for 0.3 | `ok` |
+| The sum furthest over *last epoch's use* was degraded, inside its envelope or not | `CrowdedSwitchTest` | ε 2 for 0.3 | `ok` |
 | A share had spent error against traffic that then went missing | the study without a third, on three fleets of 25 and one of 200, with 27 epochs each | 7 answers, and 17 at 200 switches, one at 1.6 times its epsilon | 0, and 4 that are at most 1% over |
-| An absolute threshold borrowed from lenders that had little of its traffic | `LoanTest` only | up to 1.67 times the credit | at most all of it |
+| An absolute threshold borrowed from lenders that had little of its traffic | `LoanTest` only | up to 1.67 times the error budget | at most all of it |
 
-The last is my reading of the sums that healthy runs degrade just inside their envelope. **No study run showed one**, at up to 1,000 switches, with this mend or without, so it is not confirmed.
+The last is my reading of the sums that healthy runs degrade just inside their envelope. **No study run showed one**, at up to 1,000 switches, with this fix or without, so it is not confirmed.
 
-### One rule for who is coarsened
+### One rule for who is degraded
 
 Only what is beyond its envelope at this switch. Those share what the others leave, and at least 15%. That replaced `spareInnocents`, the discounts in
 `mostToBlame`, the handicaps and their probation. The work was in knowing who is beyond.
@@ -48,7 +48,7 @@ Only what is beyond its envelope at this switch. Those share what the others lea
 I had planned to put each measurement's reserved bytes in the plan. The envelope is there already, and is what was promised; a reservation is only an estimate.
 
 Promise 2 needs a last resort, since admission books switch by switch and entry points move. A switch that would miss the first answer *even on a link that
-never failed* coarsens anything, those furthest into their envelope first.
+never failed* degrades anything, those furthest into their envelope first.
 
 Three storm epochs of the study, on `wide,switches=25,load=0.25`, before and just after the rule (d4dc133):
 
@@ -70,26 +70,26 @@ saved no answer: a later cut has to be deeper. Thinning early to protect last ep
 
 ### Standing alone
 
-A switch's gates and random rounding were priced by the network's traffic, less its largest switch. A share's threshold shrinks with every switch that is missing,
-so no such bound is safe against all failures. Only a switch's own traffic is. I expected that to be far too dear:
+A switch's sampling thresholds and random rounding were priced by the network's traffic, less its largest switch. A share's threshold shrinks with every switch that is missing,
+so no such bound is safe against all failures. Only a switch's own traffic is. I expected that to be far too expensive:
 
-| million reports an epoch: as admitted, twice, storm | by the network's traffic | by its own, with loans | by its own, with none |
+| million reports an epoch: as admitted, twice, storm | by the network's traffic | by its own, with budget transfers | by its own, with none |
 | --- | --- | --- | --- |
 | `demo`, 25 switches | 0.48, 0.81, 1.40 | 0.48, 0.81, 1.42 | 0.48, 0.81, 1.32 |
 | `wide`, 200 switches | 1.35, 2.23, 3.11 | 1.45, 2.52, 3.82 | 1.45, 2.03, 2.39 |
 
 Neither had any answer degraded without a third of the switches. Random errors cancel only over many switches, so a small fleet gains nothing from them.
 Switches now stand alone in a fleet of up to 100, and for a share of matching traffic that enters at a few switches, which were 15 of the 17 failures at 200.
-The processor's cost of the lower gates was not measured, so a switch with over 2 million records an epoch keeps the network's gates.
+The processor's cost of the lower sampling thresholds was not measured, so a switch with over 2 million records an epoch keeps the network's sampling thresholds.
 
 ### A third of a large fleet
 
-That left the promise broken when many switches of a large fleet are missing. There nearly all credit goes on random errors, which shrink only as the root of
+That left the promise broken when many switches of a large fleet are missing. There nearly all error budget goes on random errors, which shrink only as the root of
 the traffic that is left. `lab study envelope --workload wide,seed=1,switches=1000 --epochs 2 --unchecked` admits 462 queries, and none is degraded inside its envelope
 while all switches contribute. Without a third of them, 30 to 47 shares were in each calm epoch, by up to 16%. The envelope does not excuse that, and neither do `lab check` and the study.
 
 Counting on only 0.6 of the lower bound (`Outlook.thresholdAtLeast`) cured it in all nine epochs of one run. It cost 13% more reports at the admitted traffic and 23% more at twice that, in every
-healthy epoch, and would lower the gates too. But the gates need not follow, as they have only a twelfth of the error. Pricing variance alone, with the same command and `--epochs 1`:
+healthy epoch, and would lower the sampling thresholds too. But the sampling thresholds need not follow, as they have only a twelfth of the error. Pricing variance alone, with the same command and `--epochs 1`:
 
 | part counted on | degraded without a third, in the nine epochs | million reports: as admitted, twice |
 | ---: | ---: | ---: |
@@ -100,7 +100,7 @@ healthy epoch, and would lower the gates too. But the gates need not follow, as 
 
 We took **0.7** (`SumAllowance.surviving`), and admission costs sums by it too: a promise is worth 6% more reports. `MissingSwitchesTest` fails without it.
 
-Taking the loan out of admission's model too cut `wide,seed=107,switches=25,load=0.25` from 299 admitted to 259, though the study gave the same figures there with and without loans. So the model was left.
+Taking the budget transfer out of admission's model too cut `wide,seed=107,switches=25,load=0.25` from 299 admitted to 259, though the study gave the same figures there with and without budget transfers. So the model was left.
 
 ### On real processes
 
@@ -114,14 +114,14 @@ Taking the loan out of admission's model too cut `wide,seed=107,switches=25,load
 | the rule, as in d4dc133 | 102 | 5 | 54 | 0 of 40,713 | passed |
 | | 107 | 3 | 54 | 0 of 44,213 | passed |
 | | 108 | 5 | 53 | 0 of 41,731 | **failed**: `LATE_REPORTS`, 2 of 127 |
-| and the mend below | 108 | 5 | 31 | 0 of 39,353 | passed |
+| and the fix below | 108 | 5 | 31 | 0 of 39,353 | passed |
 | | 201 | 3 | 27 | 0 of 30,126 | passed |
 | | 202 | 3 | 27 | 0 of 33,269 | passed |
 
 **The failure is probably the price above.** The storm's busy switch was paused for its first two epochs, and a coordinator was killed 5 s after it woke. Its revisions
 came up to 1.9 s later than the check allows. In the study a tripled storm read only 1.2 to 1.5 envelopes on the gauge, and 1.15 was needed for the next epoch to know early.
 So it may have paid in full for every epoch. The gauge already reads low, and that second margin is gone. The failure was not reproduced, and a seed does not fix how faults fall
-among storms, so the later passes do not prove the mend. In seed 202, with faults back to back, a storm's first epoch got its last revision after 30.7 s.
+among storms, so the later passes do not prove the fix. In seed 202, with faults back to back, a storm's first epoch got its last revision after 30.7 s.
 
 ## One sampling level, and one window after the close
 
@@ -178,21 +178,21 @@ with the last seal after 1.64 s, and 465 in the second. Now they are 429 of 489 
 | Once it must thin, aim to have all pairs gone by the close | A late cut is then very deep: 77 of 139 million discarded. **Aiming at 80% of the room:** 9 to 12 |
 | Forecast the sums' early reports too | Alternate epochs were thinned far too much (2.5, 1.7 and 2.9 times the epsilon). Dropped |
 | Let sums beyond their envelope take all spare uplink at once | As many `ok` on `wide`, but seals at 1,079 ms instead of 414. They now get only what the link keeps up with |
-| A fixed floor of 34 kB for the counts that are thinned | It was granted anew at every look. One switch overshot by 150 kB, and 127 sums were coarsened at the close. The floor now shrinks with the room |
+| A fixed floor of 34 kB for the counts that are thinned | It was granted anew at every look. One switch overshot by 150 kB, and 127 sums were degraded at the close. The floor now shrinks with the room |
 | Follow the highest level of any switch | One switch could degrade any count (reasoned). **The second highest** |
 
 **My wrong guess** was that pairs were the storm's problem. Nearly half of the first epoch's bytes, and 33 of its 34 degraded answers, were sums, and
-lending was the cause: without it 454 answers were `ok`, not 422. A borrower got more while few others borrowed, and last epoch's terms held for
-the first 900 ms. By my reading its credit then fell, and its sieves, sized for the larger credit, clogged. Now a borrower gets what it would if all busy
+budget transfer was the cause: without it 454 answers were `ok`, not 422. A borrower got more while few others borrowed, and last epoch's terms held for
+the first 900 ms. By my reading its error budget then fell, and its count-min filters, sized for the larger error budget, clogged. Now a borrower gets what it would if all busy
 switches borrowed, and a lender that has turned busy leaves the sum at its first message. The blow-up has not come back.
 
 ### A query that overruns its reservation
 
-A switch used to coarsen whoever was furthest over *last epoch's use*, so a lasting overrun earned the largest claim. The plan now carries what admission
-reserved for each query. Taking that from each new survey was rejected, as the survey would soon price the overrun in.
+A switch used to degrade whoever was furthest over *last epoch's use*, so a lasting overrun earned the largest claim. The plan now carries what admission
+reserved for each query. Taking that from each new traffic snapshot was rejected, as the traffic snapshot would soon price the overrun in.
 
-`OverrunIT` admits three queries on a few hundred keys, and turns the traffic into a sweep of the same volume. The old code degraded a neighbour.
-So did my first version: the sweep's closing reports crowded out a distinct count. Pairs now leave room only for closing reports that were reserved,
+`OverrunIT` admits three queries on a few hundred keys, and turns the traffic into a scan of the same volume. The old code degraded a neighbour.
+So did my first version: the scan's closing reports crowded out a distinct count. Pairs now leave room only for closing reports that were reserved,
 and an early report is made only if all of it fits.
 
 ### False progress
@@ -201,23 +201,23 @@ One switch's progress could degrade a quarter of all answers, and the reason nam
 switch, but took each switch's word for its size. It now keeps the account itself, at 4 bytes for each switch and measurement.
 `FalseProgressIT` fails on the old code with an honest switch blamed. It needs 200 enrolled switches, as in a small fleet each goes by its own traffic.
 
-Naming a switch for its size was rejected, since a flood at one link looks the same. It is named only if its census contradicts it, or it claims more
-than the fleet and sends none. A liar whose census agrees with its progress is limited, but only admission's check of censuses can name it.
+Naming a switch for its size was rejected, since a flood at one link looks the same. It is named only if its statistics message contradicts it, or it claims more
+than the fleet and sends none. A liar whose statistics message agrees with its progress is limited, but only admission's check of statistics messages can name it.
 
-### Do lending, reports in advance and the tuner pay?
+### Do budget transfer, early flushes and the tuner pay?
 
 Yes, all three, so none was deleted. The same study with `--policy ours,no-lending,no-advance,no-tuning`, on 4,000 switches:
 
 | | switched off | calm: MB | MB after the close | ms to the last seal | `ok` at twice the traffic | `ok` in a storm's second epoch |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |
 | `kestrel`, 493 queries, `--one-in 50` | nothing | 555 | 104 | 361 | 493 | 492 |
-| | lending | 553 | 105 | 372 | 493 | 492 |
-| | reports in advance | 502 | 224 | 783 | 493 | 491 |
+| | budget transfer | 553 | 105 | 372 | 493 | 492 |
+| | early flushes | 502 | 224 | 783 | 493 | 491 |
 | | the tuner | 880 | 541 | 822 | 492 | 451 |
 | `wide`, 489 queries, `--one-in 3` | nothing | 193 | 73 | 321 | 489 | 461 |
-| | lending | 145 | 60 | 420 | 483 | 446 |
-| | reports in advance | 165 | 133 | 662 | 489 | 463 |
+| | budget transfer | 145 | 60 | 420 | 483 | 446 |
+| | early flushes | 165 | 133 | 662 | 489 | 463 |
 | | the tuner | 232 | 192 | 681 | 467 | 396 |
 
-Lending buys nothing on `kestrel`. On `wide` it costs a third more bytes, and without it three sums are degraded inside their envelope at twice the traffic.
-Reports in advance cost 11 to 17% more bytes, and halve both what waits for the close and the time to the last seal.
+Budget transfer buys nothing on `kestrel`. On `wide` it costs a third more bytes, and without it three sums are degraded inside their envelope at twice the traffic.
+Early flushes cost 11 to 17% more bytes, and halve both what waits for the close and the time to the last seal.

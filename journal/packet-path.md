@@ -31,7 +31,7 @@ epoch of 80, in thread CPU time, and small differences mean little.
 | transparent huge pages | 359 (best) | kept for coordinators and packed switches |
 
 **On a quiet machine, with the same harness on both sides, all of that is worth little:** 1.70 to 1.89 million records a second with 500
-queries, and 11.7 to 21.2 with one. Part of the fall in the table came from changing the harness and the statistic. In between, the gates were
+queries, and 11.7 to 21.2 with one. Part of the fall in the table came from changing the harness and the statistic. In between, the sampling thresholds were
 also made finer to gain capacity, and the pair hash stronger; we did not separate those from the gains.
 
 #### Wrong guesses
@@ -39,9 +39,9 @@ also made finer to gain capacity, and the pair hash stronger; we did not separat
 - **That mispredicted branches were the bottleneck.** One costs 7.7 ns here, and the first version had dozens a record.
   Removing nearly all of them gave far less than that sum. The cores are shared with other threads, so the number of
   instructions counts for as much as their latency.
-- **That the gate would spare the table.** At the end of an epoch it does: 0.4 updates a record for all 30 unfiltered
+- **That the sampling threshold would spare the table.** At the end of an epoch it does: 0.4 updates a record for all 30 unfiltered
   sums. But it follows a lower bound on the epoch's traffic, which starts at nothing. We counted 5.0 updates a record
-  on average, 2.7 of them in the first half second. With their sweeps they are more than half of the time.
+  on average, 2.7 of them in the first half second. With their eviction passes they are more than half of the time.
 
 Admission knew nothing of this at first. On `dense` it let in 189 queries, every switch fell behind for good, and every
 answer was `no_data`. It now has a budget for a switch's processor (`Effort`).
@@ -62,10 +62,10 @@ java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -wi 3 -i 3 -prof gc
 ```
 
 **The target is still missed by a factor of 4.5, and 2,000 queries got slower.** The two commits also differ by the
-[sieve](light-keys.md) and the [pack](distinct-counts.md), which spend time to save counters and bytes. 2,000 queries are far more than
-admission would give this switch, and sweeps were two thirds of their time in the last profile. An earlier commit, `692f5d6`, measured 3.07 (2.75 to 3.20)
+[count-min filter](light-keys.md) and the [pack](distinct-counts.md), which spend time to save counters and bytes. 2,000 queries are far more than
+admission would give this switch, and eviction passes were two thirds of their time in the last profile. An earlier commit, `692f5d6`, measured 3.07 (2.75 to 3.20)
 against 2.15 with 500; we did not find out which change lost that. Nothing is allocated for a record; those megabytes are for epochs,
-sweeps and frames.
+eviction passes and frames.
 
 The benchmark is not quite a real switch. It runs the coordinators' tuner on the same thread (3% of the time), tells its progress
 more often than a real one, and gives every query an envelope of a thinly spread fleet.
@@ -80,30 +80,30 @@ three. The counts are exact; times are only compared within a run or side by sid
 | **Classes.** A record gets one class in each of four groups of filters, and totals are kept by class | 331 filters make 428 classes, which take 260 counters fewer. One group for all services crossed ports with ports: 927 classes |
 | **One hash for each shape of pair,** whose top bits rule out a class's counts in one subtraction | 4 hashes a record, and a few more for candidates, where there were 11 |
 | **Short passes over table updates,** the first of which only fetch | a random read cost 6 ns within 256 kB and 170 ns beyond 1 to 4 MB, on that VM |
-| **The tally.** Flows wait for the gates in counters that are still free | updates a record on `kestrel`: 6.0 to 4.6. On a light `wide` switch: 12 to between 4 and 6 |
-| **A key without an entry is sampled or poured at once** | entries made in a `kestrel` epoch: 440,000 to 100,000, with the floors themselves |
+| **The flow cache.** Flows wait for the sampling thresholds in counters that are still free | updates a record on `kestrel`: 6.0 to 4.6. On a light `wide` switch: 12 to between 4 and 6 |
+| **A key without an entry is sampled or absorbed at once** | entries made in a `kestrel` epoch: 440,000 to 100,000, with the eviction thresholds themselves |
 | **Rests.** A light switch reads its source about 11 times an epoch, not 27 | its time a record, relative to a busy switch's in the same run: 0.93 to 0.77 |
-| **The whole gate for thin spreads,** where it had been halved | 13% less time on `kestrel`, for 4% more bytes |
+| **The whole sampling threshold for thin spreads,** where it had been halved | 13% less time on `kestrel`, for 4% more bytes |
 | **Helpers** (`Lookahead`) read and select ahead on two more threads | see `dense` below |
 
 For `wide` we ran 100 of its switches with 500 queries on one thread, with their generators, and with progress scaled up to 4,000.
 Side by side with `1aeadbe`, a light switch's record fell from about 2,200 ns to 790, and a busy one's from 1,400 to 840. That was before
-the rests and the pouring at once; runs after them read 510 to 800 ns over all. The generator is about 5% of that, so it was left alone. With next to no traffic, a packed
+the rests and the absorbing at once; runs after them read 510 to 800 ns over all. The generator is about 5% of that, so it was left alone. With next to no traffic, a packed
 switch's time is mostly its sockets: status messages alone are an eighth.
 
 #### What lost
 
-- **Pouring only young entries** (`133c659`) cut a busy switch's whole sweeps from 750 an epoch to 43. Pouring at once took about a quarter
-  less time again, and less code. At first it needed a tenth more counters (55,000 against 50,300), because sweeps then came too late
-  to grow a clogged sieve. They now come when 60% of the room is used.
-- **A forecast gate** was not built for a switch that keeps up. Dividing it by a tolerated collapse is not enough: when a trace or an attack
+- **Absorbing only young entries** (`133c659`) cut a busy switch's whole eviction passes from 750 an epoch to 43. Absorbing at once took about a quarter
+  less time again, and less code. At first it needed a tenth more counters (55,000 against 50,300), because eviction passes then came too late
+  to grow a clogged count-min filter. They now come when 60% of the room is used.
+- **A forecast sampling threshold** was not built for a switch that keeps up. Dividing it by a tolerated collapse is not enough: when a trace or an attack
   ends early in an epoch, traffic falls by any factor, inside the envelope. Only waiting loses nothing.
-- **A priority sample of records** would wait longer than the tally. But when a record is released would depend on its own coin, and
+- **A priority sample of records** would wait longer than the flow cache. But when a record is released would depend on its own coin, and
   we had no proof for that until the third round. **A cache of recent flows** would hit about a third of the lab's records. Both were only reasoned.
 
 #### Wrong guesses
 
-- **That the first second was the problem.** By calculation, a `kestrel` record still made 1.6 updates at the final gate, and a `wide` one 9. Counting is now 43% of
+- **That the first second was the problem.** By calculation, a `kestrel` record still made 1.6 updates at the final sampling threshold, and a `wide` one 9. Counting is now 43% of
   the time, selecting 23%, pairs 10% and decoding 7%. So with no counting at all, the rate would not even double.
 - **That three cores would carry 250 queries.** All counting stays on one. Admission goes in the order of arrival, and a few
   unfiltered sums take most of that core.
@@ -124,8 +124,8 @@ Each of the last four is one run, on a new seed. A switch takes 2.8 cores, some 
 says that it has little to spare. The last run failed one of the scenario's criteria: the offer for "over 2,000 destinations", at
 0.4, was admitted and then degraded in 3 of its 4 epochs for lack of uplink. The cause has not been found.
 
-What is left to try: give the gate a larger part of the error where the processor is scarcer than counters. On `kestrel`, twice the
-present gate took another 9% off the time for 6% more bytes.
+What is left to try: give the sampling threshold a larger part of the error where the processor is scarcer than counters. On `kestrel`, twice the
+present sampling threshold took another 9% off the time for 6% more bytes.
 
 ### Third round: waiting longer
 
@@ -150,22 +150,22 @@ by giving up vector instructions and deep inlining, one run read 6.2. The benchm
 
 We counted table updates a record, by kind of sum, in a throwaway harness around `Meter` that runs the coordinators' tuner. The counts are exact.
 
-| switch, with 500 queries | unfiltered | filtered | at the epoch's last gates | now: unfiltered | now: filtered |
+| switch, with 500 queries | unfiltered | filtered | at the epoch's last sampling thresholds | now: unfiltered | now: filtered |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | `kestrel`, 250,000 single packets | 2.10 | 0.92 | 0.28 and 0.39 | **0.31** | **0.63** |
-| `wide`, light: 10,000 records | 3.19 | 2.35 | 3.7 and 1.7, without the tally | 3.68 | **1.29** |
+| `wide`, light: 10,000 records | 3.19 | 2.35 | 3.7 and 1.7, without the flow cache | 3.68 | **1.29** |
 | `wide`, busy: a million | 10.6 | 2.53 | 4.8 and 2.0 | 10.1 | 2.48 |
 
-So on `kestrel` nearly four fifths of the updates came only from gates that had not yet risen. They also left entries that sweeps had to clear out again.
+So on `kestrel` nearly four fifths of the updates came only from sampling thresholds that had not yet risen. They also left entries that eviction passes had to clear out again.
 
 #### What was kept
 
 | change | what it did |
 | --- | --- |
-| **Thinning the tally** (`46ae4cb`). A waiting flow is sampled up to the lowest gate, again and again as that rises, so the tally lasts the epoch | unfiltered updates on `kestrel`: 2.10 to 0.34. Sweeps an epoch: 20 to 3. Counters needed: 55,000 to 38,000. Pairs sent fell from 32,000 to 23,000, probably as their duplicate filter had more room |
-| **A proof that it is free.** Below the last gate, e^(ty) lies under its chord, and unbiased steps do not move a straight line's mean | no change to the bound. Gates must not depend on coins, so coarsening no longer raises them |
+| **Thinning the flow cache** (`46ae4cb`). A waiting flow is sampled up to the lowest sampling threshold, again and again as that rises, so the flow cache lasts the epoch | unfiltered updates on `kestrel`: 2.10 to 0.34. Eviction passes an epoch: 20 to 3. Counters needed: 55,000 to 38,000. Pairs sent fell from 32,000 to 23,000, probably as their duplicate filter had more room |
+| **A proof that it is free.** Below the last sampling threshold, e^(ty) lies under its chord, and unbiased steps do not move a straight line's mean | no change to the bound. Sampling thresholds must not depend on coins, so degrading no longer raises them |
 | **Waiting for all sums at first** (`Deferral`, `a352210`) | the last column above. A light switch touches its table of sums only in one burst |
-| **A hash of IPv4 pairs without a wide product,** which C2 vectorises; gates compared as the bits of doubles; sweeps and the pairs' sort without branches | not separated from the rest. In the profile, the hash and the sort each fell by half or more |
+| **A hash of IPv4 pairs without a wide product,** which C2 vectorises; sampling thresholds compared as the bits of doubles; eviction passes and the pairs' sort without branches | not separated from the rest. In the profile, the hash and the sort each fell by half or more |
 | **8 batches of lookahead, not 32.** Helpers spin for 0.2 ms before they sleep | 68 ns a record, against 67 for `bc1538f`, on a full link with 125 queries. It is now as small as a file's read buffer |
 
 In the same harness, old and new taking turns an epoch at a time, a light `wide` switch went from 411 to 336 ns a record, and a busy one from 486 to 445.
@@ -174,9 +174,9 @@ gave switches 4.9 and 5.7 CPU-seconds an epoch before, and 4.3 and 5.9 after, wi
 
 #### What lost
 
-- **Higher gates on thin spreads.** They are nearly free on a usual `kestrel` switch, but the busiest one decides what is admitted (one epoch each):
+- **Higher sampling thresholds on thin spreads.** They are nearly free on a usual `kestrel` switch, but the busiest one decides what is admitted (one epoch each):
 
-  | the gate's part of the error | updates a record, usual switch | its kB | updates, busiest switch | its kB |
+  | the sampling threshold's part of the error | updates a record, usual switch | its kB | updates, busiest switch | its kB |
   | ---: | ---: | ---: | ---: | ---: |
   | **0.08** | 1.32 | 162 | 2.52 | 677 |
   | 0.16 | 0.90 | 163 | 1.80 | 801 |
@@ -186,15 +186,15 @@ gave switches 4.9 and 5.7 CPU-seconds an epoch before, and 4.3 and 5.9 after, wi
   (547 ns against 526), and on a light one the runs disagreed.
 - **Staging a sum's updates in one run,** with its masks in registers: 505 ns against 496. **Applying 32 or 96 updates at a time,** not 256: 411 and 415 against 405.
 - **Waiting for the unfiltered sums only,** unless the switch was light (`46ae4cb`). A busy `kestrel` switch then sent 735 kB where it had sent 663. It sends 662 again.
-- **Two fifths of the counters for the tally.** It then filled just before the gates' next rise in six epochs of nine, and 1.23 unfiltered updates were left. It has half.
+- **Two fifths of the counters for the flow cache.** It then filled just before the sampling thresholds' next rise in six epochs of nine, and 1.23 unfiltered updates were left. It has half.
 - Only reasoned: one class for all fields (the second round's 927 classes for services alone), sampling before classifying (every filter's total must be exact, so every record is classified anyway), and
   generated decoders (decoding is 11% in all, and a third of that is reading the file).
 
 #### Wrong guesses
 
-- **That thinning alone would do.** It changed nothing at first. Filtered sums, with open gates, had filled the counters before the first useful gate came. They are now sifted to make room.
-- **That a switch on a full link would find the mix easier,** since its gates are higher. It cannot wait: its tally is full within milliseconds. With 240 queries on `dense` we counted
-  5.1 updates a record, against 1.4 at the last gates. So the benchmark's switch, with 50,000 records a second, is the easier one.
+- **That thinning alone would do.** It changed nothing at first. Filtered sums, with low sampling thresholds, had filled the counters before the first useful sampling threshold came. They are now sifted to make room.
+- **That a switch on a full link would find the mix easier,** since its sampling thresholds are higher. It cannot wait: its flow cache is full within milliseconds. With 240 queries on `dense` we counted
+  5.1 updates a record, against 1.4 at the last sampling thresholds. So the benchmark's switch, with 50,000 records a second, is the easier one.
 
 #### What is left
 
@@ -202,7 +202,7 @@ The profile is flat, with no method above 4.4%. Selecting takes 33%, sums about 
 
 **Full links are no faster, and `Effort` is unchanged.** Counters and uplink would admit 240 of the mix on `dense` (in virtual time, with `Effort` switched off), and the processor admits 65. One `dense` switch with its helpers, alone on three cores, took
 47 to 58 ns a record with those 65, 68 with 125, and 143 to 157 with 240, where it has 83. That suggests that `Effort` is cautious. But all eight switches together collapsed at 112 in the second round,
-and we did not run them again. Getting to 240 needs gates that count on the last epoch's traffic, which would cost answers their `ok` when traffic stops, or counting on two threads.
+and we did not run them again. Getting to 240 needs sampling thresholds that count on the last epoch's traffic, which would cost answers their `ok` when traffic stops, or counting on two threads.
 [Counting on several cores](#counting-on-several-cores) goes on from here.
 
 ## Counting on several cores
@@ -220,28 +220,28 @@ With 239 queries on `dense`, the one thread that counted spent three quarters of
 
 | updates a record | unfiltered | filtered |
 | --- | ---: | ---: |
-| at the epoch's last gates | 0.81 | 0.40 |
-| if gates followed the network's traffic with no delay | 3.43 | 0.56 |
+| at the epoch's last sampling thresholds | 0.81 | 0.40 |
+| if sampling thresholds followed the network's traffic with no delay | 3.43 | 0.56 |
 
 ### Can the work be avoided?
 
-- **Gates that are known from the epoch's start** would give the first row. But traffic may stop at any moment, and the answer must then be `ok` on what has flowed. So a share's gate can never be higher than the traffic so far allows,
-  and a last gate of G records costs (1 + ln G)/G updates a record, not 1/G. A sample large enough to decide later has millions of records. This was only reasoned.
-- **A larger part of the error for the gate** lost, because counters bind at about the same number of queries:
+- **Sampling thresholds that are known from the epoch's start** would give the first row. But traffic may stop at any moment, and the answer must then be `ok` on what has flowed. So a share's sampling threshold can never be higher than the traffic so far allows,
+  and a last sampling threshold of G records costs (1 + ln G)/G updates a record, not 1/G. A sample large enough to decide later has millions of records. This was only reasoned.
+- **A larger part of the error for the sampling threshold** lost, because counters bind at about the same number of queries:
 
-  | the gate's part | ns a record, on four cores | report kB | measurements coarsened |
+  | the sampling threshold's part | ns a record, on four cores | report kB | measurements degraded |
   | ---: | ---: | ---: | ---: |
   | **0.08** | 75 | 600 | 0 |
   | 0.20 | 69 | 690 | 0 |
   | 0.32 | 66 | 1,010 to 1,490 | 4 to 5 |
 
-- **Fresher gates** were kept. A switch with over 10 million records an epoch tells its progress about 40 times, not 11. That read 76 to 79 ns against 81 to 87, together with a cheaper copy of batches.
+- **Fresher sampling thresholds** were kept. A switch with over 10 million records an epoch tells its progress about 40 times, not 11. That read 76 to 79 ns against 81 to 87, together with a cheaper copy of batches.
 - **One update for many queries** (a cache of flows, or of keys within a batch) would hit about 40% of the generator's records, by calculation, and costs a look-up of its own. It was not built.
 
 ### The design
 
-Splitting the *records* among threads would split the error credit too, and need the counters several times over. So the *sums* are split. Each helper has a `SumPartition`: tables for a third of the unfiltered sums, and a share
-of the free counters. It takes each batch through its sums' gates, and stages a sum's updates as one run. Sweeps, reports and the budget stay on the switch's thread, which stops the partitions first (`ParallelCounting`).
+Splitting the *records* among threads would split the error budget too, and need the counters several times over. So the *sums* are split. Each helper has a `SumPartition`: tables for a third of the unfiltered sums, and a share
+of the free counters. It takes each batch through its sums' sampling thresholds, and stages a sum's updates as one run. Eviction passes, reports and the budget stay on the switch's thread, which stops the partitions first (`ParallelCounting`).
 [The proof](../docs/accuracy.md) needs no new step.
 
 Early in an epoch nearly all work is counting, and late it is reading and selecting. By calculation, threads with fixed roles would take 80 to 100 ns. So a helper counts if it can and selects otherwise, and the switch's thread selects when it would wait.
@@ -306,7 +306,7 @@ highwater lab bench dense-distinct --switches 6 --warm-up 3 --epochs 6
 | 273974 | 111 | 98.2% | 3 of 6, 0.418 | 124, 673 | 927 |
 
 Again every switch contributed and no answer was wrong. But sums such as `volume-1` and `volume-2` were degraded at 80% of their envelope, **which admission promises will not happen.**
-The reasons name a switch's budget, and for the distinct count its uplink. **The cause is not known, and this is not mended.** A like set of queries was all `ok` in [one epoch of virtual time](distinct-counts.md#cheaper-distinct-counts), and in the first run above only every other epoch or so was bad.
+The reasons name a switch's budget, and for the distinct count its uplink. **The cause is not known, and this is not fixed.** A like set of queries was all `ok` in [one epoch of virtual time](distinct-counts.md#cheaper-distinct-counts), and in the first run above only every other epoch or so was bad.
 A guess is that a switch which runs a little behind has less of the epoch left in which to send.
 
 ### One core
@@ -316,7 +316,7 @@ java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 8
 ```
 
 Side by side, the code from before this work read 5.6 ± 0.5 million records a second, and today's 4.9 ± 0.3. The benchmark runs the coordinators' tuner on the same thread, which has grown from 4% of it to 10%, and distinct counts do more for a pair.
-The profile is flat: sums take 17%, pairs 16%, decoding, classifying and hashing pairs 10% each, and the tally 7%. We found no design that halves that.
+The profile is flat: sums take 17%, pairs 16%, decoding, classifying and hashing pairs 10% each, and the flow cache 7%. We found no design that halves that.
 
 ### Wrong guesses
 

@@ -27,7 +27,7 @@ One rule for each cause ([the protocol](../docs/protocol.md#the-plan)): a new qu
 waits up to 2.5 s to begin an epoch, unless a coordinator has vouched for its plan. The last replaced a special case, which waited only after a pause.
 
 In the simulation, each rule was left out in turn. `PlanArrives` is a new invariant, and the operator now aims queries at the faults' edges:
-`lab sim --seeds 1-500 --kinds KILL_ALL_COORDINATORS,NO_MAJORITY`. That sweep excuses a query that is saved in the very moment of a fault, so
+`lab sim --seeds 1-500 --kinds KILL_ALL_COORDINATORS,NO_MAJORITY`. That run of seeds excuses a query that is saved in the very moment of a fault, so
 `SavedAtTheLastMomentTest` kills the coordinators in the millisecond of the 201.
 
 | left out | seeds of 500 that fail | the test's restart, of 10 | the test's lone survivor, of 10 |
@@ -63,7 +63,7 @@ With outages back to back, many of its older epochs lacked busy switches for goo
 - **A later first epoch.** The notice could be 5 s and not 2.5. But seed 108's query had 4.9 s, and seed 103's outage lasted 20 s.
 - **Holding the 201 until every switch has the plan** would close the last 10 ms. It puts a round of the whole fleet into every reply, and 500 queries
   from 8 clients would be over 60 such rounds.
-- **Sending a query before it commits.** Its number and its measurement are only decided by the ledger.
+- **Sending a query before it commits.** Its number and its measurement are only decided by the state machine.
 - **Waiting through the whole outage.** A replayed trace could, but that uses the file as a buffer that a real switch lacks. For the same reason live input does not wait at all.
 
 A new query costs one more message to each switch. For 4,000 switches and a query a second, that is a fifth more than they get anyway. A run of queries costs only

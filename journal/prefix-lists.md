@@ -78,7 +78,7 @@ those epochs' answers to the list's queries have no contributors. That was reaso
 - A list or an interface is one more field of the classifier, and is looked up only if some filter needs it.
 - Keys with a label, a device or an interface take two more words. The table for IPv6 keys gets those only while such a query stands, and then holds these keys for both families.
   Squeezing them into the existing words would have ruled out the key of an IPv6 flow with its interface.
-- A seal has no more bytes without a list, and a census none without interfaces.
+- A seal has no more bytes without a list, and a statistics message none without interfaces.
 
 `PacketPathBenchmark` with a fixed seed, four runs each in turn, in millions of records a second:
 

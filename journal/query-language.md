@@ -3,7 +3,7 @@
 **Outcome.** Query text is translated to the JSON form and checked by the same validator, so the two forms cannot drift apart, and a mistake still comes back with its column.
 
 **Problem.** A query arrives as JSON or as text. Two validators would drift apart, and the text form has to say where a
-mistake is and how to mend it, which a JSON validator cannot.
+mistake is and how to fix it, which a JSON validator cannot.
 
 **Decision.** Text is translated to the JSON tree and judged by `QueryJson`, like any other request. The translation
 remembers which word gave each field, so a complaint about `threshold.share` comes back as a column. The ANTLR grammar

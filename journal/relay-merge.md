@@ -7,7 +7,7 @@ The parts, in the order of the work:
 
 1. [Mergers keep frames, and the second one waits](#mergers-keep-frames-and-the-second-one-waits)
 2. [Merging faster](#merging-faster)
-3. [Merging through a sieve](#merging-through-a-sieve)
+3. [Merging through a sketch](#merging-through-a-sketch)
 
 ## Mergers keep frames, and the second one waits
 
@@ -30,7 +30,7 @@ The alternative, to tag each table entry with who reported it, was not built.
 The starting design has both mergers finish and propose every time. Here both *hold* the frames, but the second
 starts only if it has seen no answer 450 ms after it could have made one. That is a timer and not a failure
 detector: nothing has to be declared dead first. It halves the merging and the log's traffic in every healthy epoch,
-and costs up to 450 ms in a failure. Large shards were merged ahead by both, until [the sieve](#merging-through-a-sieve) made that needless.
+and costs up to 450 ms in a failure. Large shards were merged ahead by both, until [the sketch](#merging-through-a-sketch) made that needless.
 
 On `kestrel` (5 coordinators, 4,000 switch processes, 296 queries) we counted 660 merges by first mergers, and 3 by
 a second, while the fleet was complete. Having both always propose was not measured.
@@ -44,7 +44,7 @@ distinct count must fit one machine. See [performance](runs/results-after-the-re
 ## Merging faster
 
 The target is 20 million reports a second on one core, decoding included. The first design, with a table of every key, did 18.6 million.
-[Its successor](#with-the-sieve) also unpacks pairs and makes answers, and **misses the target, [with 15.2 million](#less-to-decode).**
+[Its successor](#with-the-sketch) also unpacks pairs and makes answers, and **misses the target, [with 15.2 million](#less-to-decode).**
 
     java -cp 'cli/target/lib/*' org.openjdk.jmh.Main MergeBench -wi 2 -i 4
 
@@ -86,9 +86,9 @@ tried: it reads every frame twice, and a merger that works ahead on frames as th
 The key table's misses and probes still lead the profile. Next come the sets of pairs, which still read ahead only within
 a block. A shard that is split into parts now branches on whether a key is its own; the benchmark does not split shards.
 
-### With the sieve
+### With the sketch
 
-[The sieve](#merging-through-a-sieve) replaced those tables. As it counts only when a cutoff is known, the benchmark now goes all the way to answers,
+[The sketch](#merging-through-a-sketch) replaced those tables. As it counts only when a cutoff is known, the benchmark now goes all the way to answers,
 over two epochs in turn, and so asks more than it did. `merge` starts from blocks, and `unpackAndMerge` adds the home's unpacking of pairs.
 
 | millions of reports a second | `1aeadbe`: tables, no answers | `merge` | `unpackAndMerge` |
@@ -97,7 +97,7 @@ over two epochs in turn, and so asks more than it did. `merge` starts from block
 | the 32-core VM at a load of 50 to 130 (`725aed3`) | 15.4, 16.0 | 12.6, 12.7, 18.3 | 6.9 |
 
 Some of the second row's errors are as large as its figures. Like for like, with answers and on the same frames of `wide`, the last replay gave 8 million for the tables and
-10 to 18 for the sieve. On frames of `kestrel` it was 6 against 15 to 19. Those ran on the busy machine too.
+10 to 18 for the sketch. On frames of `kestrel` it was 6 against 15 to 19. Those ran on the busy machine too.
 
 ### Less to decode
 
@@ -122,9 +122,9 @@ The four were measured only together, and with whatever else changed between tho
 Leaving out counts at first gave a wrong answer: a key with no bytes, such as `src_ip/0`, then took no room at all, and its reports were lost.
 [The proof's reviewer](runs/proof-reviews.md) found it. Such a key now keeps its count.
 
-## Merging through a sieve
+## Merging through a sketch
 
-The code and the docs now call this a *sketch* (`merge.Sketch`), and keep *sieve* for [the switch's](light-keys.md).
+The sketch (`merge.Sketch`) is one row of a count-min sketch. It is not [the switch's count-min filter](light-keys.md).
 
 ### The problem
 
@@ -144,8 +144,8 @@ their level, and were left out at the close. Seconds on one core of a 32-core AM
 | the largest shard | ahead | at the close |
 | --- | ---: | ---: |
 | tables of everything (`1aeadbe`) | 9.2 | 4.8 |
-| a sieve, then a second reading | 2.0 | 2.6 |
-| a sieve that watches last epoch's heavy buckets; those 8% never reported, and the epoch before was the same one | 3.2 | 0.5 |
+| a sketch, then a second reading | 2.0 | 2.6 |
+| a sketch that watches last epoch's heavy buckets; those 8% never reported, and the epoch before was the same one | 3.2 | 0.5 |
 
 All three listed the same 156,061 keys with the same bounds. The second alone would have added some 400 ms on 8 cores to every wait.
 So the buckets that reached two fifths of the cutoff are counted as the next epoch's frames arrive, and the frames are read again only

@@ -6,7 +6,7 @@ That is why the relay was replaced by [store, then ask](store-then-ask.md). The 
 The parts, in the order of the work:
 
 1. [An overload that fed itself](#an-overload-that-fed-itself)
-2. [What the final check found, traced and mended](#what-the-final-check-found-traced-and-mended)
+2. [What the final check found, traced and fixed](#what-the-final-check-found-traced-and-fixed)
 3. [Overload costs contributors, not the deadline](#overload-costs-contributors-not-the-deadline)
 
 ## An overload that fed itself
@@ -30,7 +30,7 @@ Each rule was right for one switch and one failure. None asked whether everybody
 
 ### What changed
 
-- **Credits for late reports.** Frames past their deadline are sent only against credit, of which a coordinator
+- **Allowances for late reports.** Frames past their deadline are sent only against allowance, of which a coordinator
   grants 3 MB a second, and none while its links to its peers are backed up. Timely frames never wait for it.
 - **Failovers are damped.** Three in quick succession are allowed, and then one every 5 s.
 - A switch hangs up only on a home that has fallen silent, and keeps a spare connection for 30 s.
@@ -58,9 +58,9 @@ in TLS handshakes, so packed switches now use native TLS too.
 **Left open then.** At a headroom of 1, with "over 2,000 destinations" admitted (660 MB an epoch), the same five coordinators did
 not settle within the 90 s that we watched: half of the answers took over a second, 2% over 3 s, and 9% were degraded. One
 coordinator's process ended, probably out of memory; its log was lost. Coordinators now hold fewer frames, and build no new tables
-while older epochs are open. That load has since [been merged](relay-merge.md#merging-through-a-sieve).
+while older epochs are open. That load has since [been merged](relay-merge.md#merging-through-a-sketch).
 
-## What the final check found, traced and mended
+## What the final check found, traced and fixed
 
 [The first independent check](runs/fault-check-before-the-rewrite.md#earlier-rounds) failed all eight runs. Each failure was traced from its record, or from a rerun of
 its seed with one line printed at each seal. All runs here were on 10 cores of a 32-core AMD EPYC VM shared with other work,
@@ -102,13 +102,13 @@ cannot catch up either. "Its traffic has more than doubled" fires when a storm *
 | b | A switch whose home *and* standby failed redialled the home, counted that dial as a standby, and sought no third for over 2 s | It counts as a failure. A new home must answer in 500 ms, and gets no frames before |
 | c | In seed 105, a coordinator with a third of the switches beat one with nearly all. Their cutoffs were 150 ms apart | Heartbeats say what each holds, and the poorer waits until 2.6 s |
 
-The simulation had excused two failures of five. It no longer does. With a mended, that showed b in 7 of 3,000 seeds (922, 1075, 1178, …), and
+The simulation had excused two failures of five. It no longer does. With a fixed, that showed b in 7 of 3,000 seeds (922, 1075, 1178, …), and
 in none of 4,000 afterwards.
 
 ### 3. Not `ok`
 
 None of the 30 epochs was caused by the reports' way. Apart from blind admission, there are three kinds: a small filtered sum outgrew an
-envelope that was estimated from a sample; a share lost a third of the switches after credit had been spent against their traffic; and the
+envelope that was estimated from a sample; a share lost a third of the switches after allowance had been spent against their traffic; and the
 first epoch after a storm, which is planned by the storm's last. The contract allows the first two, and `lab check` does not.
 
 ### 4. Reports that were scattered, or came after an outage
@@ -118,7 +118,7 @@ for the rest. The alternative, that switches keep settled epochs, would cost eve
 
 **A minute without a majority.** We had blamed the ration of a fifth of the workers. By reading, it was rather that revisions started only on a 100 ms tick,
 half a pool at a time: about 14 a second on 4 cores, where 260 were due. Newest went first, so the oldest starved. Now one starts
-as soon as another ends, longest waiting first. Also, credit that a switch could not use at once was thrown away; it is kept, and there is 8 MB a second, not 3.
+as soon as another ends, longest waiting first. Also, allowance that a switch could not use at once was thrown away; it is kept, and there is 8 MB a second, not 3.
 The epochs stay open while reports come.
 
 `lab chaos --isolate --seed 11 --workload wide,switches=200,load=0.1 --switches-per-process 100 --kinds no-majority-minute --faults 1`:
@@ -163,7 +163,7 @@ coordinators, which need about 2 cores, confined with `taskset` for 40 s. One ru
 | 1 core, heap touched in advance | b1d2af4 | 5,940 | 87,184 | 394 | 20.7 s | 93.5% |
 | the same | c425cea, all | 2,164 | 5,230 | 227 | 25.4 s | 92.1% |
 
-The second run showed a mistake of ours: a strained coordinator gave no credit at all, so overdue epochs were published empty. It now gives an eighth, and a poor
+The second run showed a mistake of ours: a strained coordinator gave no allowance at all, so overdue epochs were published empty. It now gives an eighth, and a poor
 overdue answer waits while its backlog is still coming. On one core the log also lost its leader again and again; its timeouts do not adapt.
 
 A run that is not in the table was spoilt by collections of 4 to 6 s, probably from touching new heap; hence the touching in advance.
@@ -274,7 +274,7 @@ on 4 cores, held the deadline (2,366 ms at the longest) but **broke `CONTRIBUTOR
 [The campaign](runs/fault-check-before-the-rewrite.md#earlier-rounds) and [separate machines](runs/faults-on-separate-machines.md) then found healthy switches missing from first answers, with no overload at all.
 Each remedy had taken something else for one.
 
-| what | taken for | mend |
+| what | taken for | fix |
 | --- | --- | --- |
 | a coordinator's own pause | crowded links, for 10 s | a stall resets how long frames have waited |
 | an election | a slow commit, to be expected again | `Haste` ignores one slow commit, and counts a second in a row |
@@ -284,7 +284,7 @@ The last took three tries in `FullLinksTest`. Believing every lone message let 9
 So it is believed only while the link is not congested. On a round trip of 320 ms spare copies still lag, though first answers are whole. Letting the window grow to two and a half round trips
 cured that, but halved what got through the narrowest link, and was dropped.
 
-That failure of seed 7 may have been an older rule, which let an idle coordinator overtake a peer that was merging more switches. That is mended too. But its record shows the switch
+That failure of seed 7 may have been an older rule, which let an idle coordinator overtake a peer that was merging more switches. That is fixed too. But its record shows the switch
 arriving after 2.3 s, so more likely a storm's full uplink had simply lost a second to the failover.
 
 ### Not shown, and not done
@@ -298,4 +298,4 @@ arriving after 2.3 s, so more likely a storm's full uplink had simply lost a sec
 
 Ratis purges by entries only. It now purges what every node has, and `Kept` bounds what a dead node holds up: 2,048 entries or 128 MB. `RecoveryIT` writes 250 MB past
 a dead node and finds under 200. While the leader's store is over `retention_megabytes`, by default half of its disk, its ticks carry a shorter retention, so all
-replicas drop the same epochs. That is tested on the ledger only. The run with 20,000 switches that filled the disks was not repeated.
+replicas drop the same epochs. That is tested on the state machine only. The run with 20,000 switches that filled the disks was not repeated.

@@ -5,10 +5,10 @@ Memory and disk stay flat over a soak, since the heap is collected every 30 s an
 
 The parts:
 
-1. [The ledger: time, repeats and lost histories](#the-ledger-time-repeats-and-lost-histories)
+1. [The state machine: time, repeats and lost histories](#the-state-machine-time-repeats-and-lost-histories)
 2. [Memory and disk that stay flat](#memory-and-disk-that-stay-flat)
 
-## The ledger: time, repeats and lost histories
+## The state machine: time, repeats and lost histories
 
 The log promises order and little else. A command may arrive twice or late, with a stamp from a bad clock, and an operator
 may found a new history on an old state. These choices were reasoned, and are held by `LedgerTest`, `ReplicasAgreeTest` and
@@ -18,16 +18,16 @@ may found a new history on an old state. These choices were reasoned, and are he
 
 The plan was to make each kind of command idempotent. That is not enough: "enrol 16" is idempotent, yet a late copy undoes the
 "retire 16" that followed it. And a copy of a refused submission can succeed after its client was told no. So each request
-has a random id, and the ledger remembers the last 20,000 outcomes, refusals included. Answers need none of this, since the
+has a random id, and the state machine remembers the last 20,000 outcomes, refusals included. Answers need none of this, since the
 first one wins.
 
 ### Time
 
-The plan was a ledger time that never goes back, with first epochs taken from it. But then one stamp from a clock 10 s fast
+The plan was a state machine time that never goes back, with first epochs taken from it. But then one stamp from a clock 10 s fast
 puts every first epoch too far away for the next 10 s, and one from a clock a year fast does so for a year, and expires
 every answer too. Now:
 
-- A first epoch comes from its command's own stamp. The ledger's time may correct that by at most 2 s, and the newest
+- A first epoch comes from its command's own stamp. The state machine's time may correct that by at most 2 s, and the newest
   published epoch is a floor.
 - One tick drops at most four epochs, and settles at most four beyond those published.
 - The retention travels in the tick, so replicas agree even if their configuration files do not.
@@ -53,7 +53,7 @@ no row was missing.
 ### Lost histories
 
 A restore was designed to give the plan a new base version and to skip query ids. Reading the log's recovery code showed
-that a forced start loses history in the same way, but told the ledger nothing. The next query would have reused the number
+that a forced start loses history in the same way, but told the state machine nothing. The next query would have reused the number
 of a lost one that switches still held, and a client would have resumed its stream at a position that now meant another
 answer. The log now calls `beginHistory`, which does what a restore does to versions and ids, and moves stream positions
 past any that the lost history can have reached, so that such a client gets a 410.
@@ -105,7 +105,7 @@ Reasoned from the settings and the files, at the soak's rate of about a snapshot
 - Expiry wrote a range tombstone from the first key on. That made every new file overlap all the others, so that leaving
   level 0 meant rewriting them.
 
-Now snapshots come every 1,024 entries, segments are 2 MB, and a file leaves level 0 at once. There are no tombstones: the ledger
+Now snapshots come every 1,024 entries, segments are 2 MB, and a file leaves level 0 at once. There are no tombstones: the state machine
 knows its oldest epoch and does not read below it, and a file is unlinked when all of it has expired.
 
 What still grows is the audit log, to its limit of a million entries. And the log then kept its last 2,048 entries whatever their size, which

@@ -12,7 +12,7 @@ degraded at 36%. Shares were refused for the whole network. A 1 Gbit/s query tha
 
 ## Tightening the bound
 
-A 1 in n sampler is a random gate of n times the packet's size, which the bound for sums already covered. It was loose in two inputs. The figures are for 10 Gbit/s
+A 1 in n sampler is threshold sampling at n times the packet's size, which the bound for sums already covered. It was loose in two inputs. The figures are for 10 Gbit/s
 at 1 in 1,024, at a router with four times that traffic (`SampledSumBoundTest`).
 
 | what the bound knows | epsilon |
@@ -47,7 +47,7 @@ The first three rows are computed, not run. A switch that has lost much is `miss
 The first plan was only to compute the wider bound. But switches spend up to 0.69 of a query's epsilon on dropping and rounding counts, so sampling would have had to fit into the
 rest: 10 Gbit/s would have needed an epsilon of about 0.4. Making only the sampled switches frugal does not help a fleet in which most switches are not sampled. Making the whole fleet frugal
 makes every query pay for one router. So admission decides for each query what part of its epsilon is left to the switches, saves that with the envelope, and prices the query by it.
-For a query that was admitted earlier, a sampled switch spends a tenth of its credit.
+For a query that was admitted earlier, a sampled switch spends a tenth of its error budget.
 
 ## Checked
 

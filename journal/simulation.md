@@ -9,7 +9,7 @@ time, about 500 faults a minute on each core, and any run again from its seed.
 
 ## Choices
 
-- **The real ledger, a modelled log.** Ratis has its own threads and clocks. The rules that make an answer
+- **The real state machine, a modelled log.** Ratis has its own threads and clocks. The rules that make an answer
   final are ours, so each simulated coordinator runs a real `Ledger` and `Proposals`, with no disk. Only
   consensus is a model, with elections of 250 to 800 ms, about what Ratis took in failover trials.
 - **Connections, not packets.** Our code sees only ordered streams, so that is what is simulated, with
@@ -54,11 +54,11 @@ whether it left the test as strict.
 | A switch whose clock was 10 s fast was expected to be healthy 5 s after it was set right. It has by then measured the next 10 s, without any query added since, so the fault now lasts 10 s longer | Right: the contract lets such a clock cost contributors, and bounds and totals are still checked. Slightly looser, as the longer fault also counts where an invariant asks for a single one. Kept |
 | The modelled log let a node with round trips of up to 1.4 s stay leader, which made answers late. Now one with 300 ms or more cannot lead | Not as strict: `OnTime` is unchanged, but never meets a slow leader. 300 ms is Ratis's longest election timeout here, but that Ratis then replaces the leader is reasoned, not measured. Kept as an assumption; only `slow-link` in `lab chaos` tries it for real |
 | A process that was killed while paused came back paused | Right, and stricter: the process is back sooner, and no excuse changed |
-| `LateNotLost` demanded epochs of a switch that restarted while no coordinator could give it a plan, or with a wrong clock | The reason is right, but the code excused a restart during *any* other fault. Mended: that fault must hit the switch itself, or a majority |
+| `LateNotLost` demanded epochs of a switch that restarted while no coordinator could give it a plan, or with a wrong clock | The reason is right, but the code excused a restart during *any* other fault. Fixed: that fault must hit the switch itself, or a majority |
 | `LateNotLost` excused the death of two coordinators. For seed 6857 that became one death and any other failure | Not as strict, and the test had been right: it hid the limit below. Undone |
 
-With both mended, seeds 1 to 1,000 pass, with 158,357 checks of `LateNotLost` (155,163 with only the first
-mended). Of seeds 5,001 to 8,000 one fails: 6857, as it should.
+With both fixed, seeds 1 to 1,000 pass, with 158,357 checks of `LateNotLost` (155,163 with only the first
+fixed). Of seeds 5,001 to 8,000 one fails: 6857, as it should.
 
 ## A limit that remained
 
@@ -88,7 +88,7 @@ One defect at a time, over seeds 1 to 250:
 | only the last three epochs are published | 22 | `Saved` |
 | revisions end after 15 s | 18 | `LateReportsRevised`, `LateNotLost` |
 | the log takes any revision | 185 | `Final`, `LateNotLost` |
-| an outage's backlog coarsens reports | 3 | `OkInsideEnvelope` |
+| an outage's backlog degrades reports | 3 | `OkInsideEnvelope` |
 
 Undoing three of the fixes (late frames to everyone, the majority's acknowledgement, revising after a lost
 race), one at a time, failed none of 1,000 seeds. Either the cases are rarer than that, or other fixes now

@@ -21,9 +21,9 @@ The process that ended had asked for one array of 200 MB. From reading the code,
 
 **Store, then ask** (`82fb27f` and after). Reports stay where they arrive. After the close, sketches and then the counts of candidate keys cross. Spare copies are sent, but no answer waits for them.
 
-**The relay, mended** (`a70f73b`, kept in the history but not in the tree). It keeps relaying, and has the new design's view, cutoff, warm-up, bounded frames and fleet-wide sampling level.
+**The relay, repaired** (`a70f73b`, kept in the history but not in the tree). It keeps relaying, and has the new design's view, cutoff, warm-up, bounded frames and fleet-wide sampling level.
 Large distinct counts are split into ten ranges of keys. It was built in an hour and was never tuned on separate machines, as the other design was over eight runs. It also lacks
-the mends to envelopes and to the uplink budget that are described below. So the comparison shows which one works today, and not that a relay cannot work.
+the fixes to envelopes and to the uplink budget that are described below. So the comparison shows which one works today, and not that a relay cannot work.
 
 Both ran `kestrel` with seed 90417 on the same 46 machines, with the same 30 epochs of storm and the same six faults. One run each:
 
@@ -72,16 +72,16 @@ It still has no link capacity, so **no automatic test has full links between coo
 ### The busiest switches stayed late (runs 4 to 7)
 
 Our first guess was that revisions were feeding the overload, since three ran at once, through the close. They now run one at a time, but that was not the cause.
-The second guess was that a full switch did not count its backlog once it was inside its envelope again. That was true, and mending it alone (run 6) changed nothing.
+The second guess was that a full switch did not count its backlog once it was inside its envelope again. That was true, and fixing it alone (run 6) changed nothing.
 
-The switches' own censuses showed the cause. Nearly all that reported over 1,020,000 bytes an epoch were late, and those under 990,000 were on time. The budget said 1,060,000, but that left too little
-for progress and census messages, which are largest on the busiest switches. A switch at its budget never caught up. The budget is now 1,000,000.
+The switches' own statistics messages showed the cause. Nearly all that reported over 1,020,000 bytes an epoch were late, and those under 990,000 were on time. The budget said 1,060,000, but that left too little
+for progress and statistics messages, which are largest on the busiest switches. A switch at its budget never caught up. The budget is now 1,000,000.
 
 And they had reached it because of a new feature. Four epochs into the storm, admission raised about a hundred envelopes of shares, which the cost model said was free. But a sum that is inside its envelope
-may no longer be coarsened. Upstream rose from 900 to 1,300 MB, and `ok` fell from 99.8% to 79%. Envelopes that have had their headroom now grow only while every uplink has room for the headroom.
+may no longer be degraded. Upstream rose from 900 to 1,300 MB, and `ok` fell from 99.8% to 79%. Envelopes that have had their headroom now grow only while every uplink has room for the headroom.
 Our first limit, 75% of an uplink, only put the same failure off for twelve epochs (run 7). The price is that on a nearly full network such envelopes do not grow at all.
 
-Run 8 had both mends and the next two, so we cannot say how much each one gave.
+Run 8 had both fixes and the next two, so we cannot say how much each one gave.
 
 ### The merge was slower than its budget
 
@@ -113,7 +113,7 @@ the traffic survives only failures that come before the cutoff. On shared virtua
 
 ## What is left
 
-- A storm's first epoch is late. A dozen switches force the cutoff, and nothing has been thinned yet. An earlier cutoff for an epoch that is over the merge capacity would probably mend it, at the cost of a few more switches.
+- A storm's first epoch is late. A dozen switches force the cutoff, and nothing has been thinned yet. An earlier cutoff for an epoch that is over the merge capacity would probably fix it, at the cost of a few more switches.
 - In one storm with no fault, `ok` fell to 88% in the last three of its 30 epochs, for a cause that we have not found.
 - On three coordinators, a storm and a failover together can cost an answer one or two healthy switches: see [the fault check](runs/fault-check-after-the-rewrite.md).
 - Three coordinators of 8 cores admit only a quarter of the mix on `kestrel`, and 20,000 switches with 2,000 queries [still collapse](runs/growth.md).

@@ -81,7 +81,7 @@ This is one run at commit `74932ab`, on an otherwise idle 32-core AMD EPYC VM. S
 | all 126 | 75.1 MB | 115.3 MB | **0.65** |
 
 **The target of a fifth is missed at full size.** Highwater's bytes grow with the number of switches, and the samples that a share needs do not.
-The ratio was 0.82 at `4772779`, and **better at `33dc930`:** 0.58, from 63.7 MB for 125 sums. Sums have since come to be sent in advance of the close, which may be the cause;
+The ratio was 0.82 at `4772779`, and **better at `33dc930`:** 0.58, from 63.7 MB for 125 sums. Sums have since come to be flushed before the close, which may be the cause;
 it was not measured apart. The tables for 200 switches are older, and were not measured again.
 
 ## Where sampling wins

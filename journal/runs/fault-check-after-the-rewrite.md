@@ -3,7 +3,7 @@
 Someone who wrote none of the system listed its promises again, added the checks that were missing, and ran [the fault campaign](../fault-tests.md) once at **c38301e**.
 
 **Only three of its nine runs passed. Healthy switches missed revision 0 in 7 of 1,138 epochs, and in five runs over 2% of the first envelopes were too low.**
-One of two runs on live input failed the second way too. Neither failure has been mended.
+One of two runs on live input failed the second way too. Neither failure has been fixed.
 In the campaign's 351 faults nothing was lost, changed, counted twice, outside its bound, degraded inside its envelope or late. The longest wait was 2,642 ms.
 
 The check of first envelopes is new. Without it five runs would have passed, against six [before the rewrite](fault-check-before-the-rewrite.md), which had two late epochs and lacked switches in five.
@@ -41,7 +41,7 @@ The longest waits were after `kill-two` (2,642 ms), `old-disk-while-away` (2,132
 Nobody owes the deadline without a majority: such epochs were read up to 87 s after their close.
 
 The first live run is the one that [once stalled for 22 s](../log-transport.md#a-coordinator-that-heard-the-leader-and-could-not-call-it) after its leader was paused.
-The stall did not recur in the 18 pauses of a leader here. That is weak evidence for its mend, since 14 pauses before the mend had not reproduced it either.
+The stall did not recur in the 18 pauses of a leader here. That is weak evidence for its fix, since 14 pauses before the fix had not reproduced it either.
 
 ## What is promised, and what was found
 
@@ -101,9 +101,9 @@ A switch that lacked a processor would look the same to a client, so the saturat
 
 The five runs had 139 such envelopes among 5,069. For 73 the epoch before the request was calm, for 52 it was a storm's first, and for 14 a later one of a storm.
 So there seem to be two causes. Admission's upper estimate from samples misses a little over 1% of the time. And a request that comes just after a storm's first epoch is
-probably judged by censuses from before it. Over the five runs together, either alone would be within the 2%. The campaign has a storm every minute, but the promise makes no exception for storms.
+probably judged by statistics messages from before it. Over the five runs together, either alone would be within the 2%. The campaign has a storm every minute, but the promise makes no exception for storms.
 
-On live input, 13 of the 14 were in storms, and 12 of those were spread over all four epochs of one. A switch on flow exports takes its census 17 s or more after the close, so admission cannot have seen that traffic.
+On live input, 13 of the 14 were in storms, and 12 of those were spread over all four epochs of one. A switch on flow exports takes its statistics message 17 s or more after the close, so admission cannot have seen that traffic.
 
 ### In the logs
 
@@ -130,9 +130,9 @@ Nine times a coordinator logged `installSnapshot failed`, with "Snapshot request
 
 ## The check repeated
 
-The campaign was run once more, unchanged, at **1a212f7**, after the last mend of the code ("Cut a partition's combined counts into pieces that fit a message").
+The campaign was run once more, unchanged, at **1a212f7**, after the last fix of the code ("Cut a partition's combined counts into pieces that fit a message").
 
-**Only one of its nine runs passed. Both earlier failures recurred, and there was a new one: 72 answers or revisions were degraded inside their envelope.** None of these has been mended.
+**Only one of its nine runs passed. Both earlier failures recurred, and there was a new one: 72 answers or revisions were degraded inside their envelope.** None of these has been fixed.
 In its 351 faults nothing was lost, changed, counted twice, outside its bound or late. It had 523,211 answers, and 666,503 with their revisions.
 
 The command was `sudo lab/campaign DIR 9 101 9`, on the same machine, after the test suite had ended. The load average was 42, and 142 at most. The runs on live input were not repeated.
@@ -153,5 +153,5 @@ The command was `sudo lab/campaign DIR 9 101 9`, on the same machine, after the 
 - `ENVELOPE_COVERS` broke in seven of the nine runs.
 - `ENVELOPE`, which had held before, broke in 72 of 666,503 checks, in two runs on `wide`. The ten examples that the checker printed are all later revisions, with all 25 switches,
   of storm epochs during `old-disk-while-away`, `no-majority-minute` or `pause-two`. They give as their reason that a switch's budget was exceeded, or that much of the traffic was at missing switches.
-  The cause was not looked into, and one campaign cannot tell whether the last mend has a part in it.
+  The cause was not looked into, and one campaign cannot tell whether the last fix has a part in it.
 - Every other check held, except that `EXPORTS` needs live input and was not exercised.

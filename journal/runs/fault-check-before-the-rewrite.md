@@ -75,7 +75,7 @@ every fault that touches it. Nobody owes the deadline without a majority: such e
 
 ## What failed
 
-The causes are inferred from the records, the logs and the code. None was reproduced or mended. Times are from the epoch's close, and epochs are given by their last three digits.
+The causes are inferred from the records, the logs and the code. None was reproduced or fixed. Times are from the epoch's close, and epochs are given by their last three digits.
 
 ### Two epochs were late
 
@@ -84,7 +84,7 @@ Each was late at both coordinators that owed it. Both were in storms, in the cam
 | seed, epoch | fault | what | likely cause |
 | --- | --- | --- | --- |
 | 103, 529 | A coordinator lost packets from 292 ms | Read at up to 3,098 ms: 299 of 493 answers were late at one coordinator, and 57 at the other. All had been proposed by 2,324 | The lossy coordinator seems to have led the log, and kept the lead, so commits took 800 ms. The cutoff at 2.2 s leaves no more, and `Haste` learns only from earlier epochs |
-| 109, 541 | A coordinator was killed at 533 ms, 7 s after all three had been restarted | Read at up to 3,029 ms: 15 and 8 of 471 were late. The last were proposed at 2,825, and lacked 8 switches | Cold processes, with a backlog to revise, started their last merges at about `Cutoffs.LAST_MS`, which leaves 400 ms. Since 9f55b73 a merger waits until then in more cases, so that mend may have a part in it |
+| 109, 541 | A coordinator was killed at 533 ms, 7 s after all three had been restarted | Read at up to 3,029 ms: 15 and 8 of 471 were late. The last were proposed at 2,825, and lacked 8 switches | Cold processes, with a backlog to revise, started their last merges at about `Cutoffs.LAST_MS`, which leaves 400 ms. Since 9f55b73 a merger waits until then in more cases, so that fix may have a part in it |
 
 ### Healthy switches missed revision 0
 
@@ -119,7 +119,7 @@ the first cut leader's, and one without a third of the switches. All 930 answers
 | `CONTRIBUTORS` | **15** | 41 | 5 | Six in the first 50 s, that cut, and three after a third of the switches had been restarted. The worst answer had 39% of the switches |
 | `LATE_REPORTS` | **13** | 27 | 7 | Four in the first 50 s, and one or two switches after each cut |
 | `OK` | **2** | 28 | | Four sums in the first 25 s, degraded far inside their envelope's total, with 19 to 61% of the switches missing |
-| `ENVELOPE` | **9** | 61,005 | 6: late revisions of three sums in one epoch, coarsened by a switch that was far behind | Three of those four sums |
+| `ENVELOPE` | **9** | 61,005 | 6: late revisions of three sums in one epoch, degraded by a switch that was far behind | Three of those four sums |
 
 The longest waits in ms were 1,785 for pause-leader, 2,839 for pause-follower, 3,227 for cut-leader, 3,596 for empty-disk, 3,638 for kill-leader and kill-third (one epoch), and 3,714 with no fault.
 A restarted coordinator took up to 19 s to be ready.
@@ -140,13 +140,13 @@ Once warm and outside storms, a killed leader, a paused leader and an emptied di
 | --- | --- |
 | `ok` without a third of a large fleet | `MissingSwitchesTest` and `lab study envelope`. With 25 switches each stands alone, so the campaign does not run that code. The run with 4,000 did, but a third was missing outside a storm for only two epochs |
 | Overload costs contributors, not the deadline | `lab/overload`, `FullLinksTest`, and [measurements](../relay-overload.md#overload-costs-contributors-not-the-deadline) that show misses |
-| A switch coarsens only what is beyond its envelope there; late epochs get up to 80% of its uplink | `PairThrottleTest`, `BacklogTest`. A client sees only the effects |
-| A request waits for a whole survey; nothing is overbooked by verdicts at once | `CoverageTest`, `AdmissionIT` and unit tests |
+| A switch degrades only what is beyond its envelope there; late epochs get up to 80% of its uplink | `PairThrottleTest`, `BacklogTest`. A client sees only the effects |
+| A request waits for a whole traffic snapshot; nothing is overbooked by verdicts at once | `CoverageTest`, `AdmissionIT` and unit tests |
 | A 422 is final for its key; an offer fits; a reused key is a 409 | Unit tests. The clients never repeat a refusal that they saw |
 | A failover resends only what was not acknowledged; the order of an outbox; the protocol's timers | Unit tests and the simulation. A client sees only the effects |
 | Budgets on the wire, with resends; the 2.5 MB send buffer | Only the switches' own meters are read |
 | A late report's 10 s, from its arrival, and after an outage | A client cannot see arrivals, so the switch gets 10 s more, and outages are excused. The simulation times it, through one failure |
-| An hour's retention, or less on a full disk, then 410 | Runs are shorter. Unit tests of the ledger, the store and the API |
+| An hour's retention, or less on a full disk, then 410 | Runs are shorter. Unit tests of the state machine, the store and the API |
 | `delta` of one in a million | [The proof](../../docs/accuracy.md). No run is long enough |
 | Alerts arrive at least once, in order | `AlertsIT`, through a leader's death |
 | Roles, quotas, revocations and the audit log | `AccessTest`, `SwitchPortIT`; without faults |
@@ -160,20 +160,20 @@ Once warm and outside storms, a killed leader, a paused leader and an emptied di
 Each was run once, by someone who had not written the system. In none was anything lost, changed, counted twice, outside its bound or late.
 This file has their whole account at 74932ab, and that of the last at a330c5a.
 
-| commit | faults | load average | runs passed | longest wait, ms | what failed | mended in |
+| commit | faults | load average | runs passed | longest wait, ms | what failed | fixed in |
 | --- | ---: | ---: | ---: | ---: | --- | --- |
-| 74a5a3e | 96 | 40 to 105 | 0 of 8 | 2,586 | `OK` 30 times, mostly after one admission by a coordinator that took the network for idle; `CONTRIBUTORS` 10, `LATE_REPORTS` 6, `TWO_DOWN` 2 | [Storms and double failures](../relay-overload.md#what-the-final-check-found-traced-and-mended) |
+| 74a5a3e | 96 | 40 to 105 | 0 of 8 | 2,586 | `OK` 30 times, mostly after one admission by a coordinator that took the network for idle; `CONTRIBUTORS` 10, `LATE_REPORTS` 6, `TWO_DOWN` 2 | [Storms and double failures](../relay-overload.md#what-the-final-check-found-traced-and-fixed) |
 | e8e9127 | 312 | 58 | 7 of 8 | 2,631 | One epoch, just after an outage: a busy switch missed revision 0, and three lacked two new queries. By hand, 75 answers were degraded inside their envelope | 26e776e, bd583ce |
 | 3c2da1f | 351 | 29 | 7 of 9 | 2,555 | Two queries that were saved just before an outage lacked switches for good. By hand, 18 answers were degraded inside their envelope: 11 distinct counts, at up to 2,046 times the epsilon asked, and 7 sums | [Plan delivery](../plan-delivery.md), [inside the envelope](../overload-at-the-switch.md) |
 | 74932ab | 351 | 54 | 4 of 9 | 2,956 | The table below | 9f55b73, c6a2983 |
 
-| at 74932ab | likely cause | mend |
+| at 74932ab | likely cause | fix |
 | --- | --- | --- |
 | `CONTRIBUTORS`, twice: answers lacked 8 and 13 switches | An idle coordinator overtook a peer that was merging more | A peer with more switches goes first |
 | `CONTRIBUTORS`: a cutoff came 200 ms early | `Haste` went by an earlier slow epoch | An election no longer counts in `Haste`. A second slow commit in a row does |
 | `CONTRIBUTORS`, with no storm | A coordinator took its own pause for crowded links | A stall resets the outboxes' waits |
 | `LATE_REPORTS`, three times, by 0.9 to 1.8 s | A held switch's backlog drained only after the storm | Late epochs may take 80% of the uplink, not 70% |
-| `EXPLAINED`: a repeated 422 had no budget | The ledger kept a refused key, but not why | A repeated 422 names its budget |
+| `EXPLAINED`: a repeated 422 had no budget | The state machine kept a refused key, but not why | A repeated 422 names its budget |
 | `NEW_QUERY`: a query began with four `no_data` answers | It was saved 3 ms before the majority was lost | None. [The guarantees](../../docs/guarantees.md#2-on-time-and-final) allow for it, and the check does not |
 
-The rounds do not measure the mends. The load differed, the checks grew, and a seed fixes the order of the faults, not how they fall among storms and queries.
+The rounds do not measure the fixes. The load differed, the checks grew, and a seed fixes the order of the faults, not how they fall among storms and queries.

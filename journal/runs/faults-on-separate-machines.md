@@ -38,9 +38,9 @@ The destroyed coordinator came back on a new machine at the same address, with a
 **What broke.** With a follower's packets delayed, 71 answers of one epoch lacked 3 to 17 of the 200 switches at the cutoff, where the promise allows 2. A revision had them all
 within 4 s of the close. Run 1 passed this fault with a wait of 950 ms, on 4 cores and with fewer queries. The likely cause is the [window between peers](../relay-overload.md#overload-costs-contributors-not-the-deadline),
 which has been added since. It keeps the shortest round trip that it ever saw, and takes any acknowledgement 160 ms later than that for a queue. So a link that has become longer
-narrows it, just before the burst at the close. It was then [reproduced in virtual time and mended](../relay-overload.md#what-the-remedies-broke), but not run on machines again.
+narrows it, just before the burst at the close. It was then [reproduced in virtual time and fixed](../relay-overload.md#what-the-remedies-broke), but not run on machines again.
 
-**What is mended.** After the minute without a majority, the oldest epochs came to lack only the two busy switches, whose buffers hold a few epochs. In run 4 they had lacked up to 120.
+**What is fixed.** After the minute without a majority, the oldest epochs came to lack only the two busy switches, whose buffers hold a few epochs. In run 4 they had lacked up to 120.
 
 **What is slower.** After the loss of all power, the epoch that had just closed was first read 18.4 s after its close, against 9.3 s in run 2. That is allowed. The coordinators took
 7.7 s to be ready on these smaller machines, against 4.1, and overdue answers then wait for the switches' backlog.
@@ -116,10 +116,10 @@ lacking 16 to 67 switches that still held their reports.
 - *1b.* They now go newest first. Also a switch no longer repeats an old epoch while it has frames that it
   never sent; that was found by reading, not measured by itself.
   In run 4 the six newest epochs came to lack at most the two busy switches. **The seven oldest still lacked
-  50 to 120**, so this is only half mended: see below.
+  50 to 120**, so this is only half fixed: see below.
 
 **2. Queries were admitted into a measurement that was already degraded** (run 2, 31 epochs). The mix arrived 1.4 s
-after the network's first close. Admission had evidently studied only the first few censuses, as its envelopes
+after the network's first close. Admission had evidently studied only the first few statistics messages, as its envelopes
 were 4% of what they were a second later, and it overbooked the busy switches. Those queries were outside their
 stated envelopes. But later ones shared their measurements, cost nothing, got a full envelope, and were
 degraded inside it, which breaks promise 5. Such a query is now refused. `AssessorTest` reproduces it; the
@@ -134,7 +134,7 @@ As it stood after run 4. Run 5 no longer shows the first of these.
   spent before the oldest get a turn. Their reports came over 30 s after the close, so no revision is owed,
   and `missing` is true. But run 1, before revisions were rationed, lost fewer. The next thing to try is to
   revise such an epoch only once its switches have stopped arriving. The checker should also test this case.
-- **Admission trusts its first, partial survey**, for about a second, and a restarted coordinator admits as if
+- **Admission trusts its first, partial traffic snapshot**, for about a second, and a restarted coordinator admits as if
   the network were idle until it has one. The envelopes that it states then are true, but tiny, and the
   overbooking lasts until those queries are cancelled.
 - **Shares are degraded while half of the traffic is missing** (run 2, two epochs, up to 14 answers), as

@@ -69,7 +69,7 @@ epoch counts for every fault that touches it, including the time until all are r
   clusters, whose storms coincide. So a starved machine is the likely cause, but that is not shown: the
   campaign has not been run on a quiet one. The later cutoff of bug 7 leaves less room for starvation.
 - **A deposed leader was unready for 5 s** (seed 104, `cut-inbound`, the 6,885 ms). Ratis logged "Failed
-  to step down". The other coordinators were on time. A later commit, f1eb625, mends a deposed leader's
+  to step down". The other coordinators were on time. A later commit, f1eb625, fixes a deposed leader's
   stall; nine more `cut-inbound` faults after it had no wait over 2,275 ms.
 - **The busiest switch can miss the first epoch of a storm**, with no fault at all, and in the three
   cases that were traced it was in no revision either (seed 101). The guess was that it halves its pair

@@ -1,14 +1,14 @@
 # Trying it as a new user
 
-Someone who wrote none of it follows the README and the tutorial word for word. Two earlier readings are recorded only by their mends, `2d71291` and `bc66cd6`.
+Someone who wrote none of it follows the README and the tutorial word for word. Two earlier readings are recorded only by their fixes, `2d71291` and `bc66cd6`.
 
 **At 9ec5d9c,** from a fresh clone and an empty Maven repository, on two cores (`taskset -c 30,31`) of a busy 32-core AMD EPYC VM: the demo's first answer came
 53 s after the command, build included, and every step of the tutorial worked. `mvn verify` passed at the first try in 24 minutes: 592 tests, and 11 skipped for want of captures.
-The tutorial left three things unexplained, mended in `5c28433`: the envelope, an offer given as a fraction, and `watch` repeating the newest answer.
+The tutorial left three things unexplained, fixed in `5c28433`: the envelope, an offer given as a fraction, and `watch` repeating the newest answer.
 
 ## As a network operator, on routers' exports
 
-**At e383755, all five of an operator's jobs could be done, and a real GoBGP peer received the route.** Three examples in the docs were refused or failed as written, and are mended.
+**At e383755, all five of an operator's jobs could be done, and a real GoBGP peer received the route.** Three examples in the docs were refused or failed as written, and are fixed.
 Samples make a follow-up much coarser than the docs said. One wrong answer was found, and [is closed](proof-reviews.md#sampled-input).
 
 The set-up followed [the rehearsal](../../docs/how-to/deploy.md), on two cores of a 32-core AMD EPYC VM at a load of 20 to 33: three coordinators, one router with 41 Gbit/s as sFlow at 1 in 1,024 and 0.1% of datagrams lost,

@@ -24,7 +24,7 @@ them within its first twelve random cases.
 | **A key that packs longer in IPv4 than in IPv6** (`src_ip/32/8` with `dst_ip/32/8`) threw in the merger, which merges a whole shard at once | 6 of 12 random cases | The longer of the two decides |
 | A count near 2⁶³ passed the switch's overflow check, which divided a negative number | Read, then tested: the switch sealed with a negative total, and its frame was unreadable | A shift; the switch abstains |
 | Above 2⁵³ an exact interval was rounded to a double that the truth was not equal to. A tiny ε had no room for the reader's own rounding | Read; the first was then tested with 33 switches of 2⁵⁰ − 1 bytes | Both are widened by 10⁻¹² |
-| The gate masked a large number instead of capping it, so a record heavier than the gate could be dropped | Read. Far too rare to observe | Capped |
+| The sampling threshold masked a large number instead of capping it, so a record heavier than the sampling threshold could be dropped | Read. Far too rare to observe | Capped |
 
 The new hash takes 6 multiplications for an IPv4 pair instead of 4, and 12 for IPv6 instead of 8. Its cost in packets
 a second was not measured, as the machine was overloaded. Its tails were: with 1,024 consecutive inputs at four bit
@@ -39,8 +39,8 @@ beyond four deviations, where about 19 are expected.
 - **"At that moment its hashes are fresh" was false.** A pair has the same hash in every measurement that counts it, so
   it may already have shaped the filter. The proof now fixes all coupons first, and uses only that the filter's own hash
   is fresh. The bound is unchanged.
-- **Shared gate draws** can decide when a sweep happens, so "each bound involves only one measurement" was not enough.
-  The order of steps now puts a batch's gates first, which the code already guarantees.
+- **Shared sampling threshold draws** can decide when an eviction pass happens, so "each bound involves only one measurement" was not enough.
+  The order of steps now puts a batch's sampling thresholds first, which the code already guarantees.
 
 ### State outside the budget
 
@@ -48,26 +48,26 @@ Words were counted by hand, from the arrays.
 
 | state | charged | found | now |
 | --- | --- | --- | --- |
-| a sum | 10 | 8.5, and 12 while a sweep reports early | 10, and a bit that is charged too |
+| a sum | 10 | 8.5, and 12 while an eviction pass reports early | 10, and a bit that is charged too |
 | a distinct count | 10 | about 5 | unchanged |
 | a filter | 5 | 5 | unchanged |
 | the switch's own figures, events and pacer | 32 | about 160 | 192 are charged |
 | the pair batch, and the samples | 2,048 and up to 1,536 | the same | unchanged |
 
-The sweep was made to reuse its arrays rather than be charged more, which would have cost the standard mix several
-hundred counters. The last epoch's census, a live source's queue and the file's read buffer were not mentioned on the
+The eviction pass was made to reuse its arrays rather than be charged more, which would have cost the standard mix several
+hundred counters. The last epoch's statistics message, a live source's queue and the file's read buffer were not mentioned on the
 page. They now are, with their sizes.
 
 ### Drift
 
-The tail's part of the error was 0.3 on the page and 0.2 in the code. Lending was missing, and with it the claim that no
+The tail's part of the error was 0.3 on the page and 0.2 in the code. Budget transfer was missing, and with it the claim that no
 forecast can make switches overspend was too strong. Handicaps now come after the epoch's start. The table of observed
 errors was stale.
 
 ### Checked, and found sound
 
-The supermartingale with adaptive gates, thresholds and quanta; the unions over keys, tilts and levels; the searches in
-`DistinctBound`; the listing, its limit of 20,000 keys, and the width rule; that lending, handicaps and tuning reach an
+The supermartingale with adaptive sampling thresholds, thresholds and quanta; the unions over keys, tilts and levels; the searches in
+`DistinctBound`; the listing, its limit of 20,000 keys, and the width rule; that budget transfer, handicaps and tuning reach an
 answer only through what a switch declares; a level that rises while the merger works ahead; queries that share a
 measurement; a switch with an old plan, or a newer one after a cancel; a frame that comes twice.
 
@@ -90,7 +90,7 @@ handicaps and sampled input were only read here.
 ## The second review
 
 Again the reviewer wrote none of the code. Since the first, both estimators had been largely rebuilt: floating-point
-coupons and their cells, an estimated number of pairs in the union, packs, sieves, floors, the tally, classes, helper
+coupons and their cells, an estimated number of pairs in the union, packs, count-min filters, eviction thresholds, the flow cache, classes, helper
 threads, and a merger that counts only candidates. The page was read line by line against `core.bound`, `agent.count`,
 `agent.plan`, `agent.classify`, `Lookahead`, `wire.frame` and `coordinator.merge` at `fe2010b`, and every later change to
 them was read up to `33dc930`.
@@ -101,8 +101,8 @@ them was read up to `33dc930`.
 
 | finding | how it was known | what was done |
 | --- | --- | --- |
-| **A sweep could run for ever**, which stops the switch. It coarsened and sifted until enough entries had gone, but nothing made sure that they ever did | `HostileFleetTest` hung in two of its first four fleets, at `90aca9c`. Reading had considered that loop, and passed it | The sieve was being rewritten just then, and from `0a9b321` a coarsened measurement can drop all its entries without cells. The same two fleets pass, and run in every build |
-| Flows that left the tally gave back their counters before the sums had counted them: up to 256 uncharged | Read | They are charged until then |
+| **An eviction pass could run for ever**, which stops the switch. It degraded and sifted until enough entries had gone, but nothing made sure that they ever did | `HostileFleetTest` hung in two of its first four fleets, at `90aca9c`. Reading had considered that loop, and passed it | The count-min filter was being rewritten just then, and from `0a9b321` a degraded measurement can drop all its entries without cells. The same two fleets pass, and run in every build |
+| Flows that left the flow cache gave back their counters before the sums had counted them: up to 256 uncharged | Read | They are charged until then |
 
 ### Gaps in the page
 
@@ -115,7 +115,7 @@ None of these changed a bound.
   it far likelier. Clashes are now settled first.
 - The empty answer at ε = 0 spent a chance that no part of δ paid for. The ladder of levels leaves enough.
 - Missing were: the merger's sketch, dropping a whole measurement, the cap on repacked cells, 2⁴¹ pairs as an assumption,
-  the gates of a late switch among what rests on a forecast, and how large a batch's lists can get.
+  the sampling thresholds of a late switch among what rests on a forecast, and how large a batch's lists can get.
 
 ### What was measured
 
@@ -137,7 +137,7 @@ are arbitrary, tuning lies by up to 64 times, uplinks jam, plans change and come
 
 No answer was wrong in 99 such fleets, or in 592 cases of `DifferentialTest`, run on the commits as they came.
 Answers hide small faults behind the union, so a throwaway variant also took every key's raw X, in
-261 fleets of 1 to 300 switches, most of them built with 9,000 counters to force sweeps:
+261 fleets of 1 to 300 switches, most of them built with 9,000 counters to force eviction passes:
 
 | | δ = 10⁻⁶ | δ = 0.3 |
 | --- | --- | --- |
@@ -145,7 +145,7 @@ Answers hide small faults behind the union, so a throwaway variant also took eve
 | wrong distinct counts | 0 of 1,077 | 4 of 1,018 |
 
 In 4,722 merged sums no key passed inequality (1) even at L = ln(N/v) + 1, and no key appeared that was not in the
-traffic. Only 212 of them had a floor, so floors were run apart, with 20,000 to 100,000 keys on one switch. In the 20 runs
+traffic. Only 212 of them had an eviction threshold, so eviction thresholds were run apart, with 20,000 to 100,000 keys on one switch. In the 20 runs
 without slack the mean error was within 2.3 standard errors of 0, and the variance at most 0.31 of that declared.
 
 **The hash.** A tight bound leans harder on the hash being random. For 256 addresses in four arithmetic patterns, at p = ¼
@@ -157,7 +157,7 @@ each: 1,191 and 1,330, for the same expectations.
 
 ### State outside the budget
 
-A sum's words were counted again from the arrays: 10¾ at the peak of a sweep or of the close, where 11 are charged. That
+A sum's words were counted again from the arrays: 10¾ at the peak of an eviction pass or of the close, where 11 are charged. That
 takes pointers, orders and chain heads (1½ more) as index. A distinct count has about 5. Nothing else that outlives a
 batch is uncharged.
 
@@ -165,16 +165,16 @@ batch is uncharged.
 
 All that the first review lists, and:
 
-- A switch with helpers holds 32 batches, each with its lists and with the gates that it was selected by. They are taken
+- A switch with helpers holds 32 batches, each with its lists and with the sampling thresholds that it was selected by. They are taken
   to be input buffer, as they add nothing up and could be thrown away. But their size does depend on the records, and
   the batches alone are as large as all the counters.
-- The table, the tally and the filters take turns with the same counters, but each keeps Java arrays of its own.
+- The table, the flow cache and the filters take turns with the same counters, but each keeps Java arrays of its own.
 
 ## The third review
 
 The reviewer wrote none of the code, and read every change from `748c5cc` to `e8669c8` that a record, a frame or a request passes through, against the page.
-Admission's cost model was not read, as it decides no answer's truth. The new mathematics held: thinning costs no more than the last gate, and
-reports in advance are one more rounding. All three faults were in code beside it. Each was read first, then reproduced by a test that is kept.
+Admission's cost model was not read, as it decides no answer's truth. The new mathematics held: thinning costs no more than the last sampling threshold, and
+early flushes are one more rounding. All three faults were in code beside it. Each was read first, then reproduced by a test that is kept.
 
 | finding | how it was known | what was done |
 | --- | --- | --- |
@@ -182,16 +182,16 @@ reports in advance are one more rounding. All three faults were in code beside i
 | **A switch could hang.** A full Bloom filter wiped only its trial blocks. If those held less than the last pair had added, it wiped them for ever | `BloomPairFilterTest` never ended, over 50,000 fillings of 1 to 4 blocks. It needs a very uneven filling, so it is far rarer at the usual sizes (reasoned) | The block that filled it is wiped first |
 | A coordinator kept every repeated frame as long as its epoch, where no limit counted it. One switch could have pinned 5 MB a second | `FullLinksTest`, by a weak reference | It is let go once the peers have it |
 
-The page lacked the reports before the close. Its proof of thinning also needs each switch's last gate to be fixed. No coin enters `Outlook.gate`, but
-a full uplink can delay a switch's progress, and so others' gates. That is now part of assumption 1. One charge in `CounterBudget` was for state that had gone.
+The page lacked the reports before the close. Its proof of thinning also needs each switch's last sampling threshold to be fixed. No coin enters `Outlook.gate`, but
+a full uplink can delay a switch's progress, and so others' sampling thresholds. That is now part of assumption 1. One charge in `CounterBudget` was for state that had gone.
 
 ### Trying to break it
 
-- **Thinning was hardly tested from end to end.** It needs every unfiltered sum's gate to be high, and random thresholds always leave one low. With a print in it,
-  `HostileFleetTest`, `ObservedErrorTest` and `DeferralTest` thinned twice between them. `ObservedErrorTest` now has a scene whose only errors are those of thinning and the gate:
+- **Thinning was hardly tested from end to end.** It needs every unfiltered sum's sampling threshold to be high, and random thresholds always leave one low. With a print in it,
+  `HostileFleetTest`, `ObservedErrorTest` and `DeferralTest` thinned twice between them. `ObservedErrorTest` now has a scene whose only errors are those of thinning and the sampling threshold:
   0 of 100 answers were wrong at δ = 0.3, and the worst error just reached its bound.
 - A throwaway build with 11,000 counters and loose unfiltered sums ran 40 hostile fleets. They thinned 46 times, reported in advance 81 times, and
-  9 times took the tally's counters back half way. No answer was wrong. Nor was one with `-Dcases=12` of `HostileFleetTest` and `DifferentialTest`.
+  9 times took the flow cache's counters back half way. No answer was wrong. Nor was one with `-Dcases=12` of `HostileFleetTest` and `DifferentialTest`.
 - **The cheaper hash of IPv4 pairs** (`permute`): 256 addresses in seven arithmetic patterns, at p = ¼ and 4 million secrets each. The variance was 1.000 to 1.002 of the
   binomial's. Tails that should be hit 770 and 751 times were hit 755 to 825 and 719 to 815 times.
 - `PairPackTest` also passed with keys of 0, 8, 9, 15, 17 and 32 bytes, at the edges of the unpacker's words (not kept).
@@ -200,7 +200,7 @@ a full uplink can delay a switch's progress, and so others' gates. That is now p
 
 ### Checked, and found sound
 
-Each way in which the tally ends, and that its values cannot overflow; the coins of rounding; that the first reading of a shard still reads every wanted block, and so finds every damaged
+Each way in which the flow cache ends, and that its values cannot overflow; the coins of rounding; that the first reading of a shard still reads every wanted block, and so finds every damaged
 switch; that the throttle's and the overflow's loops end; the gauge's counters; that waiting for a plan changes only who contributes; that a peer's acknowledgement never covers
 a message that was lost; that the log is purged only up to a snapshot; and that a refusal and a saved attempt cannot both stand for one key.
 
@@ -208,8 +208,8 @@ While links are full, a home acknowledges frames that only it holds. The switch 
 
 ## Sampled input
 
-**The proof had one false step, which the code shared. With that mended, it holds under its assumptions.** The reviewer wrote none of the code, and read the section at `e383755`
-against `SampledSumBound`, `SampledVolume`, `SampledContributors`, `EpochLedger`, `Collector` and the export streams. Each fault was read first, and then reproduced. The mends are the reviewer's own, and have tests but no second review.
+**The proof had one false step, which the code shared. With that fixed, it holds under its assumptions.** The reviewer wrote none of the code, and read the section at `e383755`
+against `SampledSumBound`, `SampledVolume`, `SampledContributors`, `EpochLedger`, `Collector` and the export streams. Each fault was read first, and then reproduced. The fixes are the reviewer's own, and have tests but no second review.
 
 | finding | how it was known | what was done |
 | --- | --- | --- |

@@ -49,7 +49,7 @@ Rounding that down let 4 of 5 pass, or 1 of 2, so it was looser. With the roundi
 
 Of 60,300 counters, at most 402 more were held afterwards, so nothing leaks. But costs follow the traffic,
 and a query's moved by up to 16% between the two offers. The last to fit are the cheapest, down to a
-thirtieth of the dearest, so a slight rise in price loses several of them. Counting queries was the mistake,
+thirtieth of the most expensive, so a slight rise in price loses several of them. Counting queries was the mistake,
 and rounding did not cure it: 8 of 10 fails either way. It was also too lenient, as one refused query
 passed however much of the capacity it stood for.
 
@@ -94,7 +94,7 @@ The [soak](soak.md) failed with 410s, because `Audience` resumed an idle operato
 retention. It now starts such a stream from its new queries' first epoch. A second reader found it as strict: what is due still follows from the
 submissions, and an undelivered answer still counts as missing. The soak has not been repeated.
 
-## With the mends for the soak
+## With the fixes for the soak
 
 - `RecoveryIT` once timed out while forming its cluster: a node never answered the test's first request, though all three logs show a
   healthy cluster. The likely cause, not proven, is a JVM warning on the standard output, which carries the replies. Those warnings now go to
@@ -124,7 +124,7 @@ A second reader, who wrote none of them, read each change to an existing test, a
 
 ## The tests of 26e776e and bd583ce
 
-Another second reader, who wrote neither mend, read both.
+Another second reader, who wrote neither fix, read both.
 
 | change | as strict as before? |
 | --- | --- |
@@ -145,7 +145,7 @@ Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 | The simulation's `Operator` | Stricter: one more query or cancel close to each fault's start and end. So every seed is a different run than before |
 | `PlanArrives` | New. It checks much of what `LateNotLost` excuses |
 
-## With the rule that nothing inside its envelope is coarsened
+## With the rule that nothing inside its envelope is degraded
 
 Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
@@ -155,13 +155,13 @@ Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 | `BacklogTest` | A new signature; it had not failed |
 | `StudiesTest`, through `EnvelopeStudy`; `CheckerTest` | Stricter: an outage, and a third of the switches failing; the new check `ENVELOPE` |
 
-## With the thinned tally
+## With the thinned flow cache
 
 None of these had failed. Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 
 | change | why |
 | --- | --- |
-| `FlowTallyTest` | New signatures, and a new test of thinning. `endsWellBeforeTheCloseAndStaysEnded` is gone, since the tally no longer decides when it ends. `DeferralTest` is new, and checks each way of ending against the truth, but not the time |
+| `FlowTallyTest` | New signatures, and a new test of thinning. `endsWellBeforeTheCloseAndStaysEnded` is gone, since the flow cache no longer decides when it ends. `DeferralTest` is new, and checks each way of ending against the truth, but not the time |
 | `SieveTest` | `pour` returns what is left, not whether it took all |
 
 ## With the outboxes between coordinators
@@ -171,7 +171,7 @@ Their second reading is [below](#every-change-from-748c5cc-to-e8669c8).
 | change | why |
 | --- | --- |
 | `AcknowledgementsTest` is now `ReceiptTest` (since renamed `CustodyTest`) | Its class was replaced. The three cases are kept, for one frame at a time, and two are added |
-| `FullLinksTest` | New. Its first draft asked for whole switches worth 85% of the link, a guess. It failed at 33 to 47%, which showed a real fault. After the mend it reached 75 to 87%, and **the limit was lowered to 70%** before it was first committed as passing. When a later change fell below that, the system was changed |
+| `FullLinksTest` | New. Its first draft asked for whole switches worth 85% of the link, a guess. It failed at 33 to 47%, which showed a real fault. After the fix it reached 75 to 87%, and **the limit was lowered to 70%** before it was first committed as passing. When a later change fell below that, the system was changed |
 | `ReportFuzzer`, `SwitchPortIT`, the API tests' `Node` | New signatures |
 | `PairThrottleTest`, `RecoveryIT` | Only additions |
 
@@ -182,10 +182,10 @@ A second reader, who wrote none of them, read each change to an existing test, a
 | change | as strict as before? |
 | --- | --- |
 | `PairThrottleTest` | **No.** The old cases could only be met by thinning counts inside their envelope, which breaks promise 5, so they had to change. But one limit of 350 kB replaced 100 and 150, where six cases need 129 to 331 and one needs 82. The reader gave each its own: 100 kB as before for that one, and the next 50 kB for the others. A storm's first epoch really does leave more at the close than it did |
-| `FlowTallyTest` | **No:** nothing checked any longer that the tally ends before the close. The reader restored that in `DeferralTest`, on the meter. It is now by 4,550 ms, not 4,400, as the tally ends with the reports in advance. The rest is as strict |
+| `FlowTallyTest` | **No:** nothing checked any longer that the flow cache ends before the close. The reader restored that in `DeferralTest`, on the meter. It is now by 4,550 ms, not 4,400, as the flow cache ends with the early flushes. The rest is as strict |
 | `AcknowledgementsTest` to `ReceiptTest` | Yes: the same three cases, at the same times |
 | `ScenariosIT`, `Bench`, `ScriptedSource` | Yes in traffic and criteria. It no longer fails a slow admission, which it did only by accident |
-| `HostileFleetTest` | Stricter: the two old fleets, and one that reports in advance |
+| `HostileFleetTest` | Stricter: the two old fleets, and one that flushes early |
 | The simulation, `SimulationTest`, `lab.history`, `CheckerTest`, `EnvelopeStudy` | Stricter: more changes of plan, one more invariant and four more checks. The seeds give other runs than before |
 | `JvmCommands` | The records are the same, but packed switches get twice the threads, so times on one machine are not like for like with older ones |
 | `FloorTest`, `SieveTest`, `BacklogTest`, `ShardMergeTest`, `BalanceTest`, `Victims`, `ReportFuzzer`, `SwitchPortIT`, `Pipeline`, `Besieged`, `SettlementTest`, the API tests' `Node` | Yes: they follow new signatures and formats |
@@ -209,12 +209,12 @@ Another second reader, who wrote none of them, read each, and the last reader's 
 | `CustodyTest`, `ShardMergeTest`, `ReportFuzzer`, `Victims`, `HostileFleet`, `Pipeline`, `lab.micro`, two patches in `lab/defects` | Yes: new names and places. The defects were not planted again |
 | `AssessorTest`, `FullLinksTest` | Only additions |
 
-Two mends of 9f55b73 have no test of their own. `RivalsTest` checks `Rivals.outdo`, but the fault was in the order of `Occasions.leavesToRival`. And none was added for the 80% of `Backlog`.
+Two fixes of 9f55b73 have no test of their own. `RivalsTest` checks `Rivals.outdo`, but the fault was in the order of `Occasions.leavesToRival`. And none was added for the 80% of `Backlog`.
 
 ## The test of a link that gets longer
 
-The first draft of `FullLinksTest.aLinkThatGetsLongerStillCarriesWhatAnswersNeed` also asked that no link be congested. The mend [did not achieve that](../relay-overload.md#what-the-remedies-broke),
-and **that assertion was dropped** before the test was first committed. It still asks for every switch in every answer, and fails without the mend.
+The first draft of `FullLinksTest.aLinkThatGetsLongerStillCarriesWhatAnswersNeed` also asked that no link be congested. The fix [did not achieve that](../relay-overload.md#what-the-remedies-broke),
+and **that assertion was dropped** before the test was first committed. It still asks for every switch in every answer, and fails without the fix.
 
 ## Every change from 3041888 to c38301e
 
@@ -229,7 +229,7 @@ existing tests, the reader read the lines that were removed or the assertions th
 | The checker's `ENVELOPE` | It had not changed, but the promise had: an envelope can grow, and the check used only the first. It now uses the one in force |
 | `MitigationIT` | **No.** Its first draft failed because the query's first epoch had no data, and the assertion that nothing is degraded was dropped whole. Only that epoch needed excusing. It now asks that no answer from the attack's start is degraded, and passed on its first run |
 | `CustomersIT` | Yes. It starts at the latest of the queries' first epochs, not at the last query's. The old epoch could precede a query's life. The oracle still checks every revision from each query's own first epoch |
-| `CommandLineIT` | Yes. The device's row has a new, empty column, and `--first` selects what was the default. The race in listing a new switch was mended in the system |
+| `CommandLineIT` | Yes. The device's row has a new, empty column, and `--first` selects what was the default. The race in listing a new switch was fixed in the system |
 | `AdministrationTest` | Yes: an exact count, now of the 16 enrolled switches, as the contract has it |
 | `SenderTest` | Yes. The old cases keep their assertions, and now acknowledge frames, since the sender has a window. Two cases are new |
 | `PairThrottleTest` | Yes in loads and limits. The case of a ration went with rations, and three are new |
