@@ -16,12 +16,16 @@
     <module>identity</module>
     <module>traffic</module>
     <module>agent</module>
+    <module>consensus</module>
+    <module>state</module>
+    <module>admission</module>
     <module>aggregation</module>
     <module>console</module>
     <module>coordinator</module>
     <module>client</module>
-    <module>lab</module>
     <module>cli</module>
+    <module>lab</module>
+    <module>system-tests</module>
   </modules>
 
   <properties>
@@ -93,6 +97,21 @@
       </dependency>
       <dependency>
         <groupId>org.highwater</groupId>
+        <artifactId>highwater-consensus</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.highwater</groupId>
+        <artifactId>highwater-state</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.highwater</groupId>
+        <artifactId>highwater-admission</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.highwater</groupId>
         <artifactId>highwater-aggregation</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -109,6 +128,11 @@
       <dependency>
         <groupId>org.highwater</groupId>
         <artifactId>highwater-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>org.highwater</groupId>
+        <artifactId>highwater-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

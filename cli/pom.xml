@@ -8,12 +8,24 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>highwater-cli</artifactId>
-  <description>The highwater command.</description>
+  <description>The operators' highwater command, and the archive to deploy.</description>
 
   <dependencies>
     <dependency>
       <groupId>org.highwater</groupId>
-      <artifactId>highwater-lab</artifactId>
+      <artifactId>highwater-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-coordinator</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-identity</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -28,56 +40,7 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
     </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <!-- These tests mostly wait for epochs to pass. Below 16 cores they run one by one. -->
-          <forkCount>0.125C</forkCount>
-          <systemPropertyVariables>
-            <highwater.lib>${project.build.directory}/lib</highwater.lib>
-          </systemPropertyVariables>
-          <environmentVariables>
-            <HIGHWATER_NO_BUILD>1</HIGHWATER_NO_BUILD>
-          </environmentVariables>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <outputDirectory>${project.build.directory}/lib</outputDirectory>
-        </configuration>
-      </plugin>
-      <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 
   <profiles>
     <!-- The archive to deploy: target/highwater-<version>.tar. Jars are compressed already. -->

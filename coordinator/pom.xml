@@ -8,9 +8,17 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>highwater-coordinator</artifactId>
-  <description>The coordinator: admission, the log, the saved state and the API.</description>
+  <description>The coordinator: the API, alerts, metrics, and the wiring of its other modules.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-state</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-admission</artifactId>
+    </dependency>
     <dependency>
       <groupId>org.highwater</groupId>
       <artifactId>highwater-aggregation</artifactId>
@@ -28,22 +36,6 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-server</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.ratis</groupId>
-      <artifactId>ratis-metrics-default</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.rocksdb</groupId>
-      <artifactId>rocksdbjni</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.vertx</groupId>
       <artifactId>vertx-web</artifactId>
     </dependency>
@@ -56,10 +48,6 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.bucket4j</groupId>
       <artifactId>bucket4j_jdk17-core</artifactId>
     </dependency>
@@ -67,6 +55,13 @@
       <groupId>org.highwater</groupId>
       <artifactId>highwater-identity</artifactId>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-state</artifactId>
+      <scope>test</scope>
+      <version>${project.version}</version>
+      <type>test-jar</type>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -85,26 +80,4 @@
       <artifactId>netty-tcnative-boringssl-static</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <groupId>io.github.ascopes</groupId>
-        <artifactId>protobuf-maven-plugin</artifactId>
-      </plugin>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <properties>
-            <!-- Tests marked as concurrent mostly wait for processes: one runs for every 4 cores. -->
-            <configurationParameters>
-              junit.jupiter.execution.parallel.enabled=true
-              junit.jupiter.execution.parallel.config.dynamic.factor=0.25
-              junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor=1
-            </configurationParameters>
-          </properties>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -13,19 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>org.highwater</groupId>
-      <artifactId>highwater-agent</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.highwater</groupId>
-      <artifactId>highwater-coordinator</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.highwater</groupId>
-      <artifactId>highwater-client</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.highwater</groupId>
-      <artifactId>highwater-identity</artifactId>
+      <artifactId>highwater-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.openjdk.jmh</groupId>
@@ -36,7 +24,8 @@
   <build>
     <resources>
       <resource>
-        <directory>src/main/resources</directory>
+        <directory>jvm</directory>
+        <targetPath>jvm</targetPath>
       </resource>
       <resource>
         <directory>../deploy/jvm</directory>
@@ -58,6 +47,28 @@
             <arg>-implicit:class</arg>
           </compilerArgs>
         </configuration>
+      </plugin>
+      <!-- target/lib holds every jar that ./highwater runs from a checkout. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.directory}/lib</outputDirectory>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -62,8 +62,8 @@ On another VM of the same kind, with a quiet host. Each figure is the median and
 | the same, with the unpacking that a switch's home coordinator does first | 11.6 (11.5 to 12.2) | **15.2** (14.8 to 15.7) | 20 |
 
 ```
-java -cp 'cli/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 5 -i 3
-java -cp 'cli/target/lib/*' org.openjdk.jmh.Main 'MergeBenchmark.(merge|unpackAndMerge)$'
+java -cp 'lab/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 5 -i 3
+java -cp 'lab/target/lib/*' org.openjdk.jmh.Main 'MergeBenchmark.(merge|unpackAndMerge)$'
 ```
 
 **Both targets are missed.** That for merging includes decoding: the merger meets it, and the whole way from a switch's bytes does not. Machines differ: the packet path has

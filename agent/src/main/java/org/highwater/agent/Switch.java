@@ -9,19 +9,19 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.sum.ParallelCounting;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.agent.report.Backlog;
-import org.highwater.agent.report.Events;
-import org.highwater.agent.report.Uplink;
+import org.highwater.agent.uplink.Backlog;
+import org.highwater.agent.uplink.EventCounters;
+import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
-import org.highwater.traffic.Fidelity;
+import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.BadFrameException;
-import org.highwater.wire.codec.CensusCodec;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Downstream;
@@ -68,21 +68,21 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private final int id;
-  private final Lookahead source;
+  private final HelperThreads source;
   private final boolean live;
   private final SplittableRandom random;
   private final Clock clock;
-  private final HeldPlan plan;
-  private final Cadence cadence;
+  private final PlanCache plan;
+  private final PollSchedule cadence;
   private final SocketMeter sockets;
-  private final Events events = new Events();
+  private final EventCounters events = new EventCounters();
   private final Backlog backlog = new Backlog();
-  private final Timetable timetable = new Timetable();
-  private final Feed feed;
-  private final Revocations revocations;
+  private final ReportSchedule timetable = new ReportSchedule();
+  private final SourceCursor feed;
+  private final RevocationCheckingDialer revocations;
   private final Uplink uplink;
   private final Meter meter;
-  private final CensusTaker census;
+  private final TrafficStatsReporter census;
   private final long incarnation;
 
   private Tuning tuning;
@@ -108,20 +108,22 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       Clock clock,
       SplittableRandom random) {
     this.id = id;
-    this.source = new Lookahead(source);
+    this.source = new HelperThreads(source);
     live = source.isLive();
     this.random = random;
     this.clock = clock;
-    plan = new HeldPlan(compiler, clock, source.isLive());
+    plan = new PlanCache(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
-    cadence = new Cadence(random.nextInt(200), source.isLive());
-    revocations = new Revocations(dialer);
+    cadence = new PollSchedule(random.nextInt(200), source.isLive());
+    revocations = new RevocationCheckingDialer(dialer);
     uplink = new Uplink(id, coordinators, revocations, clock, random.split(), this, events);
     meter = new Meter(id, uplink::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
-    census = new CensusTaker(source, uplink, random.split(), startedMs, 700 + 3 * cadence.jitterMs);
-    feed = new Feed(this.source, this::measure, this::drop);
+    census =
+        new TrafficStatsReporter(
+            source, uplink, random.split(), startedMs, 700 + 3 * cadence.jitterMs);
+    feed = new SourceCursor(this.source, this::measure, this::drop);
     skipTo(Epochs.at(startedMs) + 1);
     source.skipTo(startedMs);
   }
@@ -137,7 +139,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     plan.notePoll();
     long pause = measure(clock.unixMs());
     census.sendDue(clock.unixMs(), this::addCounters);
-    return Math.min(pause, Math.max(Cadence.FASTEST_POLL_MS, uplink.poll()));
+    return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
   }
 
   private long measure(long now) {
@@ -145,7 +147,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       if (plan.get() != Plan.NONE) {
         census.glanceAhead(epoch, feed, plan.get().switches(), now);
       }
-      return readyMs <= now ? WAITING_POLL_MS : Cadence.toPoll(opensAtMs() - now);
+      return readyMs <= now ? WAITING_POLL_MS : PollSchedule.toPoll(opensAtMs() - now);
     }
     long closeMs = Epochs.closeMs(epoch);
     if (tuning != null && tuning.getEpoch() <= epoch) {
@@ -157,8 +159,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       }
       tuning = null;
     }
-    if (now < restUntilMs && restUntilMs - now <= Cadence.LONGEST_REST_MS) {
-      return Math.min(Cadence.SLOWEST_POLL_MS, restUntilMs - now);
+    if (now < restUntilMs && restUntilMs - now <= PollSchedule.LONGEST_REST_MS) {
+      return Math.min(PollSchedule.SLOWEST_POLL_MS, restUntilMs - now);
     }
     boolean caughtUp = feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
     observe();
@@ -178,7 +180,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         Epochs.startMs(epoch)
             + Math.min(meter.dueMs(), timetable.nextDueWhenLightMs() + cadence.jitterMs);
     restUntilMs = restMs == 0 ? 0 : Math.min(now + restMs, dueMs);
-    return waiting ? Cadence.FASTEST_POLL_MS : cadence.pauseMs(meter.records(), closeMs - now);
+    return waiting ? PollSchedule.FASTEST_POLL_MS : cadence.pauseMs(meter.records(), closeMs - now);
   }
 
   private void measure(RecordBatch batch, int from, int to) {
@@ -198,7 +200,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     observedMs = feed.readUntilMs();
     if (helpers > 0
         && !source.isHelped()
-        && meter.records() * Epochs.LENGTH_MS > SwitchCensus.HELPED_RECORDS * (elapsedMs() + 50L)) {
+        && meter.records() * Epochs.LENGTH_MS > TrafficStats.HELPED_RECORDS * (elapsedMs() + 50L)) {
       ParallelCounting counting = meter.shareCounting(helpers);
       source.startHelpers(
           helpers, meter::criteria, counting::help, counting::finish, random.split());
@@ -275,12 +277,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void seal() {
-    Fidelity fidelity = source.fidelity(epoch);
+    InputQuality fidelity = source.fidelity(epoch);
     meter.seal(fidelity);
     events.count("epochs_incomplete", fidelity.complete() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;
     census.sealed(
-        CensusCodec.put(fidelity.sampling(), meter.census())
+        TrafficStatsCodec.put(fidelity.sampling(), meter.census())
             .setProblem(fidelity.complete() ? "" : source.problem())
             .setSourceDelayMs((int) sourceDelayMs));
     cadence.sealed(meter.records());

@@ -33,12 +33,12 @@ public final class SwitchHost implements AutoCloseable {
   private static final int START_GAP_MS = 8;
 
   /** Threads that a switch may start beside its own. */
-  public static final int MOST_HELPERS = 3;
+  public static final int MAX_HELPERS = 3;
 
   private final EventLoopGroup threads;
   private final Clock clock;
   private final PlanCompiler compiler = new PlanCompiler();
-  private final DialLog dials = new DialLog();
+  private final ConnectionLog dials = new ConnectionLog();
   private final CompletableFuture<Throwable> allStopped = new CompletableFuture<>();
   private final AtomicInteger running;
 
@@ -69,7 +69,7 @@ public final class SwitchHost implements AutoCloseable {
       node.revoke(switches.get(i).revokedSerials());
       // Packed switches have one another to keep the cores busy.
       if (switches.size() == 1 && cores > 2) {
-        node.allowHelpers(Math.min(MOST_HELPERS, cores - 1));
+        node.allowHelpers(Math.min(MAX_HELPERS, cores - 1));
       }
       host.schedule(node, switches.get(i).id(), thread, (long) START_GAP_MS * (i / threads));
     }

@@ -6,11 +6,9 @@ import org.highwater.cli.admin.MembersCommand;
 import org.highwater.cli.admin.TokenCommand;
 import org.highwater.cli.alert.AlertCommand;
 import org.highwater.cli.cert.CertCommand;
-import org.highwater.cli.demo.DemoCommand;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;
 import org.highwater.cli.fleet.StatusCommand;
-import org.highwater.cli.lab.LabCommand;
 import org.highwater.cli.mitigate.MitigateCommand;
 import org.highwater.cli.names.ListsCommand;
 import org.highwater.cli.node.CoordinatorCommand;
@@ -40,11 +38,9 @@ import picocli.CommandLine.ScopeType;
       AuditCommand.class,
       MembersCommand.class,
       BackupCommand.class,
-      DemoCommand.class,
       CoordinatorCommand.class,
       SwitchCommand.class,
       CertCommand.class,
-      LabCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class,
     })
@@ -55,9 +51,14 @@ public final class Highwater {
     System.exit(commandLine().execute(args));
   }
 
-  public static CommandLine commandLine() {
+  /** Returns the operators' commands, and any further subcommands that the caller brings. */
+  public static CommandLine commandLine(Object... furtherCommands) {
+    CommandLine commands = new CommandLine(new Highwater());
+    for (Object command : furtherCommands) {
+      commands.addSubcommand(command);
+    }
     ErrorLine errors = new ErrorLine();
-    return new CommandLine(new Highwater())
+    return commands
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(errors)
         .setParameterExceptionHandler(errors);

@@ -20,25 +20,25 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
-import org.highwater.coordinator.admit.Admission;
+import org.highwater.consensus.LogSettings;
+import org.highwater.consensus.supervisor.RatisLog;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.ApiServer;
-import org.highwater.coordinator.api.Backend;
+import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.CoordinatorConfig;
-import org.highwater.coordinator.ledger.Clerk;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.Proposals;
-import org.highwater.coordinator.ledger.Retention;
-import org.highwater.coordinator.ledger.Upkeep;
-import org.highwater.coordinator.log.LogSettings;
-import org.highwater.coordinator.log.RatisLog;
-import org.highwater.coordinator.monitor.HeapSweeper;
+import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.coordinator.monitor.Monitor;
-import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.monitor.PeriodicGc;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.store.Store;
+import org.highwater.state.submit.AnswerProposer;
+import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.state.submit.Retention;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,16 +118,16 @@ public final class Coordinator implements AutoCloseable {
     parts.push(timer::shutdownNow);
 
     Store store = owned(openStore());
-    Ledger ledger = new Ledger(store, metrics);
+    ClusterState ledger = new ClusterState(store, metrics);
     RatisLog log = owned(RatisLog.start(logSettings(ledger), ledger, metrics));
-    Proposals proposals = new Proposals(ledger, log, this::clusterTimeMs, timer, metrics);
+    AnswerProposer proposals = new AnswerProposer(ledger, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     Admission admission = owned(Admission.start(config.admission(), fleet, ledger::catalog));
-    Clerk clerk = new Clerk(log, this::clusterTimeMs, timer, metrics);
+    CommandSubmitter clerk = new CommandSubmitter(log, this::clusterTimeMs, timer, metrics);
     owned(ApiServer.start(new Backend(config, ledger, log, clerk, fleet, admission, metrics)));
     owned(Alerter.start(config.name(), ledger, log, this::clusterTimeMs, metrics));
 
-    owned(new HeapSweeper());
+    owned(new PeriodicGc());
 
     long mostBytes =
         config.retentionMegabytes() > 0
@@ -135,7 +135,8 @@ public final class Coordinator implements AutoCloseable {
             : Files.getFileStore(config.dataDir()).getTotalSpace() / 2;
     Retention retention =
         new Retention(config.retentionSeconds() * 1000L, mostBytes, store::sizeOnDisk);
-    Upkeep upkeep = new Upkeep(config, ledger, log, retention, this::clusterTimeMs);
+    PeriodicCommands upkeep =
+        new PeriodicCommands(config, ledger, log, retention, this::clusterTimeMs);
     Runnable raiseEnvelopes =
         () -> {
           if (upkeep.leads()) {
@@ -167,7 +168,7 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private void keepUp(Upkeep upkeep, Ledger ledger, RatisLog log) {
+  private void keepUp(PeriodicCommands upkeep, ClusterState ledger, RatisLog log) {
     try {
       upkeep.run();
       List<Member> members = ledger.catalog().members();
@@ -186,7 +187,7 @@ public final class Coordinator implements AutoCloseable {
     return fleet == null ? clock.unixMs() : fleet.clusterTimeMs();
   }
 
-  private LogSettings logSettings(Ledger ledger) {
+  private LogSettings logSettings(ClusterState ledger) {
     return new LogSettings(
         config.name(),
         config.dataDir(),

@@ -22,9 +22,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.config.CoordinatorConfig;
-import org.highwater.coordinator.log.StartOrders;
 import org.highwater.identity.Authority;
 import org.highwater.wire.tls.Credentials;
 import org.junit.jupiter.api.AfterEach;
@@ -129,7 +129,7 @@ class CoordinatorTest {
                   members);
       configs.add(
           CoordinatorConfig.load(Files.writeString(directory.resolve(node + ".yaml"), yaml)));
-      new StartOrders(configs.get(node).dataDir()).formCluster();
+      new BootstrapRequests(configs.get(node).dataDir()).formCluster();
     }
     http = HttpClient.newBuilder().sslContext(trusting(directory.resolve("ca.pem"))).build();
     for (ServerSocket socket : free) {

@@ -9,12 +9,12 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.decode.Window;
 import org.highwater.traffic.live.Collector;
-import org.highwater.traffic.live.EpochLedger;
+import org.highwater.traffic.live.EpochLossTracker;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.PipeInput;
 import org.highwater.traffic.live.RecordQueue;
@@ -45,7 +45,7 @@ final class PipeSource implements RecordSource {
   private final Clock clock;
   private final Counters counters = new Counters();
   private final RecordQueue queue;
-  private final EpochLedger ledger = new EpochLedger(Long.MIN_VALUE);
+  private final EpochLossTracker ledger = new EpochLossTracker(Long.MIN_VALUE);
   private final LossLog log = new LossLog();
 
   private PipeInput input;
@@ -97,10 +97,10 @@ final class PipeSource implements RecordSource {
   }
 
   @Override
-  public synchronized Fidelity fidelity(long epoch) {
+  public synchronized InputQuality fidelity(long epoch) {
     sealedEpoch = epoch;
     boolean complete = epoch > firstEpoch && epoch < lastEpoch && ledger.gap(epoch) == null;
-    return new Fidelity(complete, InputSampling.NONE);
+    return new InputQuality(complete, InputSampling.NONE);
   }
 
   @Override
@@ -129,7 +129,7 @@ final class PipeSource implements RecordSource {
       } finally {
         pass(batch);
       }
-    } catch (Damage damage) {
+    } catch (MalformedInputException damage) {
       problem = new TraceException(name, damage.offset(), damage.getMessage());
     } catch (IOException | RuntimeException e) {
       problem = new TraceException(name, 0, "cannot be read: " + e);
@@ -138,7 +138,7 @@ final class PipeSource implements RecordSource {
   }
 
   private void decode(PipeInput pipe, RecordBatch batch) throws IOException {
-    Window window = new Window(pipe, Long.MAX_VALUE);
+    ReadBuffer window = new ReadBuffer(pipe, Long.MAX_VALUE);
     EdgeInterfaces edges = options.edges();
     StreamDecoder decoder = Traces.decoder(window, counters, edges);
     if (decoder == null) {

@@ -40,8 +40,8 @@ public interface RecordSource extends AutoCloseable {
   default void skipTo(long unixMs) {}
 
   /** How faithful the records of an epoch were. Asked once, when all of them have been read. */
-  default Fidelity fidelity(long epoch) {
-    return Fidelity.EXACT;
+  default InputQuality fidelity(long epoch) {
+    return InputQuality.EXACT;
   }
 
   /** Why the last incomplete epoch was so, and what an operator can do about it. */

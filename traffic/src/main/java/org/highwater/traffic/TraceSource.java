@@ -6,17 +6,17 @@ import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.decode.Window;
 import org.slf4j.LoggerFactory;
 
 /** Replays a finished trace on its caller's thread. An empty batch means that it has ended. */
 final class TraceSource implements RecordSource {
   private final String name;
   private final InputStream input;
-  private final Window window;
+  private final ReadBuffer window;
   private final long shiftMs;
   private final EdgeInterfaces edges;
   private final Counters counters = new Counters();
@@ -29,7 +29,7 @@ final class TraceSource implements RecordSource {
   TraceSource(String name, InputStream input, long length, long shiftMs, EdgeInterfaces edges) {
     this.name = name;
     this.input = input;
-    this.window = new Window(input, length);
+    this.window = new ReadBuffer(input, length);
     this.shiftMs = shiftMs;
     this.edges = edges;
   }
@@ -41,7 +41,7 @@ final class TraceSource implements RecordSource {
       if (!ended && !fill(batch)) {
         close();
       }
-    } catch (Damage damage) {
+    } catch (MalformedInputException damage) {
       fail(damage.offset(), damage.getMessage());
     } catch (IOException e) {
       fail(window.offset(), "cannot be read: " + e.getMessage());

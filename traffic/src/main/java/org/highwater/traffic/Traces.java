@@ -6,10 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.decode.Window;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.pcap.PcapDecoder;
 import org.highwater.traffic.pcap.PcapngDecoder;
@@ -35,7 +35,7 @@ public final class Traces {
   }
 
   /** Chooses by the first bytes. Null for an empty stream. */
-  static StreamDecoder decoder(Window window, Counters counters, EdgeInterfaces edges)
+  static StreamDecoder decoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
       throws IOException {
     if (window.fill(4)) {
       int magic = Bytes.i32(window.bytes, window.position());
@@ -51,6 +51,6 @@ public final class Traces {
     } else if (window.buffered() == 0) {
       return null;
     }
-    throw new Damage(0, "not an IPFIX, pcap or pcapng trace");
+    throw new MalformedInputException(0, "not an IPFIX, pcap or pcapng trace");
   }
 }

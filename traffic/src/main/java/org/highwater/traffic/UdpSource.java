@@ -47,9 +47,9 @@ final class UdpSource implements RecordSource {
   }
 
   @Override
-  public Fidelity fidelity(long epoch) {
+  public InputQuality fidelity(long epoch) {
     lastEpoch = epoch;
-    return new Fidelity(collector.isComplete(epoch), collector.sampling(epoch));
+    return new InputQuality(collector.isComplete(epoch), collector.sampling(epoch));
   }
 
   @Override

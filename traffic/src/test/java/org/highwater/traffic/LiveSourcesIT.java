@@ -65,8 +65,8 @@ class LiveSourcesIT {
         nowMs = 15_300;
         readUntil(source, () -> source.completeUntilMs(nowMs++) >= 15_000);
         assertThat(source.fidelity(0).complete()).isFalse();
-        assertThat(source.fidelity(1)).isEqualTo(Fidelity.EXACT);
-        assertThat(source.fidelity(2)).as("an idle link").isEqualTo(Fidelity.EXACT);
+        assertThat(source.fidelity(1)).isEqualTo(InputQuality.EXACT);
+        assertThat(source.fidelity(2)).as("an idle link").isEqualTo(InputQuality.EXACT);
 
         pipe.write(Octets.join(pcapPacket(true, 14, 0, TCP_V4), pcapPacket(true, 15, 0, TCP_V4)));
         readUntil(source, () -> given.size() == 2);

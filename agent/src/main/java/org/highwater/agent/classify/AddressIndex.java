@@ -27,7 +27,7 @@ final class AddressIndex implements FieldIndex {
     }
   }
 
-  private final Rows rows = new Rows();
+  private final FilterSets rows = new FilterSets();
   private final boolean source;
   private final long[] v4Starts;
   private final int[] v4Rows;
@@ -94,7 +94,7 @@ final class AddressIndex implements FieldIndex {
   }
 
   private static BitSet[] rowsOf(List<List<Prefix>> constraints, boolean v6, Point[] starts) {
-    BitSet[] rows = Rows.free(constraints, starts.length);
+    BitSet[] rows = FilterSets.free(constraints, starts.length);
     for (int filter = 0; filter < constraints.size(); filter++) {
       for (Prefix prefix : constraints.get(filter)) {
         if (prefix.v6() == v6) {
@@ -110,7 +110,7 @@ final class AddressIndex implements FieldIndex {
   }
 
   @Override
-  public Rows rows() {
+  public FilterSets rows() {
     return rows;
   }
 

@@ -15,7 +15,7 @@ import org.highwater.core.query.ListCondition;
 
 /**
  * Sorts records into <em>classes</em>: sets of filters that match together. A record is in at most
- * one class of each {@link Group}, so however many filters it matches, it is dealt with a few
+ * one class of each {@link FilterGroup}, so however many filters it matches, it is dealt with a few
  * times. The standard mix has four groups: one for each address, and two for services.
  *
  * <p>The work goes a field at a time down the whole batch, and no branch depends on what matched.
@@ -53,7 +53,7 @@ public final class Classifier {
   private final List<KeyPart> labelFields;
   private final Map<String, PrefixList> lists;
 
-  private final List<Group> groups = new ArrayList<>();
+  private final List<FilterGroup> groups = new ArrayList<>();
   private final List<int[]> filtersOfClass = new ArrayList<>();
   private int spareClasses;
 
@@ -111,7 +111,8 @@ public final class Classifier {
     for (int field : fields) {
       indexes[field] = indexes[field] == null ? index(field, filters) : indexes[field];
     }
-    Group group = Group.of(set, fields, indexes, classes(), members.size() + spareClasses);
+    FilterGroup group =
+        FilterGroup.of(set, fields, indexes, classes(), members.size() + spareClasses);
     if (group == null) {
       group(members.subList(0, members.size() / 2), filters);
       group(members.subList(members.size() / 2, members.size()), filters);

@@ -4,7 +4,7 @@ import org.highwater.core.flow.RecordBatch;
 
 /** For any value of one field, the row of the filters that it satisfies. */
 interface FieldIndex {
-  Rows rows();
+  FilterSets rows();
 
   /**
    * Writes each record's row number.

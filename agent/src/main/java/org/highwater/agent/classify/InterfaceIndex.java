@@ -9,7 +9,7 @@ import org.highwater.core.query.InterfaceRange;
 
 /** The row for any input interface: the filters' ranges cut the indexes into intervals. */
 final class InterfaceIndex implements FieldIndex {
-  private final Rows rows = new Rows();
+  private final FilterSets rows = new FilterSets();
   private final long[] starts;
   private final int[] rowOfInterval;
 
@@ -19,7 +19,7 @@ final class InterfaceIndex implements FieldIndex {
             .flatMap(List::stream)
             .flatMapToLong(range -> LongStream.of(range.low(), range.high() + 1));
     starts = LongStream.concat(LongStream.of(0), edges).sorted().distinct().toArray();
-    BitSet[] ofInterval = Rows.free(constraints, starts.length);
+    BitSet[] ofInterval = FilterSets.free(constraints, starts.length);
     for (int filter = 0; filter < constraints.size(); filter++) {
       for (InterfaceRange range : constraints.get(filter)) {
         for (int at = Arrays.binarySearch(starts, range.low()); starts[at] <= range.high(); at++) {
@@ -31,7 +31,7 @@ final class InterfaceIndex implements FieldIndex {
   }
 
   @Override
-  public Rows rows() {
+  public FilterSets rows() {
     return rows;
   }
 

@@ -15,7 +15,7 @@ import org.highwater.core.query.ListCondition;
 
 /** The row for any address, by its label in one prefix list. */
 final class LabelIndex implements FieldIndex {
-  private final Rows rows = new Rows();
+  private final FilterSets rows = new FilterSets();
   private final boolean source;
   private final LabelTable table;
   private final int[] rowOfLabel;
@@ -53,7 +53,7 @@ final class LabelIndex implements FieldIndex {
   }
 
   @Override
-  public Rows rows() {
+  public FilterSets rows() {
     return rows;
   }
 

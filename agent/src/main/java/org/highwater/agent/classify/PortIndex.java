@@ -10,7 +10,7 @@ import org.highwater.core.query.Range;
 final class PortIndex implements FieldIndex {
   private static final int PORTS = 1 << 16;
 
-  private final Rows rows = new Rows();
+  private final FilterSets rows = new FilterSets();
   private final PagedTable table;
   private final int shift;
 
@@ -28,7 +28,7 @@ final class PortIndex implements FieldIndex {
       }
     }
     int[] starts = edges.stream().toArray();
-    BitSet[] ofInterval = Rows.free(constraints, starts.length);
+    BitSet[] ofInterval = FilterSets.free(constraints, starts.length);
     for (int filter = 0; filter < constraints.size(); filter++) {
       for (Range range : constraints.get(filter)) {
         int at = Arrays.binarySearch(starts, range.low());
@@ -41,7 +41,7 @@ final class PortIndex implements FieldIndex {
   }
 
   @Override
-  public Rows rows() {
+  public FilterSets rows() {
     return rows;
   }
 

@@ -11,7 +11,7 @@ import org.highwater.core.query.Range;
 final class ProtocolIndex implements FieldIndex {
   private static final int PROTOCOLS = 256;
 
-  private final Rows rows = new Rows();
+  private final FilterSets rows = new FilterSets();
 
   /** With no flags. */
   private final int[] ofProtocol = new int[PROTOCOLS];
@@ -21,7 +21,7 @@ final class ProtocolIndex implements FieldIndex {
 
   ProtocolIndex(List<Filter> filters) {
     List<List<Range>> constraints = filters.stream().map(Filter::proto).toList();
-    BitSet[] protocols = Rows.free(constraints, PROTOCOLS);
+    BitSet[] protocols = FilterSets.free(constraints, PROTOCOLS);
     for (int filter = 0; filter < filters.size(); filter++) {
       for (Range range : constraints.get(filter)) {
         for (int protocol = range.low(); protocol <= range.high(); protocol++) {
@@ -58,7 +58,7 @@ final class ProtocolIndex implements FieldIndex {
   }
 
   @Override
-  public Rows rows() {
+  public FilterSets rows() {
     return rows;
   }
 

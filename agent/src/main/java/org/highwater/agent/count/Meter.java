@@ -5,31 +5,31 @@ import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import org.highwater.agent.census.FlowSample;
-import org.highwater.agent.census.RecordSample;
 import org.highwater.agent.count.account.CounterBudget;
-import org.highwater.agent.count.account.Reporter;
-import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.count.pair.PairSampler;
-import org.highwater.agent.count.sum.Deferral;
-import org.highwater.agent.count.sum.Outlook;
+import org.highwater.agent.count.sum.NetworkVolumeEstimate;
 import org.highwater.agent.count.sum.ParallelCounting;
+import org.highwater.agent.count.sum.PreAggregation;
 import org.highwater.agent.count.sum.SumCounter;
-import org.highwater.agent.plan.Program;
-import org.highwater.agent.select.Criteria;
-import org.highwater.agent.select.Gates;
-import org.highwater.agent.select.PairPicker;
-import org.highwater.agent.select.Selection;
-import org.highwater.agent.select.Selector;
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.sample.BatchSampler;
+import org.highwater.agent.sample.PairHashSampler;
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.sample.SamplingRules;
+import org.highwater.agent.sample.SamplingThresholds;
+import org.highwater.agent.stats.FlowSample;
+import org.highwater.agent.stats.RecordSample;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.Fidelity;
+import org.highwater.traffic.InputQuality;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.PairPacker;
-import org.highwater.wire.frame.Seal;
 import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
@@ -47,25 +47,25 @@ public final class Meter {
   private final FrameBuilder frames;
   private final boolean gated;
   private final CounterBudget budget = new CounterBudget();
-  private final Totals totals = new Totals();
-  private final Outlook outlook = new Outlook(totals);
-  private final Reporter reporter;
+  private final TrafficTotals totals = new TrafficTotals();
+  private final NetworkVolumeEstimate outlook = new NetworkVolumeEstimate(totals);
+  private final ReportWriter reporter;
   private final SumCounter sums;
   private final PairSampler pairs;
   private final RecordSample sample;
   private final FlowSample flows;
-  private final Deferral deferral;
-  private final Selector selector;
-  private final Selection own = new Selection();
+  private final PreAggregation deferral;
+  private final BatchSampler selector;
+  private final SampledBatch own = new SampledBatch();
   private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
   /** The only field that other threads read. Null before the first epoch. */
-  private volatile Criteria criteria;
+  private volatile SamplingRules criteria;
 
   private HashSecrets.Secret secret;
   private Plan plan;
-  private Program program;
+  private CompiledPlan program;
   private long epoch;
   private long retuneAtRecords;
   private boolean outOfRange;
@@ -89,19 +89,19 @@ public final class Meter {
     this.device = device;
     frames = new FrameBuilder(output);
     gated = !sampledInput;
-    reporter = new Reporter(frames);
+    reporter = new ReportWriter(frames);
     sums = new SumCounter(budget, totals, outlook, reporter, random);
     sumsNeed = sums::needed;
     pairs = new PairSampler(budget, totals, reporter, sums::closingBytes, random);
     sample = new RecordSample(random);
     flows = new FlowSample(random);
-    selector = new Selector(random);
-    deferral = new Deferral(budget, totals, sums, selector, own, random);
+    selector = new BatchSampler(random);
+    deferral = new PreAggregation(budget, totals, sums, selector, own, random);
   }
 
   /** Starts an epoch. The previous one, if any, has been sealed. */
-  public void open(long newEpoch, Plan newPlan, Program next) {
-    Program last = program;
+  public void open(long newEpoch, Plan newPlan, CompiledPlan next) {
+    CompiledPlan last = program;
     int[] previousSums = new int[next.sums.length];
     int[] previousPairs = new int[next.pairs.length];
     Arrays.setAll(previousSums, slot -> last == null ? -1 : last.sumSlotOf(next.sums[slot].id()));
@@ -123,7 +123,7 @@ public final class Meter {
         next,
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
     outlook.open(epoch, next, previousSums, plan.switches());
-    Gates gates = new Gates(next);
+    SamplingThresholds gates = new SamplingThresholds(next);
     deferral.open(gates, next.sumsReadInterface);
     totals.open(next);
     pairs.open(next, previousPairs, sums.sweeps() > 0 ? sums.needed() : 0);
@@ -131,7 +131,8 @@ public final class Meter {
     secret = plan.secrets().inForce(epoch);
     long epochSecret = Hashing.mix(secret.value(), ~secret.value() + epoch);
     criteria =
-        new Criteria(device, next, gates, PairPicker.secretsOf(epochSecret), deferral.deferred());
+        new SamplingRules(
+            device, next, gates, PairHashSampler.secretsOf(epochSecret), deferral.deferred());
   }
 
   private boolean isCoarsened(int index) {
@@ -145,7 +146,7 @@ public final class Meter {
   }
 
   /** What another thread may select by, ahead of time. */
-  public Criteria criteria() {
+  public SamplingRules criteria() {
     return criteria;
   }
 
@@ -158,7 +159,7 @@ public final class Meter {
    * @param preselected a selection from the whole batch, which is used if it still holds; or null.
    *     Unless it is null, helpers may read the batch until {@link ParallelCounting#finish}
    */
-  public void measure(RecordBatch batch, int from, int to, Selection preselected) {
+  public void measure(RecordBatch batch, int from, int to, SampledBatch preselected) {
     retune();
     long allBytes = 0;
     long allPackets = 0;
@@ -186,7 +187,7 @@ public final class Meter {
             && to - from == batch.size
             && preselected.criteria != null
             && preselected.criteria.holdUnder(criteria);
-    Selection selection = usable ? preselected : own;
+    SampledBatch selection = usable ? preselected : own;
     if (!usable) {
       selector.select(batch, from, to, criteria, own);
     }
@@ -295,15 +296,15 @@ public final class Meter {
   }
 
   /** Reports what is left and ends the epoch. */
-  public void seal(Fidelity fidelity) {
+  public void seal(InputQuality fidelity) {
     outlook.setInputRate(fidelity.sampling().rate());
     deferral.end(criteria);
     pairs.close();
     sums.close(criteria.gates);
     frames.seal(
         outOfRange || budget.isOverrun() || !fidelity.complete()
-            ? Seal.ABSTAIN
-            : new Seal(
+            ? EpochTrailer.ABSTAIN
+            : new EpochTrailer(
                 plan.version(),
                 plan.baseVersion(),
                 totals.bytes,
@@ -316,7 +317,7 @@ public final class Meter {
   /** Declines an epoch that was never opened. */
   public void abstain(long skippedEpoch) {
     frames.open(skippedEpoch);
-    frames.seal(Seal.ABSTAIN);
+    frames.seal(EpochTrailer.ABSTAIN);
   }
 
   /** About the epoch that was just sealed. */

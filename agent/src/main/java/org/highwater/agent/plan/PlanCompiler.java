@@ -40,14 +40,14 @@ public final class PlanCompiler {
   private final Map<Step, Plan> plans = new LinkedHashMap<>();
 
   /** A program takes over a megabyte, so an old one lasts only while some switch still runs it. */
-  private final Map<Contents, WeakReference<Program>> programs = new HashMap<>();
+  private final Map<Contents, WeakReference<CompiledPlan>> programs = new HashMap<>();
 
   private final Map<Long, WeakReference<ListBuffer>> listBuffers = new HashMap<>();
   private final PairLevels levels = new PairLevels();
   private long compiledBaseVersion;
   private Plan lastPlan;
   private long lastEpoch;
-  private Program lastProgram;
+  private CompiledPlan lastProgram;
   private boolean lastSuitsEverySwitch;
 
   /** The plan after the update; the same plan if the update is old, or builds on one it lacks. */
@@ -86,12 +86,12 @@ public final class PlanCompiler {
   }
 
   /** The program of switch 0, which is every switch's unless a query has a device filter. */
-  public Program compile(Plan plan, long epoch) {
+  public CompiledPlan compile(Plan plan, long epoch) {
     return compile(plan, epoch, 0);
   }
 
   /** For a plan that has its prefix lists' contents in it, as a coordinator's does. */
-  public Program compile(Plan plan, long epoch, int device) {
+  public CompiledPlan compile(Plan plan, long epoch, int device) {
     return compile(plan, epoch, device, ListVersion::content);
   }
 
@@ -101,7 +101,7 @@ public final class PlanCompiler {
    *
    * @param contentOf gives null for a list that the switch lacks
    */
-  public synchronized Program compile(
+  public synchronized CompiledPlan compile(
       Plan plan, long epoch, int device, Function<ListVersion, PrefixList> contentOf) {
     if (plan.baseVersion() != compiledBaseVersion) {
       compiledBaseVersion = plan.baseVersion();
@@ -133,7 +133,7 @@ public final class PlanCompiler {
     if (lastProgram == null) {
       // Sampling levels follow from all of the queries, so that every switch has the same.
       lastProgram =
-          new Program(own, levels.within(active, plan.switches()), plan.switches(), lists);
+          new CompiledPlan(own, levels.within(active, plan.switches()), plan.switches(), lists);
       programs.values().removeIf(program -> program.refersTo(null));
       programs.put(contents, new WeakReference<>(lastProgram));
     }

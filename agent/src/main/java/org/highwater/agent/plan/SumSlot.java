@@ -1,6 +1,6 @@
 package org.highwater.agent.plan;
 
-import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.plan.Reservation;
 import org.highwater.wire.frame.KeyLayout;
 
@@ -16,11 +16,11 @@ public record SumSlot(
     int filter,
     boolean countsBytes,
     KeyLayout key,
-    SumAllowance[] allowances,
+    ErrorBudgetAllocator[] allowances,
     boolean followsMatched) {
   public Reservation reserved() {
     Reservation most = Reservation.UNKNOWN;
-    for (SumAllowance allowance : allowances) {
+    for (ErrorBudgetAllocator allowance : allowances) {
       most = most.max(allowance.envelope().reserved());
     }
     return most;
@@ -30,7 +30,7 @@ public record SumSlot(
   double typicalGate() {
     double weight = countsBytes ? 1e3 : 1;
     double least = Double.POSITIVE_INFINITY;
-    for (SumAllowance allowance : allowances) {
+    for (ErrorBudgetAllocator allowance : allowances) {
       least =
           Math.min(least, allowance.gate(allowance.thresholdAtLeast(1e9 * weight, 1e9 * weight)));
     }

@@ -23,7 +23,7 @@ public final class WarmUp {
   /** A switch that restarts is missing from answers meanwhile, so this is elapsed time. */
   private static final long DEFAULT_BUDGET_MS = 3_000;
 
-  private static final int MOST_EPOCHS = 16;
+  private static final int MAX_EPOCHS = 16;
   private static final long FIRST_EPOCH = 1_000;
 
   /** What a warm-up did. */
@@ -35,7 +35,7 @@ public final class WarmUp {
   public static Result run() throws GeneralSecurityException {
     long budgetMs = Long.getLong(BUDGET_PROPERTY, DEFAULT_BUDGET_MS);
     Result result =
-        budgetMs > 0 ? run(MOST_EPOCHS, budgetMs, Clock.SYSTEM::monotonicMs) : new Result(0, 0);
+        budgetMs > 0 ? run(MAX_EPOCHS, budgetMs, Clock.SYSTEM::monotonicMs) : new Result(0, 0);
     // The heap shrinks again, so that the real switch's tables do not come on top of these.
     System.gc();
     return result;

@@ -11,7 +11,7 @@ import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.StoredFrame;
-import org.highwater.wire.frame.SpareCopy;
+import org.highwater.wire.frame.ReplicatedFrame;
 
 /**
  * Sends one peer spare copies of the frames that switches sent to this coordinator. There is no
@@ -32,7 +32,7 @@ final class Replication {
   private long inFlightBytes;
   private long lastNumber;
 
-  SendWindow window = new SendWindow();
+  CongestionWindow window = new CongestionWindow();
 
   /**
    * Sends what fits in the window, and returns its bytes.
@@ -59,7 +59,8 @@ final class Replication {
           Contribution from = frame.from();
           if (copyOf.applyAsInt(from.device()) == copy) {
             link.accept(
-                SpareCopy.write(from.device(), from.incarnation(), ++lastNumber, frame.message()));
+                ReplicatedFrame.write(
+                    from.device(), from.incarnation(), ++lastNumber, frame.message()));
             inFlight.add(
                 new InFlight(lastNumber, reports.epoch(), copy, next[copy], frame.length()));
             inFlightBytes += frame.length();
@@ -97,7 +98,7 @@ final class Replication {
     }
     inFlight.clear();
     inFlightBytes = 0;
-    window = new SendWindow();
+    window = new CongestionWindow();
   }
 
   /** The peer has restarted. It is sent again only the epochs that still lack answers. */

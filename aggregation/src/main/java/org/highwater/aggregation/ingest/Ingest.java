@@ -10,18 +10,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.highwater.aggregation.cluster.Mesh;
+import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
-import org.highwater.wire.codec.CensusCodec;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PeerHeartbeat;
@@ -43,7 +43,7 @@ public final class Ingest implements Connection.Listener {
   /** With this much unacknowledged, a switch is told at once, so that it can keep sending. */
   private static final int ACKNOWLEDGE_BYTES = Budgets.UNACKNOWLEDGED_BYTES / 3;
 
-  private final Mesh mesh;
+  private final PeerMesh mesh;
   private final ReportStore store;
   private final Tuner tuner;
 
@@ -52,16 +52,16 @@ public final class Ingest implements Connection.Listener {
 
   private final Consumer<Census> censuses;
   private final Clock clock;
-  private final Briefing briefing;
+  private final DownstreamSender briefing;
   private final MeterRegistry metrics;
   private final Counter receivedBytes;
-  private final Map<Connection, Session> sessions = new LinkedHashMap<>();
-  private final Map<Integer, Session> byDevice = new HashMap<>();
+  private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
+  private final Map<Integer, SwitchSession> byDevice = new HashMap<>();
 
   private Catalog catalog = Catalog.EMPTY;
 
   public Ingest(
-      Mesh mesh,
+      PeerMesh mesh,
       ReportStore store,
       EpochWatermark watermark,
       Tuner tuner,
@@ -74,7 +74,7 @@ public final class Ingest implements Connection.Listener {
     this.tuner = tuner;
     this.censuses = censuses;
     this.clock = clock;
-    briefing = new Briefing(mesh, store, watermark, tuner, budget, clock.monotonicMs());
+    briefing = new DownstreamSender(mesh, store, watermark, tuner, budget, clock.monotonicMs());
     this.metrics = metrics;
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
@@ -116,7 +116,7 @@ public final class Ingest implements Connection.Listener {
   /** Sends what is due. */
   public void tick() {
     long now = clock.monotonicMs();
-    for (Session session : sessions.values()) {
+    for (SwitchSession session : sessions.values()) {
       if (now - session.heardMs > DROP_SILENT_MS && mesh.steadyForMs() > DROP_SILENT_MS) {
         session.connection.close();
       } else if (briefing.isDue(session, now)) {
@@ -130,7 +130,7 @@ public final class Ingest implements Connection.Listener {
     long now = clock.monotonicMs();
     BitSet connected = new BitSet();
     BitSet keepingUp = new BitSet();
-    for (Session session : sessions.values()) {
+    for (SwitchSession session : sessions.values()) {
       if (session.status != null && now - session.heardMs < CONNECTED_MS) {
         long behind = session.status.getBehindMs() - session.clockOffsetMs;
         connected.set(session.device, session.isHome() && session.status.getPlanVersion() > 0);
@@ -148,9 +148,9 @@ public final class Ingest implements Connection.Listener {
   @Override
   public void opened(Connection connection, Identity identity) {
     if (!refuse(connection, identity)) {
-      Session session = new Session(connection, identity, clock.monotonicMs());
+      SwitchSession session = new SwitchSession(connection, identity, clock.monotonicMs());
       sessions.put(connection, session);
-      Session former = byDevice.put(session.device, session);
+      SwitchSession former = byDevice.put(session.device, session);
       if (former != null) {
         former.connection.close();
       }
@@ -175,7 +175,7 @@ public final class Ingest implements Connection.Listener {
 
   @Override
   public void received(Connection connection, byte[] message) {
-    Session session = sessions.get(connection);
+    SwitchSession session = sessions.get(connection);
     if (session == null) {
       return;
     }
@@ -193,7 +193,7 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private void takeFrame(Session session, byte[] frame) {
+  private void takeFrame(SwitchSession session, byte[] frame) {
     if (session.status == null) {
       throw new BadFrameException("a frame before any status");
     }
@@ -205,7 +205,7 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private void takeControl(Session session, Upstream message) {
+  private void takeControl(SwitchSession session, Upstream message) {
     if (message.hasStatus()) {
       takeStatus(session, message.getStatus());
       if (message.getStatus().getProbe()) {
@@ -217,9 +217,9 @@ public final class Ingest implements Connection.Listener {
       tuner.hearSwitch(session.device, message.getProgress());
     }
     if (message.hasCensus()) {
-      CensusCodec.check(message.getCensus());
+      TrafficStatsCodec.check(message.getCensus());
       tuner.hearCensus(session.device, message.getCensus());
-      session.busy = message.getCensus().getRecords() >= SwitchCensus.BUSY_RECORDS;
+      session.busy = message.getCensus().getRecords() >= TrafficStats.BUSY_RECORDS;
       censuses.accept(
           message.getCensus().toBuilder()
               .setDevice(session.device)
@@ -229,7 +229,7 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private void takeStatus(Session session, SwitchStatus status) {
+  private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
     session.lateBytes = status.getLateBytes();
@@ -253,7 +253,7 @@ public final class Ingest implements Connection.Listener {
 
   @Override
   public void closed(Connection connection) {
-    Session session = sessions.remove(connection);
+    SwitchSession session = sessions.remove(connection);
     if (session != null) {
       byDevice.remove(session.device, session);
     }

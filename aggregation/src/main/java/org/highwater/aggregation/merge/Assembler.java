@@ -42,7 +42,7 @@ final class Assembler {
     /** For each participant, which of its sets of contributors the query has. */
     final List<Integer> sets = new ArrayList<>();
 
-    final Declared declared = new Declared();
+    final ErrorSummary declared = new ErrorSummary();
     long words;
   }
 
@@ -52,7 +52,7 @@ final class Assembler {
   /**
    * @param scan the index of the scan that finds its keys; -1 if it needs none
    */
-  private record Asked(Answers.Question question, int scan) {}
+  private record Asked(AnswerBuilder.Question question, int scan) {}
 
   private final Merge merge;
   private final int group;
@@ -76,7 +76,7 @@ final class Assembler {
    */
   void start(List<Declarations> declarations) {
     note("declared");
-    Map<Long, Answers.Wanted> wanted = new HashMap<>();
+    Map<Long, AnswerBuilder.Wanted> wanted = new HashMap<>();
     AnswerLog log = merge.host.log();
     long epoch = merge.request.getEpoch();
     for (PlannedQuery query : merge.queries.values()) {
@@ -85,10 +85,10 @@ final class Assembler {
       if (latest != null) {
         wanted.put(
             query.number(),
-            new Answers.Wanted(query, latest.revision() + 1, latest.contributors()));
+            new AnswerBuilder.Wanted(query, latest.revision() + 1, latest.contributors()));
       } else if (merge.groupOf(query) == group
           && epoch >= log.firstUnpublishedEpoch(query.number())) {
-        wanted.put(query.number(), new Answers.Wanted(query, 0, null));
+        wanted.put(query.number(), new AnswerBuilder.Wanted(query, 0, null));
       }
     }
     if (wanted.isEmpty()) {
@@ -109,32 +109,32 @@ final class Assembler {
         });
   }
 
-  private Scans plan(Map<Long, Answers.Wanted> wanted, List<Declarations> declarations) {
+  private Scans plan(Map<Long, AnswerBuilder.Wanted> wanted, List<Declarations> declarations) {
     Map<Long, Total> totals = new TreeMap<>();
     for (Declarations from : declarations) {
       for (Declaration each : from.getDeclarationsList()) {
         if (wanted.containsKey(each.getQuery())) {
           Total total = totals.computeIfAbsent(each.getQuery(), query -> new Total());
           total.sets.add(each.getContributors());
-          total.declared.add(Declared.parse(each.getDeclared()));
+          total.declared.add(ErrorSummary.parse(each.getDeclared()));
           total.words += each.getWords();
         }
       }
     }
-    Map<List<Integer>, Answers.Basis> bases = new HashMap<>();
+    Map<List<Integer>, AnswerBuilder.Basis> bases = new HashMap<>();
     Map<ScanKey, Integer> indexes = new HashMap<>();
     List<Scan.Builder> planned = new ArrayList<>();
     long words = 0;
     for (Map.Entry<Long, Total> entry : totals.entrySet()) {
-      Answers.Wanted each = wanted.get(entry.getKey());
+      AnswerBuilder.Wanted each = wanted.get(entry.getKey());
       Total total = entry.getValue();
-      Answers.Basis basis =
+      AnswerBuilder.Basis basis =
           bases.computeIfAbsent(
-              total.sets, sets -> Answers.Basis.of(contributors(declarations, sets)));
-      if (!Answers.improves(each, basis.devices())) {
+              total.sets, sets -> AnswerBuilder.Basis.of(contributors(declarations, sets)));
+      if (!AnswerBuilder.improves(each, basis.devices())) {
         continue;
       }
-      Answers.Question question = Answers.ask(each, basis, total.declared);
+      AnswerBuilder.Question question = AnswerBuilder.ask(each, basis, total.declared);
       int index = -1;
       if (question.needsKeys() && total.words > 0) {
         ScanKey key = new ScanKey(each.query().measurement().id(), total.sets);

@@ -39,7 +39,7 @@ final class CouponLists {
     private final ByteSink[] partitions;
     private final long cut;
     private final int couponBytes;
-    private final long[] lastKey = new long[KeyLayout.MOST_BYTES / Long.BYTES + 1];
+    private final long[] lastKey = new long[KeyLayout.MAX_BYTES / Long.BYTES + 1];
     private boolean lastV6;
     private int lastDevice = -1;
     private ByteSink sink;
@@ -79,7 +79,8 @@ final class CouponLists {
    *
    * @param keys empty
    */
-  static Pieces combine(List<byte[]> lists, KeyTable keys, PairSampling sampling, int level) {
+  static MessageSplitter combine(
+      List<byte[]> lists, KeyTable keys, PairSampling sampling, int level) {
     int couponBytes = sampling.couponBytes(level);
     List<LongArrayList> byKey = new ArrayList<>();
     for (byte[] part : lists) {
@@ -93,7 +94,7 @@ final class CouponLists {
         }
       }
     }
-    Pieces sets = new Pieces();
+    MessageSplitter sets = new MessageSplitter();
     long limit = CouponCount.tagged(sampling, sampling.cut(level) - 1, 0);
     for (int key = 0; key < byKey.size(); key++) {
       long[] coupons = sorted(byKey.get(key), limit);

@@ -41,7 +41,7 @@ public final class LocalMerge implements AutoCloseable {
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final List<ReportStore> stores = new ArrayList<>();
   private final List<Decoder> decoders = new ArrayList<>();
-  private final List<Merges> participants = new ArrayList<>();
+  private final List<MergeDispatcher> participants = new ArrayList<>();
   private final Map<Long, Answer> latest = new ConcurrentHashMap<>();
   private final Map<MergeMessage.StepCase, Long> sentBytes =
       new EnumMap<>(MergeMessage.StepCase.class);
@@ -82,8 +82,8 @@ public final class LocalMerge implements AutoCloseable {
       stores.add(store);
       decoders.add(decoder);
       participants.add(
-          new Merges(
-              new Merges.Host(
+          new MergeDispatcher(
+              new MergeDispatcher.Host(
                   Integer.toString(i),
                   new Log(),
                   decoder,
@@ -92,7 +92,7 @@ public final class LocalMerge implements AutoCloseable {
                   events::add,
                   clock,
                   clock::unixMs,
-                  new Merges.Meters(metrics))));
+                  new MergeDispatcher.Meters(metrics))));
     }
   }
 
@@ -116,7 +116,7 @@ public final class LocalMerge implements AutoCloseable {
             .setEpoch(epoch)
             .setInitiator("0")
             .setSeed(random.nextLong())
-            .setGroups(Merges.groupsFor(participants.size()));
+            .setGroups(MergeDispatcher.groupsFor(participants.size()));
     catalog.plan().activeIn(epoch).forEach(query -> request.addQueries(query.number()));
     for (int i = 0; i < participants.size(); i++) {
       EpochReports held = stores.get(i).epochs().get(epoch);

@@ -31,9 +31,9 @@ final class Merge {
 
   final MergeRequest request;
   final Catalog catalog;
-  final Answers answers;
+  final AnswerBuilder answers;
   final EpochRows rows;
-  final Merges.Host host;
+  final MergeDispatcher.Host host;
 
   /** The request's queries by number, less any that this node does not know. */
   final Map<Long, PlannedQuery> queries = new LinkedHashMap<>();
@@ -42,12 +42,12 @@ final class Merge {
   private int tasksRunning;
   private volatile boolean stopped;
 
-  Merge(long id, MergeRequest request, Merges.Host host) {
+  Merge(long id, MergeRequest request, MergeDispatcher.Host host) {
     this.id = id;
     this.request = request;
     this.host = host;
     catalog = host.log().catalog();
-    answers = new Answers(request.getEpoch(), catalog, host.clusterTimeMs());
+    answers = new AnswerBuilder(request.getEpoch(), catalog, host.clusterTimeMs());
     rows = host.decoder().acquire(request.getEpoch(), catalog.plan());
     catalog.plan().activeIn(request.getEpoch()).forEach(each -> queries.put(each.number(), each));
     queries.keySet().retainAll(new HashSet<>(request.getQueriesList()));

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.highwater.core.bound.Listing;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
@@ -86,7 +86,7 @@ final class Reducer {
     }
     // One more than an answer may list, which is what tells the assembler where to cut.
     ByteSink totals = new ByteSink();
-    for (int key : keys.largest(scan.getCutoff(), Listing.MAX_KEYS + 1)) {
+    for (int key : keys.largest(scan.getCutoff(), ListingCutoff.MAX_KEYS + 1)) {
       keys.writeSum(key, totals);
     }
     return totals;

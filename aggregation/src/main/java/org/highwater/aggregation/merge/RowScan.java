@@ -48,8 +48,8 @@ final class RowScan {
     return batch.words(index);
   }
 
-  Declared declared(List<RowBatch> batches) {
-    Declared declared = new Declared();
+  ErrorSummary declared(List<RowBatch> batches) {
+    ErrorSummary declared = new ErrorSummary();
     Runs runs = new Runs();
     for (RowBatch batch : batches) {
       for (runs.openDeclarations(batch, index); runs.next(); ) {
@@ -205,13 +205,13 @@ final class RowScan {
   }
 
   /** Makes one entry for each key of what {@link #count} wrote for one partition. */
-  Pieces combine(List<byte[]> written, Scan scan) {
+  MessageSplitter combine(List<byte[]> written, Scan scan) {
     KeyTable keys = new KeyTable(layout, seed);
     if (sampling != null) {
       return CouponLists.combine(written, keys, sampling, scan.getLevel());
     }
     written.forEach(keys::addSums);
-    Pieces sums = new Pieces();
+    MessageSplitter sums = new MessageSplitter();
     for (int number = 0; number < keys.size(); number++) {
       keys.writeSum(number, sums.next());
     }

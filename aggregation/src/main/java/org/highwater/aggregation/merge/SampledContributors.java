@@ -14,17 +14,17 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
-import org.highwater.wire.frame.Seal;
+import org.highwater.wire.frame.EpochTrailer;
 
 /** Those of an answer's contributors that saw only a router's packet samples, with their seals. */
 final class SampledContributors {
-  private record Contributor(int device, Seal seal) {}
+  private record Contributor(int device, EpochTrailer seal) {}
 
   private final List<Contributor> all = new ArrayList<>();
   private final BitSet devices = new BitSet();
 
   /** Ignores a switch that saw every packet. */
-  void add(int device, Seal seal) {
+  void add(int device, EpochTrailer seal) {
     if (seal.sampling().isSampled()) {
       all.add(new Contributor(device, seal));
       devices.set(device);
@@ -43,7 +43,7 @@ final class SampledContributors {
   /**
    * @param whole all contributors' bytes or packets, whichever the query measures
    */
-  SampledSumBound bound(Query query, Declared declared, long whole) {
+  SampledSumBound bound(Query query, ErrorSummary declared, long whole) {
     boolean inBytes = query.measure().kind() == Measure.Kind.BYTES;
     long[] wholes = new long[Stratum.LIMIT];
     for (Contributor each : all) {

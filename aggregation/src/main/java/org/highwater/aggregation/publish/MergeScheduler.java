@@ -13,8 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.highwater.aggregation.cluster.Mesh;
-import org.highwater.aggregation.merge.Merges;
+import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
@@ -82,11 +82,11 @@ public final class MergeScheduler {
     BitSet fruitless;
   }
 
-  private final Merges.Host host;
+  private final MergeDispatcher.Host host;
   private final TimeBudget budget;
-  private final Mesh mesh;
-  private final Merges merges;
-  private final Holdings holdings;
+  private final PeerMesh mesh;
+  private final MergeDispatcher merges;
+  private final ReportLocations holdings;
   private final EpochWatermark watermark;
   private final Supplier<BitSet> expected;
   private final SplittableRandom random;
@@ -100,11 +100,11 @@ public final class MergeScheduler {
    * @param random secret
    */
   public MergeScheduler(
-      Merges.Host host,
+      MergeDispatcher.Host host,
       TimeBudget budget,
-      Mesh mesh,
-      Merges merges,
-      Holdings holdings,
+      PeerMesh mesh,
+      MergeDispatcher merges,
+      ReportLocations holdings,
       EpochWatermark watermark,
       Supplier<BitSet> expected,
       SplittableRandom random,
@@ -132,7 +132,7 @@ public final class MergeScheduler {
   public void tick(Catalog catalog) {
     long now = host.clock().monotonicMs();
     List<String> view = mesh.view().members();
-    abandon(attempt -> now - attempt.startedMs > Merges.TIMEOUT_MS);
+    abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
     if (!mesh.isServing() || !view.get(0).equals(host.name())) {
       return;
@@ -249,7 +249,7 @@ public final class MergeScheduler {
     attempt.startedMs = now;
     attempt.participants = mesh.view().members();
     attempt.switches = switches;
-    attempt.groupsLeft = Merges.groupsFor(attempt.participants.size());
+    attempt.groupsLeft = MergeDispatcher.groupsFor(attempt.participants.size());
     if (state.attempts.size() == MAX_MERGES) {
       end(state, state.attempts.get(0));
     }
@@ -268,7 +268,7 @@ public final class MergeScheduler {
     queries.forEach(query -> request.addQueries(query.number()));
     holdings
         .assign(epoch, attempt.participants, switches)
-        .forEach(share -> request.addSwitches(Holdings.bytesOf(share)));
+        .forEach(share -> request.addSwitches(ReportLocations.bytesOf(share)));
     Counter.builder("highwater.merges")
         .description("Merges that this coordinator started, by what set them off")
         .tag("trigger", trigger.name().toLowerCase(Locale.ROOT))

@@ -24,10 +24,10 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.PairPacker;
-import org.highwater.wire.frame.Seal;
 import org.highwater.wire.frame.Summary;
 
 /**
@@ -114,7 +114,8 @@ public final class MergeWarmUp {
       builder.add(query.number(), block, slot < 0 ? 1 : 0, summary);
       total = Math.max(total, mass);
     }
-    builder.seal(new Seal(1, 1, total, total, 1).withSecret(plan.secrets().newest().version()));
+    builder.seal(
+        new EpochTrailer(1, 1, total, total, 1).withSecret(plan.secrets().newest().version()));
     return frames;
   }
 

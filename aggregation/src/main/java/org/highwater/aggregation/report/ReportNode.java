@@ -4,12 +4,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import org.highwater.aggregation.cluster.Mesh;
+import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
-import org.highwater.aggregation.merge.Merges;
+import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.EpochWatermark;
-import org.highwater.aggregation.publish.Holdings;
 import org.highwater.aggregation.publish.MergeScheduler;
+import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportStore;
@@ -62,15 +62,15 @@ public final class ReportNode {
   private final Clock clock;
   private final Executor owner;
   private final Tuner tuner = new Tuner();
-  private final CensusBacklog newCensuses = new CensusBacklog();
+  private final TrafficStatsQueue newCensuses = new TrafficStatsQueue();
   private final Workers workers;
-  private final Mesh mesh;
-  private final Roster roster;
+  private final PeerMesh mesh;
+  private final FleetRegistry roster;
   private final EpochWatermark watermark;
-  private final Holdings holdings;
+  private final ReportLocations holdings;
   private final Ingest ingest;
   private final Decoder decoder;
-  private final Merges merges;
+  private final MergeDispatcher merges;
   private final MergeScheduler scheduler;
   private Catalog catalog = Catalog.EMPTY;
   private long heartbeatMs;
@@ -86,16 +86,16 @@ public final class ReportNode {
     ReportStore store = new ReportStore(on.pool(), this::currentEpoch, metrics);
     long incarnation = on.random().nextLong() | 1;
     mesh =
-        new Mesh(
+        new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
-    roster = new Roster(clock, mesh::clusterTimeMs, tuner);
+    roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
     watermark = new EpochWatermark(log, store);
-    holdings = new Holdings(store);
+    holdings = new ReportLocations(store);
     ingest =
         new Ingest(mesh, store, watermark, tuner, on.budget(), newCensuses::add, clock, metrics);
     decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
-    Merges.Host host =
-        new Merges.Host(
+    MergeDispatcher.Host host =
+        new MergeDispatcher.Host(
             name,
             log,
             decoder,
@@ -104,8 +104,8 @@ public final class ReportNode {
             owner,
             clock,
             mesh::clusterTimeMs,
-            new Merges.Meters(metrics));
-    merges = new Merges(host);
+            new MergeDispatcher.Meters(metrics));
+    merges = new MergeDispatcher(host);
     scheduler =
         new MergeScheduler(
             host,
@@ -236,7 +236,7 @@ public final class ReportNode {
     }
   }
 
-  private final class FromPeers implements Mesh.Listener {
+  private final class FromPeers implements PeerMesh.Listener {
     @Override
     public void onHeartbeat(String peer, PeerHeartbeat heartbeat) {
       heartbeat.getHoldingsList().forEach(holding -> holdings.onHolding(peer, holding));

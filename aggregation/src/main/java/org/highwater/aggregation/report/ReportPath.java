@@ -22,6 +22,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.DroppedConnections;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
 import org.highwater.wire.tls.Credentials;

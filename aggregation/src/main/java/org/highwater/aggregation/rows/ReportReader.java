@@ -8,10 +8,10 @@ import org.highwater.wire.frame.KeyLayout;
 
 /** A cursor over the reports of one measurement's blocks. The rest of merging knows no layout. */
 abstract sealed class ReportReader permits SumReader, PairReader {
-  static final int MOST_KEY_WORDS = Schema.keyWords(KeyLayout.MOST_BYTES);
+  static final int MAX_KEY_WORDS = Schema.keyWords(KeyLayout.MAX_BYTES);
 
   /** The packed key, eight bytes to a word from its low end. Only {@link #words} of them count. */
-  final long[] key = new long[MOST_KEY_WORDS];
+  final long[] key = new long[MAX_KEY_WORDS];
 
   int words;
   boolean v6;

@@ -3,8 +3,8 @@ package org.highwater.aggregation.store;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameHead;
-import org.highwater.wire.frame.Seal;
 
 /** What is held of one epoch from one run of one switch. An answer has all of it or none. */
 public final class Contribution {
@@ -14,7 +14,7 @@ public final class Contribution {
   private final List<StoredFrame> frames = new ArrayList<>();
   private final BitSet sequences = new BitSet();
   private int lastSequence = Integer.MAX_VALUE;
-  private Seal seal;
+  private EpochTrailer seal;
   boolean damaged;
 
   Contribution(int index, int device, long incarnation) {
@@ -67,7 +67,7 @@ public final class Contribution {
   }
 
   /** Null until it arrives, and then never changed. */
-  public Seal seal() {
+  public EpochTrailer seal() {
     return seal;
   }
 

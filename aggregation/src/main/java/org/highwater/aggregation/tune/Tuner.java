@@ -54,7 +54,7 @@ public final class Tuner {
   }
 
   private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
-  private final Int2ObjectMap<SwitchAccount> accounts = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<SwitchProgress> accounts = new Int2ObjectOpenHashMap<>();
   private final Set<Long> toldLate = new TreeSet<>();
 
   /** By measurement, the widest envelope of its queries, for the whole network. */
@@ -90,7 +90,7 @@ public final class Tuner {
 
   public void hearSwitch(int device, Progress progress) {
     long told = progress.getEpoch();
-    SwitchAccount account = accounts.computeIfAbsent(device, unused -> new SwitchAccount());
+    SwitchProgress account = accounts.computeIfAbsent(device, unused -> new SwitchProgress());
     if (!isKept(told) || told < account.epoch()) {
       return;
     }
@@ -138,7 +138,7 @@ public final class Tuner {
 
   /** Returns the switch's part so far. */
   private long add(int device, EpochProgress own, long key, long more) {
-    SwitchAccount account = accounts.get(device);
+    SwitchProgress account = accounts.get(device);
     long before = account.add(own.placeOf(key), more);
     if (account.outOfLine() == null) {
       own.volume(key).add(device, before, more);
@@ -148,7 +148,7 @@ public final class Tuner {
 
   /** A census confirms what the switch has told of that epoch, or contradicts it. */
   public void hearCensus(int device, Census census) {
-    SwitchAccount account = accounts.get(device);
+    SwitchProgress account = accounts.get(device);
     if (account != null) {
       account.hear(census);
     }
@@ -156,7 +156,7 @@ public final class Tuner {
 
   /** Takes back what a revoked switch has told of its latest epoch. */
   public void forget(int device) {
-    SwitchAccount account = accounts.remove(device);
+    SwitchProgress account = accounts.remove(device);
     if (account != null && account.outOfLine() == null && epochs.containsKey(account.epoch())) {
       at(account.epoch()).own.remove(device, account.parts);
     }
@@ -193,9 +193,9 @@ public final class Tuner {
     Volume light = lending.volume(Quantity.LIGHT_BYTES.key());
     Volume busy = lending.volume(Quantity.BUSY_BYTES.key());
     Volume borrowing = lending.volume(Quantity.SHORT_BYTES.key());
-    for (Int2ObjectMap.Entry<SwitchAccount> entry : accounts.int2ObjectEntrySet()) {
+    for (Int2ObjectMap.Entry<SwitchProgress> entry : accounts.int2ObjectEntrySet()) {
       int device = entry.getIntKey();
-      SwitchAccount account = entry.getValue();
+      SwitchProgress account = entry.getValue();
       if (account.outOfLine() != null) {
         own.putOutOfLine(
             device, "Switch " + device + " " + account.outOfLine() + ". Its progress is ignored.");
@@ -306,7 +306,7 @@ public final class Tuner {
       }
     }
     double restOfEpoch = mergeCapacity * (1 - 1 / factor);
-    double allowed = Math.max(mergeCapacity - spent, LoadShedding.LEAST_PART * restOfEpoch);
+    double allowed = Math.max(mergeCapacity - spent, LoadShedding.MIN_PART * restOfEpoch);
     while (beyond.values().stream().mapToDouble(Double::doubleValue).sum() > allowed) {
       long largest = Collections.max(beyond.entrySet(), Map.Entry.comparingByValue()).getKey();
       beyond.put(

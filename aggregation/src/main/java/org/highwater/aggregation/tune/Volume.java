@@ -6,7 +6,7 @@ package org.highwater.aggregation.tune;
  */
 final class Volume {
   /** Sums stop here, so that none can overflow. */
-  static final long MOST = 1L << 61;
+  static final long MAX_AMOUNT = 1L << 61;
 
   /** The switch that has most; -1 if none has any. */
   int device = -1;
@@ -45,6 +45,6 @@ final class Volume {
   }
 
   static long plus(long amount, long more) {
-    return amount + Math.min(Math.max(0, more), MOST - amount);
+    return amount + Math.min(Math.max(0, more), MAX_AMOUNT - amount);
   }
 }

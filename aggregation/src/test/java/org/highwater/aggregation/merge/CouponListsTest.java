@@ -34,7 +34,8 @@ class CouponListsTest {
     KeyTable counted = new KeyTable(layout, 1);
     CouponLists.count(sets, counted, exact, Scan.newBuilder().setCutoff(1).build(), 1);
 
-    assertThat(sets).allSatisfy(set -> assertThat(set.length).isLessThan(2 * Pieces.FULL_BYTES));
+    assertThat(sets)
+        .allSatisfy(set -> assertThat(set.length).isLessThan(2 * MessageSplitter.FULL_BYTES));
     assertThat(counted.size()).isOne();
     assertThat(counted.sum(0)).isEqualTo(coupons);
   }

@@ -34,9 +34,9 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
-import org.highwater.wire.frame.Seal;
 import org.highwater.wire.frame.Summary;
 
 /** Holds the merge across coordinators to a plain map of sets on one machine. */
@@ -157,8 +157,9 @@ class MergeTest {
       sampling = PairSampling.of(measurement);
     }
 
-    private Seal seal() {
-      return new Seal(1, 1, 0, 0, 1).withSecret(catalog.plan().secrets().newest().version());
+    private EpochTrailer seal() {
+      return new EpochTrailer(1, 1, 0, 0, 1)
+          .withSecret(catalog.plan().secrets().newest().version());
     }
 
     /** Keys follow Zipf's law, coupons often repeat, and every frame comes twice. */
@@ -242,7 +243,7 @@ class MergeTest {
 
     /** The answer from every key's observation, with no sketch and no partitions. */
     Answer expected(DeviceSet devices, long seed) {
-      Declared declared = new Declared();
+      ErrorSummary declared = new ErrorSummary();
       devices.stream()
           .forEach(
               device -> {
@@ -277,10 +278,12 @@ class MergeTest {
             long hash = KeyTable.hash(1, words, 0, words.length);
             table.add(table.number(hash, key.v6(), words, 0, words.length), value);
           });
-      Answers.Basis basis =
-          Answers.Basis.of(devices.stream().mapToObj(id -> new Contributor(id, seal())).toList());
-      Answers.Question question = Answers.ask(new Answers.Wanted(query, 0, null), basis, declared);
-      return new Answers(EPOCH, catalog, () -> 0).answer(question, table);
+      AnswerBuilder.Basis basis =
+          AnswerBuilder.Basis.of(
+              devices.stream().mapToObj(id -> new Contributor(id, seal())).toList());
+      AnswerBuilder.Question question =
+          AnswerBuilder.ask(new AnswerBuilder.Wanted(query, 0, null), basis, declared);
+      return new AnswerBuilder(EPOCH, catalog, () -> 0).answer(question, table);
     }
   }
 }

@@ -15,8 +15,8 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
-import org.highwater.wire.frame.Seal;
 import org.junit.jupiter.api.Test;
 
 class EpochWatermarkTest implements AnswerLog {
@@ -45,7 +45,7 @@ class EpochWatermarkTest implements AnswerLog {
     windowStart(120, 120);
     FrameBuilder late = new FrameBuilder((epoch, frame, last) -> store.add(1, 1, frame, true));
     late.open(101);
-    late.seal(Seal.ABSTAIN);
+    late.seal(EpochTrailer.ABSTAIN);
     windowStart(120, 120);
 
     assertThat(windowStart(124, 124)).isEqualTo(100);
@@ -66,7 +66,7 @@ class EpochWatermarkTest implements AnswerLog {
 
   @Override
   public Catalog catalog() {
-    PlannedQuery like = Victims.PLAN.queries().get(0);
+    PlannedQuery like = FuzzTargets.PLAN.queries().get(0);
     PlannedQuery standing =
         new PlannedQuery(
             1, like.query(), like.measurement(), like.envelope(), 0, PlannedQuery.STANDING, 2, 2);

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 /** A switch with a good certificate and bad intentions harms nobody but itself. */
 @Timeout(60)
 class HostileSwitchTest {
-  private final Besieged cluster = new Besieged();
+  private final ReportNodeFixture cluster = new ReportNodeFixture();
 
   @ParameterizedTest
   @FieldSource("org.highwater.aggregation.report.ReportFuzzer#TARGETS")
@@ -53,14 +53,14 @@ class HostileSwitchTest {
   void anUnreadableBlockMakesItsSwitchMissing() {
     cluster.hostile.receive(ReportFuzzer.frame(new byte[] {0, 3, 0, 1, 1}, 1));
     cluster.finish();
-    assertThat(cluster.answers).allMatch(answer -> answer.missing().contains(Victims.HOSTILE));
+    assertThat(cluster.answers).allMatch(answer -> answer.missing().contains(FuzzTargets.HOSTILE));
   }
 
   @Test
   void countsCannotWrapAroundToHideAKey() {
     ByteSink block = new ByteSink().oneByte(0).varint(1).varint(4);
     for (int i = 0; i < 4; i++) {
-      block.fixed(0, 4).varint((1L << 62) - Victims.HEAVY / 4);
+      block.fixed(0, 4).varint((1L << 62) - FuzzTargets.HEAVY / 4);
     }
     ByteSink section = new ByteSink().varint(0).varint(block.size()).append(block);
     cluster.hostile.receive(ReportFuzzer.frame(section.toArray(), 1));
@@ -74,7 +74,7 @@ class HostileSwitchTest {
       madeUp.add(id, 9, 9);
     }
     Progress.Builder progress =
-        Progress.newBuilder().setEpoch(Victims.EPOCH).setMeasurements(madeUp.build());
+        Progress.newBuilder().setEpoch(FuzzTargets.EPOCH).setMeasurements(madeUp.build());
     cluster.hostile.receive(Messages.control(Upstream.newBuilder().setProgress(progress).build()));
     cluster.finish();
     assertThat(cluster.toHonest).isNotEmpty().allMatch(message -> message.length < 1_000);
@@ -93,7 +93,7 @@ class HostileSwitchTest {
 
   @Test
   void aCensusWithNegativeFiguresNeverReachesAdmission() {
-    Census.Builder census = Census.newBuilder().setEpoch(Victims.EPOCH - 1).setBytes(-1);
+    Census.Builder census = Census.newBuilder().setEpoch(FuzzTargets.EPOCH - 1).setBytes(-1);
     cluster.hostile.receive(Messages.control(Upstream.newBuilder().setCensus(census).build()));
     cluster.finish();
     assertThat(cluster.nodes.get("b").fleet().censuses()).isEmpty();
@@ -101,11 +101,12 @@ class HostileSwitchTest {
 
   @Test
   void restartsDoNotMultiplyWhatIsHeldOfASwitch() {
-    EpochReports held = new EpochReports(Victims.EPOCH, new ChunkPool(Long.MAX_VALUE));
+    EpochReports held = new EpochReports(FuzzTargets.EPOCH, new ChunkPool(Long.MAX_VALUE));
     for (int i = 0; i < 1_000; i++) {
-      ByteSink frame = new ByteSink().oneByte(Messages.FRAME).varint(Victims.EPOCH).varint(2L * i);
+      ByteSink frame =
+          new ByteSink().oneByte(Messages.FRAME).varint(FuzzTargets.EPOCH).varint(2L * i);
       frame.fixed(1, 8).varint(60_000).append(new byte[60_000], 0, 60_000);
-      held.add(Victims.HOSTILE, i % 4, frame.toArray(), true);
+      held.add(FuzzTargets.HOSTILE, i % 4, frame.toArray(), true);
     }
     assertThat(held.bytes()).isLessThan(3L * Budgets.SEND_BUFFER_BYTES);
   }

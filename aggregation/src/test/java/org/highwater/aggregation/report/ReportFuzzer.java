@@ -1,6 +1,6 @@
 package org.highwater.aggregation.report;
 
-import static org.highwater.aggregation.report.Victims.require;
+import static org.highwater.aggregation.report.FuzzTargets.require;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -16,7 +16,7 @@ import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.codec.VolumeList;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Frame;
-import org.highwater.wire.frame.SpareCopy;
+import org.highwater.wire.frame.ReplicatedFrame;
 
 /** Jazzer's target for what an authenticated switch can send; {@code aggregation/fuzz} runs it. */
 public final class ReportFuzzer {
@@ -47,9 +47,10 @@ public final class ReportFuzzer {
     refusable(() -> PlanCodec.decode(ByteString.copyFrom(input)));
     refusable(
         () -> VolumeList.read(ByteString.copyFrom(input), (id, a, b) -> require(id >= 0, "id")));
-    refusable(() -> readBlocks(Frame.fromSwitch(SpareCopy.read(input).frame())));
+    refusable(() -> readBlocks(Frame.fromSwitch(ReplicatedFrame.read(input).frame())));
     refusable(() -> readBlocks(Frame.fromSwitch(input)));
-    SpareCopy copy = SpareCopy.read(SpareCopy.write(Victims.HOSTILE, 1, 1, input));
+    ReplicatedFrame copy =
+        ReplicatedFrame.read(ReplicatedFrame.write(FuzzTargets.HOSTILE, 1, 1, input));
     require(Arrays.equals(copy.frame(), input), "a spare copy differs");
   }
 
@@ -78,29 +79,30 @@ public final class ReportFuzzer {
   private static void checkBlocks(byte[] input) {
     int choices = input.length == 0 ? 0 : input[0];
     byte[] blocks = Arrays.copyOfRange(input, Math.min(1, input.length), input.length);
-    LocalMerge merge = new LocalMerge(Victims.EPOCH, Besieged.CATALOG, 1 + (choices >> 1 & 1), 42);
-    Runnable honest = () -> merge.add(Victims.HONEST, Victims.HONEST_FRAME);
+    LocalMerge merge =
+        new LocalMerge(FuzzTargets.EPOCH, ReportNodeFixture.CATALOG, 1 + (choices >> 1 & 1), 42);
+    Runnable honest = () -> merge.add(FuzzTargets.HONEST, FuzzTargets.HONEST_FRAME);
     Runnable hostile =
-        () -> merge.add(Victims.HOSTILE, frame(blocks, 1 << (choices >> 3 & 31) % 31));
+        () -> merge.add(FuzzTargets.HOSTILE, frame(blocks, 1 << (choices >> 3 & 31) % 31));
     ((choices & 1) == 0 ? List.of(honest, hostile) : List.of(hostile, honest))
         .forEach(Runnable::run);
-    Victims.check(merge.merge());
+    FuzzTargets.check(merge.merge());
   }
 
   static byte[] frame(byte[] blocks, int samplingRate) {
-    ByteSink frame = new ByteSink().oneByte(Messages.FRAME).varint(Victims.EPOCH).varint(1);
-    frame.varint(2 * Victims.PLAN.version()).varint(1).varint(0).varint(0).varint(samplingRate);
+    ByteSink frame = new ByteSink().oneByte(Messages.FRAME).varint(FuzzTargets.EPOCH).varint(1);
+    frame.varint(2 * FuzzTargets.PLAN.version()).varint(1).varint(0).varint(0).varint(samplingRate);
     if (samplingRate > 1) {
       frame.varint(InputSampling.STANDARD_PACKET_BYTES).varint(0).varint(0);
     }
-    frame.varint(Victims.PLAN.secrets().newest().version());
-    frame.fixed(1L << Victims.SHARD, 8).varint(blocks.length).append(blocks, 0, blocks.length);
+    frame.varint(FuzzTargets.PLAN.secrets().newest().version());
+    frame.fixed(1L << FuzzTargets.SHARD, 8).varint(blocks.length).append(blocks, 0, blocks.length);
     return frame.toArray();
   }
 
   /** Each message follows its length in one byte. */
   private static void checkMessages(byte[] input) {
-    Besieged cluster = new Besieged();
+    ReportNodeFixture cluster = new ReportNodeFixture();
     for (ByteBuffer rest = ByteBuffer.wrap(input); rest.hasRemaining(); ) {
       byte[] message = new byte[Math.min(rest.get() & 0xff, rest.remaining())];
       rest.get(message);

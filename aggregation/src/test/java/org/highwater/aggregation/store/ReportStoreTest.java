@@ -6,8 +6,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
-import org.highwater.wire.frame.Seal;
 import org.junit.jupiter.api.Test;
 
 class ReportStoreTest {
@@ -88,7 +88,7 @@ class ReportStoreTest {
     ByteSink head = new ByteSink().oneByte(Messages.FRAME).varint(epoch);
     head.varint(2L * sequence + (last ? 1 : 0));
     if (last) {
-      Frame.writeSeal(head, new Seal(1, 1, 0, 0, 1));
+      Frame.writeSeal(head, new EpochTrailer(1, 1, 0, 0, 1));
     }
     return Arrays.copyOf(head.toArray(), 20_000);
   }

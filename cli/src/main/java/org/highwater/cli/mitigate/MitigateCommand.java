@@ -35,8 +35,8 @@ import picocli.CommandLine.Option;
     })
 public final class MitigateCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
-  private static final int MOST_BODY_BYTES = 4 << 20;
-  private static final int LEAST_TOKEN_CHARS = 16;
+  private static final int MAX_BODY_BYTES = 4 << 20;
+  private static final int MIN_TOKEN_CHARS = 16;
   private static final int THREADS = 8;
   private static final int EXPIRE_EVERY_MS = 1_000;
 
@@ -104,9 +104,9 @@ public final class MitigateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String token = Files.readString(tokenFile).strip();
-    if (token.length() < LEAST_TOKEN_CHARS) {
+    if (token.length() < MIN_TOKEN_CHARS) {
       throw new CommandException(
-          ExitCode.USAGE, tokenFile + " needs " + LEAST_TOKEN_CHARS + " characters or more");
+          ExitCode.USAGE, tokenFile + " needs " + MIN_TOKEN_CHARS + " characters or more");
     }
     RoutePolicy policy = policy();
     GoBgp speaker = new GoBgp(Addresses.hostAndPort(gobgp));
@@ -188,7 +188,7 @@ public final class MitigateCommand implements Callable<Integer> {
       boolean known =
           MessageDigest.isEqual(given.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8));
       int status =
-          known ? accept(exchange.getRequestBody().readNBytes(MOST_BODY_BYTES), leases) : 401;
+          known ? accept(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES), leases) : 401;
       exchange.sendResponseHeaders(status, -1);
     }
   }

@@ -5,9 +5,9 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.coordinator.Coordinator;
 import org.highwater.coordinator.config.CoordinatorConfig;
-import org.highwater.coordinator.log.StartOrders;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -67,7 +67,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
         throw new CommandException(
             ExitCode.USAGE, file + ": a new cluster needs admin_token_sha256");
       }
-      new StartOrders(config.dataDir()).formCluster();
+      new BootstrapRequests(config.dataDir()).formCluster();
       System.out.println(config.name() + " will form a new cluster in " + config.dataDir() + ".");
       return 0;
     }
@@ -89,7 +89,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
       CoordinatorConfig config = CoordinatorConfig.load(file);
-      new StartOrders(config.dataDir()).forceStart();
+      new BootstrapRequests(config.dataDir()).forceStart();
       System.out.println(
           config.name()
               + " will go on from its own disk, now or when it starts, unless it finds a majority at"
@@ -118,7 +118,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
       CoordinatorConfig config = CoordinatorConfig.load(file);
-      new StartOrders(config.dataDir()).restoreFrom(snapshot);
+      new BootstrapRequests(config.dataDir()).restoreFrom(snapshot);
       System.out.println(config.name() + " will form a new cluster from " + snapshot + ".");
       return 0;
     }

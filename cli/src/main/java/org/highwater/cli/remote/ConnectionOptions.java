@@ -12,7 +12,6 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.ClientSettings;
-import org.highwater.lab.launch.Cluster;
 import picocli.CommandLine.Option;
 
 /** Which cluster to talk to, and as whom. Flags come before the environment. */
@@ -67,8 +66,7 @@ public final class ConnectionOptions {
       lab = addresses == null ? variable.apply("CLUSTER").map(Path::of).orElse(null) : null;
     }
     if (lab != null) {
-      Cluster opened =
-          Cluster.open(Files.isRegularFile(lab) ? lab.toAbsolutePath().getParent() : lab);
+      LabCluster opened = LabCluster.read(lab);
       addresses = addresses == null ? opened.apis() : addresses;
       token = token == null ? opened.token() : token;
     }

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
-import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.state.message.Token;
 
 /** What each token may ask of this one coordinator. Safe for any thread. */
 public final class TokenLimits {

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
-import org.highwater.coordinator.ledger.message.AlertRule;
-import org.highwater.coordinator.ledger.message.AlertTrack;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.Rates;
 import org.highwater.language.QueryText;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
 
 /**
  * News that an alert is firing or is resolved.

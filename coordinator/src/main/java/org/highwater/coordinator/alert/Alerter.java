@@ -11,15 +11,15 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.message.AlertDestination;
-import org.highwater.coordinator.ledger.message.AlertProgress;
-import org.highwater.coordinator.ledger.message.AlertRule;
-import org.highwater.coordinator.ledger.message.AlertTrack;
-import org.highwater.coordinator.ledger.message.AlertsDelivered;
-import org.highwater.coordinator.ledger.message.Command;
-import org.highwater.coordinator.log.ReplicatedLog;
+import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.Command;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,19 +41,19 @@ public final class Alerter implements AutoCloseable {
   private static final int QUIET_EPOCHS = 12;
 
   private final String name;
-  private final Ledger ledger;
+  private final ClusterState ledger;
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final AlertMeters meters;
-  private final Courier courier = new Courier();
-  private final Map<String, Deliveries> deliveries = new HashMap<>();
+  private final WebhookClient courier = new WebhookClient();
+  private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "alerts"));
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
 
   private Alerter(
       String name,
-      Ledger ledger,
+      ClusterState ledger,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       MeterRegistry metrics) {
@@ -69,7 +69,7 @@ public final class Alerter implements AutoCloseable {
    */
   public static Alerter start(
       String name,
-      Ledger ledger,
+      ClusterState ledger,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       MeterRegistry metrics) {
@@ -95,7 +95,7 @@ public final class Alerter implements AutoCloseable {
       deliveries.clear();
     }
     meters.failingDestinations.set(
-        deliveries.values().stream().filter(Deliveries::isFailing).count());
+        deliveries.values().stream().filter(DeliveryQueue::isFailing).count());
   }
 
   private void deliver(long nowMs) {
@@ -107,7 +107,7 @@ public final class Alerter implements AutoCloseable {
       if (byDestination.containsKey(destination.getName())) {
         deliveries
             .computeIfAbsent(
-                destination.getName(), fresh -> new Deliveries(ledger, courier, meters))
+                destination.getName(), fresh -> new DeliveryQueue(ledger, courier, meters))
             .step(destination, byDestination.get(destination.getName()), nowMs);
       }
     }
@@ -121,7 +121,7 @@ public final class Alerter implements AutoCloseable {
     AlertsDelivered.Builder delivered = AlertsDelivered.newBuilder();
     int bytes = 0;
     for (AlertRule rule : rules) {
-      Deliveries own = deliveries.get(rule.getDestination());
+      DeliveryQueue own = deliveries.get(rule.getDestination());
       AlertProgress saved = ledger.alerts().progressOf(rule);
       AlertProgress now = own == null ? saved : own.progressOf(rule);
       if (bytes < SAVE_BYTES && isWorthSaving(saved, now)) {

@@ -8,15 +8,15 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import org.highwater.coordinator.ledger.AlertBook;
-import org.highwater.coordinator.ledger.message.AlertProgress;
-import org.highwater.coordinator.ledger.message.AlertRule;
-import org.highwater.coordinator.ledger.message.AlertTrack;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AlertState;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
 
 /** What each kind of destination is sent. */
 public final class Payloads {
@@ -46,7 +46,7 @@ public final class Payloads {
   /** A rule's alerts that are firing, each as a webhook was told of it. */
   public static List<ObjectNode> firing(
       AlertRule rule, Query query, AlertProgress progress, Map<Integer, String> deviceNames) {
-    return new Tracker(rule, query, progress)
+    return new AlertTracker(rule, query, progress)
         .firing().stream().map(alert -> json(alert, deviceNames)).toList();
   }
 
@@ -59,7 +59,7 @@ public final class Payloads {
             .put("incident", alert.incident())
             .put("state", alert.state())
             .put("kind", alert.kind())
-            .put("rule", AlertBook.idOf(alert.rule().getNumber()))
+            .put("rule", AlertState.idOf(alert.rule().getNumber()))
             .put("owner", alert.rule().getOwner())
             .put("query", alert.queryId())
             .put("query_name", alert.query().name())
@@ -88,7 +88,7 @@ public final class Payloads {
       ObjectNode labels =
           json.putObject("labels")
               .put("alertname", alertName(alert.track().getKind()))
-              .put("rule", AlertBook.idOf(alert.rule().getNumber()))
+              .put("rule", AlertState.idOf(alert.rule().getNumber()))
               .put("owner", alert.rule().getOwner())
               .put("query", alert.queryId());
       if (!alert.query().name().isEmpty()) {

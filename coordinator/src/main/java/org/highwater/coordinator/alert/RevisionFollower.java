@@ -6,17 +6,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.highwater.coordinator.ledger.message.AlertProgress;
-import org.highwater.coordinator.ledger.message.AlertRule;
-import org.highwater.coordinator.ledger.message.OpenEpoch;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.OpenEpoch;
 
 /**
  * Reads one rule's answers and revisions in the order of publication, and decides which revision of
- * each epoch its {@link Tracker} takes as final.
+ * each epoch its {@link AlertTracker} takes as final.
  *
  * <p>An answer is final once it lacks nobody who is awaited, or once no revision is due any more.
  * The awaited switches are those of the previous final answer and of any revision since. So a
@@ -36,7 +36,7 @@ final class RevisionFollower {
     Answer read(long epoch, int revision);
   }
 
-  private final Tracker tracker;
+  private final AlertTracker tracker;
   private final Answers stored;
   private final long lastEpoch;
   private final NavigableMap<Long, Integer> openRevisions = new TreeMap<>();
@@ -48,7 +48,7 @@ final class RevisionFollower {
    */
   RevisionFollower(
       AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored) {
-    this.tracker = new Tracker(rule, query, from);
+    this.tracker = new AlertTracker(rule, query, from);
     this.stored = stored;
     this.lastEpoch = lastEpoch;
     from.getOpenEpochsList()

@@ -15,9 +15,14 @@ import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.highwater.aggregation.report.DroppedConnections;
 import org.highwater.coordinator.access.TokenLimits;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.coordinator.api.endpoint.Health;
+import org.highwater.coordinator.api.stream.StreamMeters;
+import org.highwater.coordinator.api.stream.Streams;
 import org.highwater.coordinator.config.ApiConfig;
+import org.highwater.wire.link.DroppedConnections;
 
 /** Serves the HTTP API and the console. {@link Endpoints} lists what there is. */
 public final class ApiServer implements AutoCloseable {

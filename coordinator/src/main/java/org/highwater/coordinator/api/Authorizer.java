@@ -8,17 +8,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.access.TokenLimits;
-import org.highwater.coordinator.ledger.TokenBook;
-import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.endpoint.Endpoint;
+import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.coordinator.api.endpoint.Tokens;
+import org.highwater.state.machine.TokenState;
+import org.highwater.state.message.Token;
 
 /** Decides who is calling, and whether they may. The ledger checks a change's token again. */
 final class Authorizer {
   private static final String SCHEME = "Bearer ";
 
   /** So many requests may wait at once to learn whether their token is new or false. */
-  private static final int MOST_UNKNOWN_TOKENS = 256;
+  private static final int MAX_UNKNOWN_TOKENS = 256;
 
-  private final Semaphore unknownTokens = new Semaphore(MOST_UNKNOWN_TOKENS);
+  private final Semaphore unknownTokens = new Semaphore(MAX_UNKNOWN_TOKENS);
   private final Backend backend;
   private final TokenLimits limits;
 
@@ -79,7 +84,7 @@ final class Authorizer {
   }
 
   private Token check(Token token, Endpoint endpoint) {
-    if (!TokenBook.isValid(token, backend.fleet().clusterTimeMs())) {
+    if (!TokenState.isValid(token, backend.fleet().clusterTimeMs())) {
       throw unauthenticated("this token is revoked or has expired");
     }
     if (!limits.tryRequest(token)) {

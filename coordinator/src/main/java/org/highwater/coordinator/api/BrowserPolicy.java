@@ -7,6 +7,7 @@ import io.vertx.ext.web.RoutingContext;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.highwater.coordinator.api.call.Backend;
 import org.highwater.core.catalog.Member;
 
 /**

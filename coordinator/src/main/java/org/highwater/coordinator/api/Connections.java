@@ -16,7 +16,7 @@ import io.vertx.core.transport.Transport;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.state.message.Token;
 import org.highwater.wire.link.FairShare;
 import org.highwater.wire.link.PortGuard;
 
@@ -27,24 +27,24 @@ import org.highwater.wire.link.PortGuard;
  * connection, so a flood does not keep anyone else out.
  */
 final class Connections {
-  private static final int MOST_WITHOUT_TOKEN = 2_048;
+  private static final int MAX_WITHOUT_TOKEN = 2_048;
 
   /** How long a connection without a token may go without sending a request. */
   private static final int ANONYMOUS_DEADLINE_MS = 30_000;
 
-  private static final long MOST_HELD_BYTES =
+  private static final long MAX_HELD_BYTES =
       Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   private static final int LINGER_MS = 5_000;
 
   /** Requests that a client may send ahead of their replies. */
-  private static final int MOST_PIPELINED = 16;
+  private static final int MAX_PIPELINED = 16;
 
   /** Everyone without a token counts as one holder of bytes. */
   private static final String ANONYMOUS = "";
 
   private final FairShare withToken;
-  private final FairShare heldBytes = new FairShare(MOST_HELD_BYTES);
+  private final FairShare heldBytes = new FairShare(MAX_HELD_BYTES);
   private final Consumer<String> dropped;
 
   /**
@@ -62,7 +62,7 @@ final class Connections {
           @Override
           public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
             super.configure(config, domainSocket, server);
-            server.handler(new PortGuard(MOST_WITHOUT_TOKEN, ANONYMOUS_DEADLINE_MS, dropped));
+            server.handler(new PortGuard(MAX_WITHOUT_TOKEN, ANONYMOUS_DEADLINE_MS, dropped));
           }
         };
     return new Transport() {
@@ -182,7 +182,7 @@ final class Connections {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
-      if (message instanceof HttpRequest && !closing && ++pipelined > MOST_PIPELINED) {
+      if (message instanceof HttpRequest && !closing && ++pipelined > MAX_PIPELINED) {
         close("not_reading");
       }
       if (closing) {

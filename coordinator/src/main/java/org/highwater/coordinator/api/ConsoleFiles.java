@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.highwater.coordinator.api.call.Reply;
 
 /** The web console, from {@code console/} on the class path. */
 final class ConsoleFiles {

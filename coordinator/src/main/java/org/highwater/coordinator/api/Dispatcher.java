@@ -14,7 +14,15 @@ import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.highwater.coordinator.ledger.message.Role;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.endpoint.Backups;
+import org.highwater.coordinator.api.endpoint.Endpoint;
+import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.coordinator.api.endpoint.PrefixLists;
+import org.highwater.state.message.Role;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +35,7 @@ final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
   /** No endpoint that is open to all reads a body, but a stray one should still get its 404. */
-  private static final int MOST_BYTES_WITHOUT_TOKEN = 1_024;
+  private static final int MAX_BYTES_WITHOUT_TOKEN = 1_024;
 
   private final Backend backend;
   private final Authorizer gate;
@@ -122,7 +130,7 @@ final class Dispatcher {
 
   private int bodyLimit(Endpoint endpoint) {
     if (endpoint.role() == null) {
-      return MOST_BYTES_WITHOUT_TOKEN;
+      return MAX_BYTES_WITHOUT_TOKEN;
     }
     if (endpoint.path().equals(Endpoints.LIST) && endpoint.method().equals(HttpMethod.PUT)) {
       return PrefixLists.MAX_BYTES;

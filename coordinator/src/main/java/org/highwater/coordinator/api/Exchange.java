@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpServerResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.highwater.coordinator.api.call.Reply;
 import org.highwater.wire.link.FairShare;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

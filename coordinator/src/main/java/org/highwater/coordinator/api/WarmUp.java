@@ -3,15 +3,17 @@ package org.highwater.coordinator.api;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.highwater.coordinator.admit.AdmissionSettings;
-import org.highwater.coordinator.admit.Assessor;
-import org.highwater.coordinator.admit.Verdict;
-import org.highwater.coordinator.ledger.Bookings;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.decision.AdmissionPolicy;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.endpoint.QueryViews;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.SampledRecord;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
@@ -19,6 +21,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
+import org.highwater.state.model.AdmissionCodec;
 import org.highwater.wire.codec.PlanCodec;
 
 /**
@@ -40,17 +43,17 @@ final class WarmUp {
 
   static List<Verdict> run() {
     Catalog catalog = new Catalog(Plan.NONE, DeviceSet.parse("0"), List.of(), Set.of());
-    Assessor assessor = new Assessor(AdmissionSettings.withHeadroom(2));
+    AdmissionPolicy assessor = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
     assessor.study(List.of(busySwitch()), catalog);
     return QUERIES.stream().map(text -> submit(text, assessor, catalog)).toList();
   }
 
-  private static Verdict submit(String text, Assessor assessor, Catalog catalog) {
+  private static Verdict submit(String text, AdmissionPolicy assessor, Catalog catalog) {
     Query query = QueryJson.parse(Json.bytes(QueryJson.write(QueryText.parse(text))));
     Verdict verdict = assessor.assess(query, catalog);
     Reply.json(QueryViews.verdict(query, verdict));
     if (verdict instanceof Verdict.Admitted admitted) {
-      var unused = Bookings.submit(query, admitted, "", 0).build().toByteArray();
+      var unused = AdmissionCodec.submit(query, admitted, "", 0).build().toByteArray();
       Measurement measurement = Planner.measurementFor(query, 1, catalog.plan());
       PlanCodec.decode(
           PlanCodec.encode(
@@ -59,13 +62,13 @@ final class WarmUp {
     return verdict;
   }
 
-  private static SwitchCensus busySwitch() {
+  private static TrafficStats busySwitch() {
     long header = Header.of(false, 53, 443, 17, 0);
     List<SampledRecord> rows =
         LongStream.range(0, 256)
             .mapToObj(row -> new SampledRecord(0, row << 16, 0, row, header, 1, 1))
             .toList();
-    return new SwitchCensus(
+    return new TrafficStats(
         0,
         0,
         0,
@@ -81,7 +84,7 @@ final class WarmUp {
         0,
         0,
         0,
-        SwitchCensus.Input.DIRECT,
+        TrafficStats.Input.DIRECT,
         0,
         false);
   }

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import org.highwater.coordinator.ledger.message.Token;
+import org.highwater.state.message.Token;
 
 /**
  * The threads that run endpoints. Each token may occupy only a few, and so may all callers without

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.highwater.admission.AdmissionSettings;
 import org.highwater.aggregation.report.ReportPath;
-import org.highwater.coordinator.admit.AdmissionSettings;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.TimeBudget;
@@ -39,7 +39,7 @@ public record CoordinatorConfig(
     AdmissionSettings admission) {
 
   /** Answers must outlive the minute in which they can still be revised. */
-  private static final int LEAST_RETENTION_SECONDS = 60;
+  private static final int MIN_RETENTION_SECONDS = 60;
 
   /**
    * @throws ConfigException with one line that gives the file and the position
@@ -79,7 +79,7 @@ public record CoordinatorConfig(
             .or(DeviceSet.EMPTY, ids -> ids.parsed("ids such as 0-15,20", DeviceSet::parse)),
         root.get("admin_token_sha256").or(null, CoordinatorConfig::sha256),
         ApiConfig.read(root.get("api")),
-        root.get("retention_seconds").integer(3600, LEAST_RETENTION_SECONDS),
+        root.get("retention_seconds").integer(3600, MIN_RETENTION_SECONDS),
         root.get("retention_megabytes").integer(0, 0),
         admission(root.get("admission"), timeBudget(root.get("network"))));
   }

@@ -13,12 +13,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.stream.LongStream;
-import org.highwater.coordinator.ledger.AnswerBook;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.StreamEvent;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AnswerState;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.model.StreamEvent;
 
 /** How good the answers are, and how soon they could be read on this coordinator. */
 final class AnswerMeters {
@@ -27,7 +27,7 @@ final class AnswerMeters {
   /** Every answer up to this position could be read by this time. */
   private record Mark(long position, long atMs, boolean isNews) {}
 
-  private final Ledger ledger;
+  private final ClusterState ledger;
   private final Consumer<Answer> listener;
   private final Queue<Mark> marks = new ArrayBlockingQueue<>(4096);
   private final Map<Answer.Status, Counter> byStatus = new EnumMap<>(Answer.Status.class);
@@ -36,7 +36,7 @@ final class AnswerMeters {
   private final DoubleConsumer missing;
   private long position;
 
-  AnswerMeters(Ledger ledger, Consumer<Answer> listener, MeterRegistry metrics) {
+  AnswerMeters(ClusterState ledger, Consumer<Answer> listener, MeterRegistry metrics) {
     this.listener = listener;
     this.ledger = ledger;
     for (Answer.Status status : Answer.Status.values()) {
@@ -77,7 +77,8 @@ final class AnswerMeters {
     position = Math.max(position, ledger.answers().goneThroughPosition());
     for (Mark mark; (mark = marks.poll()) != null; position = mark.position()) {
       while (mark.isNews() && position < mark.position()) {
-        AnswerBook.Page page = ledger.answers().after(position, (query, epoch) -> true, PAGE_BYTES);
+        AnswerState.Page page =
+            ledger.answers().after(position, (query, epoch) -> true, PAGE_BYTES);
         if (page.throughPosition() == position) {
           break; // Past retention, or replaced by a snapshot.
         }

@@ -4,8 +4,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.DoubleConsumer;
-import org.highwater.coordinator.admit.Budget;
-import org.highwater.coordinator.admit.Capacity;
+import org.highwater.admission.decision.Capacity;
+import org.highwater.core.budget.Budget;
 
 /** How much room admission has left. */
 final class BudgetMeters {

@@ -13,7 +13,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.catalog.Fleet.Peer;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 
 /**
  * The switches as sums and maxima. A series for each switch would be tens of thousands from every
@@ -49,23 +49,23 @@ final class FleetMeters {
     gauge(
         "records",
         "Traffic records in the switches' last epoch",
-        all -> census(all, SwitchCensus::records).sum());
+        all -> census(all, TrafficStats::records).sum());
     gauge(
         "traffic.bytes",
         "Traffic in the switches' last epoch",
-        all -> census(all, SwitchCensus::bytes).sum());
+        all -> census(all, TrafficStats::bytes).sum());
     gauge(
         "throttled",
         "Switches that coarsened a measurement in their last epoch, to keep a budget",
-        all -> census(all, SwitchCensus::throttled).filter(count -> count > 0).count());
+        all -> census(all, TrafficStats::throttled).filter(count -> count > 0).count());
     gauge(
         "most.counters",
         "The most counters that one switch held in its last epoch",
-        all -> census(all, SwitchCensus::countersPeak).max().orElse(0));
+        all -> census(all, TrafficStats::countersPeak).max().orElse(0));
     gauge(
         "most.report.bytes",
         "The largest reports of one switch in its last epoch",
-        all -> census(all, SwitchCensus::reportBytes).max().orElse(0));
+        all -> census(all, TrafficStats::reportBytes).max().orElse(0));
     gauge(
         "worst.clock.offset.seconds",
         "How far the worst switch's clock is from the cluster's",
@@ -134,7 +134,7 @@ final class FleetMeters {
     gauges.put(Gauges.settable(metrics, "highwater.switches." + name, description), figure);
   }
 
-  private static LongStream census(List<Device> devices, ToLongFunction<SwitchCensus> figure) {
+  private static LongStream census(List<Device> devices, ToLongFunction<TrafficStats> figure) {
     return devices.stream()
         .filter(Device::connected)
         .map(Device::census)

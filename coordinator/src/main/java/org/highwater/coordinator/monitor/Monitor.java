@@ -6,10 +6,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
-import org.highwater.coordinator.admit.Admission;
-import org.highwater.coordinator.ledger.Ledger;
+import org.highwater.admission.decision.Admission;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.ClusterState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +32,7 @@ public final class Monitor implements AutoCloseable {
    * @param afterAnswers is run each epoch, once admission has heard that epoch's answers
    */
   public static Monitor start(
-      Ledger ledger,
+      ClusterState ledger,
       BooleanSupplier recovered,
       Fleet fleet,
       Admission admission,

@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.highwater.coordinator.ledger.message.AlertProgress;
-import org.highwater.coordinator.ledger.message.AlertRule;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.Answer.Status;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
 import org.junit.jupiter.api.Test;
 
 /** Switch 0 is on time, and switch 1 waits for its exporter. */

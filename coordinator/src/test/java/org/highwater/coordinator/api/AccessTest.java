@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.IntStream;
 import org.highwater.coordinator.api.Node.Response;
-import org.highwater.coordinator.ledger.message.Role;
+import org.highwater.coordinator.api.endpoint.Endpoint;
+import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.state.message.Role;
 import org.junit.jupiter.api.Test;
 
 class AccessTest extends TwoNodes {

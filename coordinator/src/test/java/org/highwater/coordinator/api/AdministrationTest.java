@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.highwater.coordinator.api.Node.Response;
+import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.junit.jupiter.api.Test;

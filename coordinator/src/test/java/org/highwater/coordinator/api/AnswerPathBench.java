@@ -19,14 +19,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.highwater.coordinator.admit.AdmissionSettings;
-import org.highwater.coordinator.ledger.Samples;
-import org.highwater.coordinator.log.LogSettings;
-import org.highwater.coordinator.log.RatisLog;
-import org.highwater.coordinator.log.StartOrders;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.consensus.LogSettings;
+import org.highwater.consensus.raft.BootstrapRequests;
+import org.highwater.consensus.supervisor.RatisLog;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.Member;
 import org.highwater.identity.Authority;
+import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -149,7 +149,7 @@ class AnswerPathBench {
     StillFleet fleet = new StillFleet();
     for (Member member : members) {
       Path data = directory.resolve(member.name() + "-log");
-      new StartOrders(data).formCluster();
+      new BootstrapRequests(data).formCluster();
       LogSettings settings =
           new LogSettings(
               member.name(),

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import org.highwater.coordinator.log.ReplicatedLog;
-import org.highwater.coordinator.log.ReplicatedState;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.consensus.ReplicatedState;
 
 /**
  * One node's view of a list of commands that all nodes share. It is as awkward as the interface

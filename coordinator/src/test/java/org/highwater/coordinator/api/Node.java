@@ -17,21 +17,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.decision.Admission;
+import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.access.Secrets;
-import org.highwater.coordinator.admit.Admission;
-import org.highwater.coordinator.admit.AdmissionSettings;
+import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.ApiConfig;
 import org.highwater.coordinator.config.CoordinatorConfig;
-import org.highwater.coordinator.ledger.Clerk;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.Proposals;
-import org.highwater.coordinator.ledger.Retention;
-import org.highwater.coordinator.ledger.Upkeep;
-import org.highwater.coordinator.log.ReplicatedLog;
-import org.highwater.coordinator.store.Store;
+import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.store.Store;
+import org.highwater.state.submit.AnswerProposer;
+import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.state.submit.Retention;
 
 /** The real API, admission, ledger and store of one coordinator, over a log in memory. */
 final class Node implements AutoCloseable {
@@ -47,7 +48,7 @@ final class Node implements AutoCloseable {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   interface LogStarter {
-    ReplicatedLog start(Ledger ledger, PrometheusMeterRegistry metrics) throws IOException;
+    ReplicatedLog start(ClusterState ledger, PrometheusMeterRegistry metrics) throws IOException;
   }
 
   record Response(HttpResponse<String> raw, JsonNode json) {
@@ -71,8 +72,8 @@ final class Node implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
   private final Store store;
   private final ApiServer server;
-  final Proposals proposals;
-  final Upkeep upkeep;
+  final AnswerProposer proposals;
+  final PeriodicCommands upkeep;
   final Backend backend;
 
   Node(Path directory, String name, List<byte[]> committed, StillFleet fleet, ApiConfig api)
@@ -109,18 +110,18 @@ final class Node implements AutoCloseable {
             admissionSettings);
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
-    Ledger ledger = new Ledger(store, metrics);
+    ClusterState ledger = new ClusterState(store, metrics);
     ReplicatedLog log = starter.start(ledger, metrics);
-    proposals = new Proposals(ledger, log, fleet::clusterTimeMs, timer, metrics);
+    proposals = new AnswerProposer(ledger, log, fleet::clusterTimeMs, timer, metrics);
     upkeep =
-        new Upkeep(
+        new PeriodicCommands(
             config,
             ledger,
             log,
             new Retention(60_000, Long.MAX_VALUE, () -> 0),
             fleet::clusterTimeMs);
     upkeep.run();
-    Clerk clerk = new Clerk(log, fleet::clusterTimeMs, timer, metrics);
+    CommandSubmitter clerk = new CommandSubmitter(log, fleet::clusterTimeMs, timer, metrics);
     Admission admission = Admission.start(config.admission(), fleet, ledger::catalog);
     backend = new Backend(config, ledger, log, clerk, fleet, admission, metrics);
     server = ApiServer.start(backend);

@@ -10,6 +10,7 @@ import com.networknt.schema.SpecificationVersion;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.coordinator.api.endpoint.OpenApi;
 
 /** Holds every reply that a test gets to the OpenAPI document. An undocumented field fails too. */
 final class OpenApiCheck {

@@ -3,13 +3,14 @@ package org.highwater.coordinator.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.coordinator.api.Node.QUERY;
-import static org.highwater.coordinator.ledger.Samples.answer;
+import static org.highwater.state.machine.Samples.answer;
 
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.highwater.coordinator.api.Node.Response;
+import org.highwater.coordinator.api.call.Json;
 import org.highwater.core.json.AnswerJson;
 import org.junit.jupiter.api.Test;
 

@@ -3,9 +3,9 @@ package org.highwater.coordinator.api;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.catalog.Fleet;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.codec.CensusCodec;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.Census;
 
 /** An idle network, whose time moves only when a test moves it. */
@@ -14,8 +14,8 @@ final class StillFleet implements Fleet {
 
   @Override
   public List<Device> devices() {
-    SwitchCensus census =
-        new SwitchCensus(
+    TrafficStats census =
+        new TrafficStats(
             0,
             1,
             1,
@@ -31,7 +31,7 @@ final class StillFleet implements Fleet {
             90,
             0,
             0,
-            SwitchCensus.Input.DIRECT,
+            TrafficStats.Input.DIRECT,
             0,
             false);
     return List.of(
@@ -45,12 +45,12 @@ final class StillFleet implements Fleet {
   }
 
   @Override
-  public List<SwitchCensus> censuses() {
+  public List<TrafficStats> censuses() {
     return List.of(idle(0), idle(1));
   }
 
-  private SwitchCensus idle(int device) {
-    return CensusCodec.decode(
+  private TrafficStats idle(int device) {
+    return TrafficStatsCodec.decode(
         Census.newBuilder().setDevice(device).setEpoch(Epochs.at(nowMs)).build());
   }
 

@@ -2,7 +2,7 @@ package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
-import static org.highwater.coordinator.ledger.Samples.answer;
+import static org.highwater.state.machine.Samples.answer;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

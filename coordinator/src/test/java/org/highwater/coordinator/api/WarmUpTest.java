@@ -2,7 +2,7 @@ package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.highwater.coordinator.admit.Verdict;
+import org.highwater.core.budget.Verdict;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {

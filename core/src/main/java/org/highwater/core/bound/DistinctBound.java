@@ -8,7 +8,7 @@ import org.highwater.core.query.Query;
  *
  * <p>A key with {@code n} items shows at most {@code Binomial(n, p)} coupons, and at least a
  * binomial with {@code p} reduced by false suppression and by collisions. Where collisions matter,
- * it is better seen as items in {@link Cells}. Both tails get the Chernoff bound in its
+ * it is better seen as items in {@link CouponCells}. Both tails get the Chernoff bound in its
  * relative-entropy form, sharpened for a binomial, by whichever view is tighter. A key gets the
  * share {@code n / pairs} of delta, and the number of reports bounds the pairs.
  *
@@ -23,7 +23,7 @@ public final class DistinctBound implements Bound {
   private static final double START_PART = 7.0 / 8;
 
   /** No network has this many pairs in an epoch: it is over 400 billion a second. */
-  private static final double MOST_PAIRS = 0x1p41;
+  private static final double MAX_PAIRS = 0x1p41;
 
   /** The chance that one pair is lost to another with the same 64-bit hash. */
   private static final double CLASH = 0x1p-61;
@@ -41,8 +41,8 @@ public final class DistinctBound implements Bound {
 
   private final double widestCell;
   private final double clash;
-  private final Cells most;
-  private final Cells least;
+  private final CouponCells most;
+  private final CouponCells least;
 
   /** The most that the keys' {@link #shareWeight}s can add up to. */
   private final double totalWeight;
@@ -64,7 +64,7 @@ public final class DistinctBound implements Bound {
       double slack,
       double delta) {
     this.sampling = sampling;
-    this.slack = (long) Math.min(MOST_PAIRS, Math.ceil(slack));
+    this.slack = (long) Math.min(MAX_PAIRS, Math.ceil(slack));
     lossy = sampling == PairSampling.LOSSY;
     probability = sampling.reportedPart(level);
     widestCell = sampling.widestCell(level);
@@ -75,15 +75,15 @@ public final class DistinctBound implements Bound {
     double exponent = -Math.log(PAIRS_PART) - logDelta;
     double mean = reports + exponent + Math.sqrt(exponent * (exponent + 2 * reports));
     double leastPass = 1 - sampling.falseSuppression();
-    most = new Cells(sampling, level, 1, sampling.passingPart());
+    most = new CouponCells(sampling, level, 1, sampling.passingPart());
     if (lossy) {
-      totalWeight = Math.min(MOST_PAIRS, mean);
+      totalWeight = Math.min(MAX_PAIRS, mean);
       clash = 0;
-      least = new Cells(sampling, level, 1, leastPass);
+      least = new CouponCells(sampling, level, 1, leastPass);
     } else {
-      totalWeight = Math.min(MOST_PAIRS, mean / (probability * (leastPass - MOST_PAIRS * CLASH)));
+      totalWeight = Math.min(MAX_PAIRS, mean / (probability * (leastPass - MAX_PAIRS * CLASH)));
       clash = totalWeight * CLASH;
-      least = new Cells(sampling, level, leastPass - clash, 1);
+      least = new CouponCells(sampling, level, leastPass - clash, 1);
     }
     logUnion = Math.log(2 * totalWeight / (1 - PAIRS_PART)) - logDelta;
   }
@@ -96,7 +96,7 @@ public final class DistinctBound implements Bound {
 
   /** The most different pairs that the contributors can have seen, over all keys. */
   public double mostPairs() {
-    return lossy ? MOST_PAIRS : totalWeight;
+    return lossy ? MAX_PAIRS : totalWeight;
   }
 
   /**
@@ -108,7 +108,7 @@ public final class DistinctBound implements Bound {
     double slope = Math.log(2) / 2 / PairSampling.LEVELS_PER_HALVING;
     double atLevelZero = Math.sqrt(TYPICAL_EXPONENT / query.threshold().value());
     long tooCoarse =
-        Crossing.of(
+        RootFinder.of(
             level -> {
               double epsilon = epsilonAt(query, sampling, (int) level, pairs, slack);
               return Math.log(epsilon / query.epsilon()) - (epsilon <= query.epsilon() ? 1e-9 : 0);
@@ -126,10 +126,10 @@ public final class DistinctBound implements Bound {
     double reports = pairs * sampling.reportedPart(level);
     DistinctBound bound = new DistinctBound(sampling, level, level, reports, slack, query.delta());
     double threshold = query.threshold().value();
-    Listing listing = Listing.best(bound, threshold);
+    ListingCutoff listing = ListingCutoff.best(bound, threshold);
     long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold)));
     double width = bound.upper(typical) - bound.lower(typical);
-    return Math.max(listing.epsilon(), width / (Listing.WIDTH_FACTOR * threshold));
+    return Math.max(listing.epsilon(), width / (ListingCutoff.WIDTH_FACTOR * threshold));
   }
 
   @Override
@@ -218,7 +218,7 @@ public final class DistinctBound implements Bound {
 
   /** A key's share of delta is in proportion to at least this. It rises with the items. */
   private double shareWeight(double items) {
-    return lossy ? least.expected(items) * (1 - Cells.SPARSE) : items;
+    return lossy ? least.expected(items) * (1 - CouponCells.SPARSE) : items;
   }
 
   /**

@@ -38,7 +38,7 @@ public final class PairLevels {
   /** But only while that costs a switch no more reports than this, about half of its uplink. */
   private static final double ROOM_FOR_SURGES = 110_000;
 
-  private static final int MOST_KEPT = 8_192;
+  private static final int MAX_KEPT = 8_192;
 
   /** A query, with how its measurement runs. */
   private record Count(Query query, PairSampling sampling, int slack) {}
@@ -67,7 +67,7 @@ public final class PairLevels {
           Measurement measurement = each.measurement();
           int slack =
               measurement.lossyFilter()
-                  ? Withholding.slack(sharing.get(measurement.id()), switches)
+                  ? SingletonSuppression.slack(sharing.get(measurement.id()), switches)
                   : 0;
           return new Count(each.query(), PairSampling.of(measurement), slack);
         };
@@ -99,7 +99,7 @@ public final class PairLevels {
   }
 
   /**
-   * @param slack see {@link Withholding#slack}
+   * @param slack see {@link SingletonSuppression#slack}
    */
   public int ample(Query query, Envelope envelope, int slack) {
     return ample(new Count(query, PairSampling.neededBy(query), slack), envelope);
@@ -139,7 +139,7 @@ public final class PairLevels {
     Integer level = known.get(need);
     if (level == null) {
       level = DistinctBound.levelFor(query, count.sampling, pairs, count.slack);
-      if (known.size() >= MOST_KEPT) {
+      if (known.size() >= MAX_KEPT) {
         known.clear();
       }
       known.put(need, level);

@@ -125,7 +125,7 @@ public enum PairSampling {
 
   /** What a sampled pair takes of the filter, with its key's share if keys are remembered too. */
   public double countersAPair(boolean withholding) {
-    return 1 / pairsACounter / (withholding ? 1 - Withholding.KEYS_PART : 1);
+    return 1 / pairsACounter / (withholding ? 1 - SingletonSuppression.KEYS_PART : 1);
   }
 
   /** Coupons below this are reported. The same on every machine. */

@@ -68,7 +68,7 @@ public final class SampledSumBound implements Bound {
         double tilt =
             gate > 0 || share
                 ? USUAL_PART * epsilon / (gate > 0 ? gate : whole.sampling().rate())
-                : 2 * SumBound.LEAST_LOG_UNION / (SumBound.TAIL_PART * epsilon * threshold);
+                : 2 * SumBound.MIN_LOG_UNION / (SumBound.TAIL_PART * epsilon * threshold);
         SumNoise rest =
             new SumNoise(
                 noise.slack(), noise.variance(), Math.max(noise.gate(), gate), noise.floor());
@@ -99,14 +99,15 @@ public final class SampledSumBound implements Bound {
   /** The observation from which keys are best listed. */
   public long cutoff() {
     double harmonicMean = 2 / (1 / leastThreshold + 1 / mostThreshold);
-    return Listing.best(this, Math.max(1, leastThreshold > 0 ? harmonicMean : threshold)).cutoff();
+    return ListingCutoff.best(this, Math.max(1, leastThreshold > 0 ? harmonicMean : threshold))
+        .cutoff();
   }
 
   /** What listing from this cutoff achieves, whatever the true threshold is. */
   public double epsilonAt(long cutoff) {
     return Math.max(
-        Listing.at(this, leastThreshold, cutoff).epsilon(),
-        Listing.at(this, mostThreshold, cutoff).epsilon());
+        ListingCutoff.at(this, leastThreshold, cutoff).epsilon(),
+        ListingCutoff.at(this, mostThreshold, cutoff).epsilon());
   }
 
   @Override

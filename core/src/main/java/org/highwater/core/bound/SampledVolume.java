@@ -88,7 +88,7 @@ public record SampledVolume(
   /** The true bytes in jumbo packets. For them, the loss of samples is part of the sampling. */
   double jumbosAtMost(double logOdds) {
     return mayHaveJumbos()
-        ? mostMean(jumboMass(), gate(false), logOdds) / (1 - InputSampling.MOST_LOST_PART)
+        ? mostMean(jumboMass(), gate(false), logOdds) / (1 - InputSampling.MAX_LOST_PART)
         : 0;
   }
 

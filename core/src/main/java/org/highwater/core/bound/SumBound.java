@@ -18,10 +18,10 @@ public final class SumBound implements Bound {
   static final double LOOSEST_EPSILON = 0.5;
 
   /** A large delta is planned for as if its logarithm were this, or tiny keys could not be told. */
-  static final double LEAST_LOG_UNION = 11;
+  static final double MIN_LOG_UNION = 11;
 
   /** A floor's variance holds for tilts up to this over the floor. */
-  static final double MOST_TILT_TIMES_FLOOR = 0.3;
+  static final double MAX_TILT_TIMES_FLOOR = 0.3;
 
   /** {@code (-x - ln(1 - x)) / (x² / 2)} there, rounded up. */
   static final double FLOOR_TAIL = 1.26;
@@ -80,7 +80,7 @@ public final class SumBound implements Bound {
       if (smallestKeysMargin + slack / 2 > 0.9 * threshold) {
         error = Math.max(error, smallestKeysMargin);
       }
-      boolean holds = candidateSlope < 1 && candidate * noise.floor() <= MOST_TILT_TIMES_FLOOR;
+      boolean holds = candidateSlope < 1 && candidate * noise.floor() <= MAX_TILT_TIMES_FLOOR;
       if (holds && error < least) {
         least = error;
         logUnion = logMass + logShare;
@@ -94,7 +94,7 @@ public final class SumBound implements Bound {
   private static double centralTilt(double mass, double threshold, double epsilon, double delta) {
     double logUnion = logMass(mass, delta) + Math.log(2) - logThreshold(threshold, mass);
     double allowed = Math.min(epsilon, LOOSEST_EPSILON) * threshold;
-    return Math.max(LEAST_LOG_UNION, logUnion) / (TAIL_PART * allowed);
+    return Math.max(MIN_LOG_UNION, logUnion) / (TAIL_PART * allowed);
   }
 
   private static double logMass(double mass, double delta) {

@@ -2,7 +2,7 @@ package org.highwater.core.catalog;
 
 import java.util.List;
 import java.util.Map;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 
 /** What this coordinator knows about switches and its peers right now. Safe for any thread. */
 public interface Fleet {
@@ -25,7 +25,7 @@ public interface Fleet {
       int countersPeak,
       long upstreamBitsPerSecondPeak,
       long upstreamBytesTotal,
-      SwitchCensus census,
+      TrafficStats census,
       Map<String, Long> counters,
       String problem,
       int sourceDelayMs) {}
@@ -46,7 +46,7 @@ public interface Fleet {
   default void setMergeCapacity(long reports) {}
 
   /** Each switch's last few censuses, however old, in no order. */
-  List<SwitchCensus> censuses();
+  List<TrafficStats> censuses();
 
   /**
    * Unix milliseconds by the median of the coordinators' clocks, which one bad clock can't move.

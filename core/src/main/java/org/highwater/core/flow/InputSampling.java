@@ -17,7 +17,7 @@ public record InputSampling(int rate, int largestPacketBytes, long jumboBytes, l
   public static final int JUMBO_PACKET_BYTES = 9_216;
 
   /** Unless its {@code jumboBytes} cover them, a switch lost at most this part of its samples. */
-  public static final double MOST_LOST_PART = 0.1;
+  public static final double MAX_LOST_PART = 0.1;
 
   /** The switch saw every packet. */
   public static final InputSampling NONE = new InputSampling(1, 0, 0, 0);

@@ -17,7 +17,7 @@ public final class LabelTable {
   /** The number of an address that no prefix contains. */
   public static final int NONE = 0;
 
-  private static final int MOST_LEADING_BITS = 16;
+  private static final int MAX_LEADING_BITS = 16;
 
   private final V4Intervals v4;
   private final V6Intervals v6;
@@ -142,7 +142,7 @@ public final class LabelTable {
     }
 
     void index() {
-      int bits = Math.min(MOST_LEADING_BITS, 4 + Integer.SIZE - Integer.numberOfLeadingZeros(size));
+      int bits = Math.min(MAX_LEADING_BITS, 4 + Integer.SIZE - Integer.numberOfLeadingZeros(size));
       shift = Integer.SIZE - bits;
       first = new int[(1 << bits) + 1];
       for (int lead = 0, at = 0; lead < first.length; lead++) {

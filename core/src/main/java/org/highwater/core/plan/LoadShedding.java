@@ -10,7 +10,7 @@ import java.util.function.IntToDoubleFunction;
  */
 public final class LoadShedding {
   /** Those that go first keep this part of a budget between them, whatever the others take. */
-  public static final double LEAST_PART = 0.15;
+  public static final double MIN_PART = 0.15;
 
   /** One that is coarsened already counts so many times, which keeps other answers whole. */
   private static final int COARSENED_WEIGHT = 4;

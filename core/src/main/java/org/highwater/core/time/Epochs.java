@@ -11,13 +11,13 @@ public final class Epochs {
   public static final int LATE_REPORT_MS = 30_000;
 
   /** A forecast from less of an epoch than this would be mostly noise. */
-  public static final int LEAST_FORECAST_MS = 250;
+  public static final int MIN_FORECAST_MS = 250;
 
   private Epochs() {}
 
   /** What an amount so far is multiplied by to forecast the whole epoch's. It starts out low. */
   public static double forecastFactor(int elapsedMs) {
-    return (double) LENGTH_MS / Math.max(LEAST_FORECAST_MS, elapsedMs);
+    return (double) LENGTH_MS / Math.max(MIN_FORECAST_MS, elapsedMs);
   }
 
   public static long at(long unixMs) {

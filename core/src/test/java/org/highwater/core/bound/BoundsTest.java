@@ -28,8 +28,9 @@ class BoundsTest {
 
   @Test
   void exactCountsAchieveEpsilonZero() {
-    Listing listing = Listing.best(new SumBound(SumNoise.NONE, 1e6, 100.5, 0.1, 1e-6), 100.5);
-    assertThat(listing).isEqualTo(new Listing(101, 0));
+    ListingCutoff listing =
+        ListingCutoff.best(new SumBound(SumNoise.NONE, 1e6, 100.5, 0.1, 1e-6), 100.5);
+    assertThat(listing).isEqualTo(new ListingCutoff(101, 0));
   }
 
   @Test
@@ -65,17 +66,18 @@ class BoundsTest {
             Threshold threshold = new Threshold(Threshold.Basis.TOTAL, share);
             Query query =
                 new Query("", List.of(), Measure.BYTES, Filter.ALL, threshold, epsilon, delta);
-            SumAllowance allowance = new SumAllowance(query, new Envelope(mass, mass / spread));
+            ErrorBudgetAllocator allowance =
+                new ErrorBudgetAllocator(query, new Envelope(mass, mass / spread));
             double value = share * mass;
             double credit = allowance.credit(mass, mass, mass, 1);
             SumNoise noise =
                 new SumNoise(
-                    SumAllowance.slackFor(onSlack * credit),
+                    ErrorBudgetAllocator.slackFor(onSlack * credit),
                     (1 - onSlack) * credit / allowance.variancePrice(value),
                     allowance.gate(value),
-                    SumAllowance.highestFloor(allowance.variancePrice(value)));
+                    ErrorBudgetAllocator.highestFloor(allowance.variancePrice(value)));
             SumBound bound = new SumBound(noise, mass, value, epsilon, delta);
-            assertThat(Listing.best(bound, value).epsilon())
+            assertThat(ListingCutoff.best(bound, value).epsilon())
                 .as("%s, %s on slack", query, onSlack)
                 .isLessThanOrEqualTo(epsilon);
           }

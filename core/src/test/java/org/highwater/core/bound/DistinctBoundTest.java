@@ -38,7 +38,9 @@ class DistinctBoundTest {
       double delta = DELTAS[random.nextInt(DELTAS.length)];
       double sampled = Math.pow(1e7, random.nextDouble());
       long seen =
-          (long) new Cells(sampling, level, 1, 1).expected(sampled / sampling.probability(level));
+          (long)
+              new CouponCells(sampling, level, 1, 1)
+                  .expected(sampled / sampling.probability(level));
       double reports = Math.floor(sampled * Math.pow(1e6, Math.max(0, random.nextDouble(-1, 1))));
       DistinctBound bound = new DistinctBound(sampling, level, level - fallen, reports, delta);
       double weight = fallen == 0 ? 7 / 8.0 : 1 / (8.0 * fallen * (fallen + 1));
@@ -109,10 +111,10 @@ class DistinctBoundTest {
         continue;
       }
       int slack = random.nextInt(2) * random.nextInt(20);
-      while (slack > 0 && Withholding.slack(query, slack) == 0 && query.epsilon() < 0.9) {
+      while (slack > 0 && SingletonSuppression.slack(query, slack) == 0 && query.epsilon() < 0.9) {
         query = query.withEpsilon(query.epsilon() * 1.02);
       }
-      slack = Withholding.slack(query, slack);
+      slack = SingletonSuppression.slack(query, slack);
       int level = DistinctBound.levelFor(query, PairSampling.LOSSY, 0x1p33, slack);
       double reports = 0x1p33 * PairSampling.LOSSY.reportedPart(level);
       assertThat(DistinctBound.epsilonAt(query, PairSampling.LOSSY, level, 0x1p33, slack))
@@ -120,13 +122,13 @@ class DistinctBoundTest {
           .isLessThanOrEqualTo(query.epsilon());
       DistinctBound bound =
           new DistinctBound(PairSampling.LOSSY, level, level, reports, slack, delta);
-      Cells cells = new Cells(PairSampling.LOSSY, level, 1, 0.75);
+      CouponCells cells = new CouponCells(PairSampling.LOSSY, level, 1, 0.75);
       for (double items = threshold; items < 0x1p33; items *= 3) {
         long seen = (long) cells.expected(items);
         assertThat(
                 (bound.upper(seen) - bound.lower(seen)) / Math.max(threshold, bound.estimate(seen)))
             .as("%s, for %s items", query, items)
-            .isLessThanOrEqualTo(Listing.WIDTH_FACTOR * query.epsilon());
+            .isLessThanOrEqualTo(ListingCutoff.WIDTH_FACTOR * query.epsilon());
       }
     }
   }

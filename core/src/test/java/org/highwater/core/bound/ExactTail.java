@@ -6,7 +6,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /**
  * The true chance that {@code n} items show {@code x} coupons or more, or that many or fewer. It
- * shares no reasoning with {@link Cells}: it takes the coefficient of {@code z^n u^x} in the
+ * shares no reasoning with {@link CouponCells}: it takes the coefficient of {@code z^n u^x} in the
  * generating function {@code e^z Π (1 + (u - 1) s (1 - e^(-zw)))} by Cauchy's integral. The contour
  * goes through the saddle point, where the trapezoid rule converges at once.
  */

@@ -7,15 +7,15 @@ import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Churn;
-import org.highwater.lab.bench.drive.Gauges;
 import org.highwater.lab.bench.drive.Operators;
-import org.highwater.lab.bench.drive.Pace;
-import org.highwater.lab.bench.drive.Reading;
+import org.highwater.lab.bench.drive.ResourceMonitor;
+import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Audit;
 import org.highwater.lab.bench.score.Check;
-import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Scorecard;
@@ -44,8 +44,8 @@ public final class Bench {
   private long firstEpoch;
   private long lastEpoch;
   private List<Submission> submissions;
-  private List<Due> dues;
-  private List<Reading> readings;
+  private List<ExpectedAnswer> dues;
+  private List<ResourceUsage> readings;
   private List<String> failures;
   private int clients;
   private int streamMoves;
@@ -94,8 +94,9 @@ public final class Bench {
     scenario.lastEpochNeeded(workload);
     coordinators = cluster.coordinators().size();
     try (Operators operators = new Operators(cluster.apis(), cluster.token());
-        Gauges gauges = new Gauges(cluster, workload.switches())) {
-      Pace.until(Epochs.startMs(Pace.epoch() + EPOCHS_TO_SETTLE) + Epochs.DEADLINE_MS / 2);
+        ResourceMonitor gauges = new ResourceMonitor(cluster, workload.switches())) {
+      WallClock.until(
+          Epochs.startMs(WallClock.epoch() + EPOCHS_TO_SETTLE) + Epochs.DEADLINE_MS / 2);
       scenario.beforeMix(operators, workload);
       StandardMix mix = new StandardMix(workload, settings.queries());
       Churn churn = new Churn(operators, mix, seat(operators, mix, onceSeated));
@@ -108,13 +109,13 @@ public final class Bench {
       } finally {
         churn.stop();
       }
-      long before = Pace.epoch();
+      long before = WallClock.epoch();
       scenario.afterChurn(operators, workload);
-      lastEpoch = Pace.epoch() > before + 1 ? Pace.epoch() - 1 : lastEpoch;
-      Pace.until(Epochs.closeMs(lastEpoch) + Gauges.AFTER_CLOSE_MS + 200);
+      lastEpoch = WallClock.epoch() > before + 1 ? WallClock.epoch() - 1 : lastEpoch;
+      WallClock.until(Epochs.closeMs(lastEpoch) + ResourceMonitor.AFTER_CLOSE_MS + 200);
       readings = gauges.stop();
       if (scenario.isLive()) {
-        Pace.until(Epochs.closeMs(lastEpoch) + Epochs.LATE_REPORT_MS);
+        WallClock.until(Epochs.closeMs(lastEpoch) + Epochs.LATE_REPORT_MS);
       }
       collect(operators);
       if (settings.cleanUp()) {
@@ -162,7 +163,10 @@ public final class Bench {
     workload = onceSeated.get();
     List<Submission> admitted = seated.stream().filter(Submission::isAdmitted).toList();
     long allStand =
-        admitted.stream().mapToLong(one -> one.saved().firstEpoch()).max().orElse(Pace.epoch() + 1);
+        admitted.stream()
+            .mapToLong(one -> one.saved().firstEpoch())
+            .max()
+            .orElse(WallClock.epoch() + 1);
     firstEpoch =
         workload.startEpoch() >= allStand
             ? workload.startEpoch()
@@ -177,7 +181,7 @@ public final class Bench {
 
   private void watch() throws InterruptedException {
     for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
-      Pace.until(Epochs.closeMs(epoch));
+      WallClock.until(Epochs.closeMs(epoch));
       long done = epoch - firstEpoch + 1;
       if (done % 12 == 0) {
         settings.progress().accept(done + " of " + (lastEpoch - firstEpoch + 1) + " epochs");
@@ -192,7 +196,7 @@ public final class Bench {
           System.currentTimeMillis() > Epochs.closeMs(lastEpoch) + PATIENCE_FOR_ANSWERS_MS;
       transcript.add(operators.audience().drain());
       dues = transcript.dues(submissions, lastEpoch);
-      if (lastTry || dues.stream().noneMatch(Due::isMissing)) {
+      if (lastTry || dues.stream().noneMatch(ExpectedAnswer::isMissing)) {
         break;
       }
       Thread.sleep(1_000);

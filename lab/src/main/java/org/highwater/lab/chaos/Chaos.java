@@ -104,7 +104,8 @@ public record Chaos(
       }
       FaultKind kind = deck.remove(0);
       progress.accept("%s fault %d of %d: %s".formatted(Instant.now(), number, faults, kind));
-      Stage stage = new Stage(cluster, disks, clients, files, number, kind, random.nextLong());
+      FaultContext stage =
+          new FaultContext(cluster, disks, clients, files, number, kind, random.nextLong());
       kind.inject(stage);
       if (!stage.awaitRecovery()) {
         progress.accept("the cluster did not recover; no more faults");

@@ -12,22 +12,22 @@ import org.highwater.lab.history.Fault.Forgetful;
 final class DiskFaults {
   private DiskFaults() {}
 
-  static void empty(Stage stage) throws IOException, InterruptedException {
+  static void empty(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     killAnd(stage, victim, () -> stage.disks.empty(victim.get(0)));
   }
 
-  static void torn(Stage stage) throws IOException, InterruptedException {
+  static void torn(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     killAnd(stage, victim, () -> stage.disks.tear(victim.get(0), stage.random));
   }
 
-  static void corrupt(Stage stage) throws IOException, InterruptedException {
+  static void corrupt(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     killAnd(stage, victim, () -> stage.disks.corrupt(victim.get(0), stage.random));
   }
 
-  static void old(Stage stage) throws IOException, InterruptedException {
+  static void old(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     copy(stage, victim.get(0));
     Thread.sleep(Epochs.LENGTH_MS);
@@ -38,7 +38,8 @@ final class DiskFaults {
    * The trap for a replicated log. A bare majority acknowledges some queries. One of it forgets
    * them and the rest of it goes away, so that those who remain are a majority that knows nothing.
    */
-  static void forgetWhileAway(Stage stage, boolean empty) throws IOException, InterruptedException {
+  static void forgetWhileAway(FaultContext stage, boolean empty)
+      throws IOException, InterruptedException {
     List<String> order = stage.leaderFirst();
     int spare = (order.size() - 1) / 2;
     List<String> current = order.subList(0, spare);
@@ -73,7 +74,7 @@ final class DiskFaults {
         });
   }
 
-  static void full(Stage stage) throws IOException, InterruptedException {
+  static void full(FaultContext stage) throws IOException, InterruptedException {
     String victim = onOwnVolume(stage);
     stage.impair(
         List.of(victim),
@@ -85,7 +86,7 @@ final class DiskFaults {
         });
   }
 
-  static void stalled(Stage stage) throws IOException, InterruptedException {
+  static void stalled(FaultContext stage) throws IOException, InterruptedException {
     String victim = onOwnVolume(stage);
     stage.impair(
         List.of(victim),
@@ -98,7 +99,7 @@ final class DiskFaults {
   }
 
   /** The leader if it has a volume already, since the restart that gives it one deposes it. */
-  private static String onOwnVolume(Stage stage) throws IOException, InterruptedException {
+  private static String onOwnVolume(FaultContext stage) throws IOException, InterruptedException {
     String victim = stage.leader().get(0);
     if (!stage.disks.hasOwnVolume(victim)) {
       killAnd(stage, List.of(victim), () -> stage.disks.giveOwnVolume(victim));
@@ -108,7 +109,8 @@ final class DiskFaults {
     return victim;
   }
 
-  private static void copy(Stage stage, String victim) throws IOException, InterruptedException {
+  private static void copy(FaultContext stage, String victim)
+      throws IOException, InterruptedException {
     stage.impair(
         List.of(victim),
         Forgetful.NO,

@@ -59,7 +59,7 @@ public enum FaultKind {
   }
 
   private interface Script {
-    void play(Stage stage) throws IOException, InterruptedException;
+    void play(FaultContext stage) throws IOException, InterruptedException;
   }
 
   private final Needs needs;
@@ -91,7 +91,7 @@ public enum FaultKind {
     return needs == Needs.NOTHING || (isolated && (needs == Needs.ISOLATION || Disks.canMount()));
   }
 
-  void inject(Stage stage) throws IOException, InterruptedException {
+  void inject(FaultContext stage) throws IOException, InterruptedException {
     script.play(stage);
   }
 

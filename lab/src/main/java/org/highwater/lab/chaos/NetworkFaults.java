@@ -9,22 +9,23 @@ import org.highwater.lab.history.Fault.Forgetful;
 final class NetworkFaults {
   private NetworkFaults() {}
 
-  static void isolate(Stage stage, List<String> side) throws IOException, InterruptedException {
+  static void isolate(FaultContext stage, List<String> side)
+      throws IOException, InterruptedException {
     hold(stage, side, () -> stage.cluster.cut(side, false));
   }
 
-  static void mute(Stage stage) throws IOException, InterruptedException {
+  static void mute(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     hold(stage, victim, () -> stage.cluster.cut(victim, true));
   }
 
-  static void deafen(Stage stage) throws IOException, InterruptedException {
+  static void deafen(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     List<String> rest = stage.others(join(stage.coordinators(), stage.switchProcesses()), victim);
     hold(stage, victim, () -> stage.cluster.cut(rest, victim, true));
   }
 
-  static void split(Stage stage) throws IOException, InterruptedException {
+  static void split(FaultContext stage) throws IOException, InterruptedException {
     isolate(stage, join(stage.minority(), stage.thirdOfSwitches()));
   }
 
@@ -33,28 +34,28 @@ final class NetworkFaults {
    *
    * @param oneWay reports arrive, and only their acknowledgements are lost
    */
-  static void cutHome(Stage stage, boolean oneWay) throws IOException, InterruptedException {
+  static void cutHome(FaultContext stage, boolean oneWay) throws IOException, InterruptedException {
     List<String> home = stage.anyCoordinator();
     hold(stage, List.of(), () -> stage.cluster.cut(home, stage.switchProcesses(), oneWay));
   }
 
   /** Switches still reach it. */
-  static void cutFromPeers(Stage stage) throws IOException, InterruptedException {
+  static void cutFromPeers(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     List<String> peers = stage.others(stage.coordinators(), victim);
     hold(stage, victim, () -> stage.cluster.cut(victim, peers, false));
   }
 
   /** The leader and one follower lose only each other. */
-  static void cutOneLink(Stage stage) throws IOException, InterruptedException {
+  static void cutOneLink(FaultContext stage) throws IOException, InterruptedException {
     List<String> order = stage.leaderFirst();
     List<String> follower = order.subList(1, 2);
     hold(stage, follower, () -> stage.cluster.cut(order.subList(0, 1), follower, false));
   }
 
-  static void noMajority(Stage stage, long forMs) throws IOException, InterruptedException {
+  static void noMajority(FaultContext stage, long forMs) throws IOException, InterruptedException {
     List<String> all = stage.coordinators();
-    Stage.Action cuts =
+    FaultContext.Action cuts =
         () -> {
           for (String name : all) {
             stage.cluster.cut(List.of(name), stage.others(all, List.of(name)), false);
@@ -63,9 +64,9 @@ final class NetworkFaults {
     hold(stage, all, cuts, forMs);
   }
 
-  static void flap(Stage stage) throws IOException, InterruptedException {
+  static void flap(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.leader();
-    Stage.Action flaps =
+    FaultContext.Action flaps =
         () -> {
           for (int i = 0; i < 8; i++) {
             stage.cluster.cut(victim, false);
@@ -77,14 +78,15 @@ final class NetworkFaults {
     hold(stage, victim, flaps, 0);
   }
 
-  static void lose(Stage stage, List<String> victims) throws IOException, InterruptedException {
+  static void lose(FaultContext stage, List<String> victims)
+      throws IOException, InterruptedException {
     hold(stage, victims, () -> stage.cluster.losePackets(victims, (int) stage.between(5, 30)));
   }
 
   /**
    * A queue builds up in front of it, which delays packets by up to a second and drops the rest.
    */
-  static void throttle(Stage stage) throws IOException, InterruptedException {
+  static void throttle(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     hold(
         stage,
@@ -92,12 +94,13 @@ final class NetworkFaults {
         () -> stage.cluster.throttle(victim.get(0), (int) stage.between(200, 2_000)));
   }
 
-  private static void hold(Stage stage, List<String> impaired, Stage.Action harm)
+  private static void hold(FaultContext stage, List<String> impaired, FaultContext.Action harm)
       throws IOException, InterruptedException {
     hold(stage, impaired, harm, stage.between(3_000, 11_000));
   }
 
-  private static void hold(Stage stage, List<String> impaired, Stage.Action harm, long forMs)
+  private static void hold(
+      FaultContext stage, List<String> impaired, FaultContext.Action harm, long forMs)
       throws IOException, InterruptedException {
     stage.aim();
     stage.impair(

@@ -10,13 +10,14 @@ final class ProcessFaults {
 
   private ProcessFaults() {}
 
-  static void kill(Stage stage, List<String> victims) throws IOException, InterruptedException {
+  static void kill(FaultContext stage, List<String> victims)
+      throws IOException, InterruptedException {
     long downMs = stage.between(0, 6_000);
     killAnd(stage, victims, () -> Thread.sleep(downMs));
   }
 
   /** Does something while they are down. */
-  static void killAnd(Stage stage, List<String> victims, Stage.Action meanwhile)
+  static void killAnd(FaultContext stage, List<String> victims, FaultContext.Action meanwhile)
       throws IOException, InterruptedException {
     stage.aim();
     stage.impair(
@@ -29,7 +30,7 @@ final class ProcessFaults {
         });
   }
 
-  static void pause(Stage stage, List<String> victims, long leastMs, long mostMs)
+  static void pause(FaultContext stage, List<String> victims, long leastMs, long mostMs)
       throws IOException, InterruptedException {
     stage.aim();
     stage.impair(
@@ -46,7 +47,7 @@ final class ProcessFaults {
    * A clock is set at a restart, so there is one on either side. Between them, a clock within the
    * contract's 250 ms excuses nothing.
    */
-  static void skew(Stage stage, List<String> victims, long sizeMs)
+  static void skew(FaultContext stage, List<String> victims, long sizeMs)
       throws IOException, InterruptedException {
     String victim = victims.get(0);
     long offsetMs = stage.random.nextBoolean() ? sizeMs : -sizeMs;
@@ -73,7 +74,8 @@ final class ProcessFaults {
     return victims.toArray(String[]::new);
   }
 
-  private static void setClock(Stage stage, String victim, long offsetMs) throws IOException {
+  private static void setClock(FaultContext stage, String victim, long offsetMs)
+      throws IOException {
     stage.cluster.setClockOffset(victim, offsetMs);
     stage.cluster.restart(victim);
   }

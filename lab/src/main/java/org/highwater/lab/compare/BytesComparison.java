@@ -7,8 +7,8 @@ import java.util.Locale;
 import java.util.Map;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
-import org.highwater.lab.bench.drive.Pace;
 import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.Examples;
@@ -34,7 +34,7 @@ public final class BytesComparison {
     this.workload = workload;
     sampling =
         new TunedSampling(
-            workload, Pace.epoch(), StandardMix.queries(workload, StandardMix.QUERIES));
+            workload, WallClock.epoch(), StandardMix.queries(workload, StandardMix.QUERIES));
     List<Query> answerable = sampling.answerable();
     sets.put("none", List.of());
     sets.put(

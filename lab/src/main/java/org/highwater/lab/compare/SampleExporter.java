@@ -15,7 +15,7 @@ final class SampleExporter {
   /** With a seventh IPv6, and a share of the headers of IPFIX, UDP and IP. */
   static final double SAMPLE_BYTES = 26.4;
 
-  private static final int MOST_BYTES = 1_472;
+  private static final int MAX_BYTES = 1_472;
   private static final int HEADER_BYTES = 16;
   private static final int FIRST_TEMPLATE = 256;
   private static final int RATE_TEMPLATE = 258;
@@ -29,7 +29,7 @@ final class SampleExporter {
   private final int device;
   private final int oneIn;
   private final ByteBuffer[] sets = {
-    ByteBuffer.allocate(MOST_BYTES), ByteBuffer.allocate(MOST_BYTES)
+    ByteBuffer.allocate(MAX_BYTES), ByteBuffer.allocate(MAX_BYTES)
   };
   private List<Datagram> ready = new ArrayList<>();
   private int sequence;
@@ -63,7 +63,7 @@ final class SampleExporter {
       long header = batch.header[i];
       boolean v6 = Header.isV6(header);
       int used = HEADER_BYTES + 8 + sets[0].position() + sets[1].position();
-      if (used + (v6 ? 46 : 22) > MOST_BYTES) {
+      if (used + (v6 ? 46 : 22) > MAX_BYTES) {
         flush();
       }
       ByteBuffer set = sets[v6 ? 1 : 0];
@@ -107,7 +107,7 @@ final class SampleExporter {
   }
 
   private ByteBuffer begin(long atMs) {
-    ByteBuffer message = ByteBuffer.allocate(MOST_BYTES);
+    ByteBuffer message = ByteBuffer.allocate(MAX_BYTES);
     putShorts(message, 10, 0);
     return message.putInt((int) (atMs / 1000)).putInt(sequence).putInt(device);
   }

@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.bench.drive.Pace;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.compare.SampleExporter.Datagram;
 
 /** Sends all switches' samples to a collector in real time. Each epoch is prepared ahead. */
@@ -65,10 +65,10 @@ final class SampleFeed {
       CompletableFuture<List<Datagram>> next = prepare(firstEpoch);
       for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
         List<Datagram> datagrams = next.join();
-        Pace.until(Epochs.startMs(epoch));
+        WallClock.until(Epochs.startMs(epoch));
         next = epoch < lastEpoch ? prepare(epoch + 1) : null;
         for (Datagram datagram : datagrams) {
-          Pace.until(datagram.atMs());
+          WallClock.until(datagram.atMs());
           socket.send(ByteBuffer.wrap(datagram.bytes()), collector);
           payloadBytes += datagram.bytes().length;
           bytesBySwitchAndSecond.merge(

@@ -4,11 +4,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.bench.drive.Gauges;
 import org.highwater.lab.bench.drive.Operators;
-import org.highwater.lab.bench.drive.Pace;
+import org.highwater.lab.bench.drive.ResourceMonitor;
 import org.highwater.lab.bench.drive.Submission;
-import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.drive.WallClock;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Transcript;
 import org.highwater.lab.bench.score.Usage;
 import org.highwater.lab.launch.Cluster;
@@ -19,16 +19,16 @@ final class Trial implements AutoCloseable {
   private static final int WARM_UP_EPOCHS = 3;
 
   private final Operators operators;
-  private final Gauges gauges;
+  private final ResourceMonitor gauges;
   private final List<Submission> submissions;
   private final long firstEpoch;
 
   /** Only the measured epochs' answers are among the dues. */
-  record Result(List<Submission> submissions, List<Due> dues, Usage usage) {}
+  record Result(List<Submission> submissions, List<ExpectedAnswer> dues, Usage usage) {}
 
   Trial(Cluster cluster, int switches, List<Query> queries) {
     operators = new Operators(cluster.apis(), cluster.token());
-    gauges = new Gauges(cluster, switches);
+    gauges = new ResourceMonitor(cluster, switches);
     submissions =
         operators.submitAll(
             Submission.Purpose.WATCH,
@@ -36,7 +36,7 @@ final class Trial implements AutoCloseable {
                 .mapToObj(i -> new StandardMix.Entry(i, i % StandardMix.OPERATORS, queries.get(i)))
                 .toList());
     operators.follow(submissions);
-    firstEpoch = Pace.epoch() + 2 + WARM_UP_EPOCHS;
+    firstEpoch = WallClock.epoch() + 2 + WARM_UP_EPOCHS;
   }
 
   long firstEpoch() {
@@ -44,11 +44,11 @@ final class Trial implements AutoCloseable {
   }
 
   Result until(long lastEpoch) throws InterruptedException {
-    Pace.until(Epochs.closeMs(lastEpoch) + Gauges.AFTER_CLOSE_MS + 200);
+    WallClock.until(Epochs.closeMs(lastEpoch) + ResourceMonitor.AFTER_CLOSE_MS + 200);
     Usage usage = Usage.of(gauges.stop(), firstEpoch, lastEpoch);
     Transcript transcript = new Transcript();
     transcript.add(operators.audience().drain());
-    List<Due> dues = transcript.dues(submissions, lastEpoch);
+    List<ExpectedAnswer> dues = transcript.dues(submissions, lastEpoch);
     return new Result(
         submissions, dues.stream().filter(due -> due.epoch() >= firstEpoch).toList(), usage);
   }

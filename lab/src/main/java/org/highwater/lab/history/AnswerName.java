@@ -11,7 +11,7 @@ public record AnswerName(String query, long epoch, int revision) {
         answer.path("revision").asInt());
   }
 
-  AnswerName withRevision(int other) {
+  public AnswerName withRevision(int other) {
     return new AnswerName(query, epoch, other);
   }
 

@@ -34,7 +34,7 @@ public sealed interface Entry {
       this.allowed = List.of(allowed);
     }
 
-    boolean allows(int status) {
+    public boolean allows(int status) {
       return status == 503 || allowed.contains(status);
     }
   }

@@ -39,7 +39,7 @@ public record Fault(
     }
   }
 
-  DeviceSet switchIds() {
+  public DeviceSet switchIds() {
     return DeviceSet.parse(switches);
   }
 }

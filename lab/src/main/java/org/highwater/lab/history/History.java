@@ -28,26 +28,26 @@ import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.Entry.Sighting;
 
 /** A record, sorted for the checks. It passes no judgement itself. */
-final class History {
+public final class History {
   /** Answers and revisions that would be due later than this before the end are not demanded. */
   private static final long LAST_WAIT_MS = Epochs.DEADLINE_MS;
 
-  final Run run;
-  final List<Fault> faults;
-  final Map<String, Saved> queries = new LinkedHashMap<>();
-  final Map<String, List<Sighting>> streams = new TreeMap<>();
-  final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
-  final List<Crash> crashes = new ArrayList<>();
-  final List<Load> loads = new ArrayList<>();
-  final List<String> unreadable = new ArrayList<>();
+  public final Run run;
+  public final List<Fault> faults;
+  public final Map<String, AcknowledgedQuery> queries = new LinkedHashMap<>();
+  public final Map<String, List<Sighting>> streams = new TreeMap<>();
+  public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
+  public final List<Crash> crashes = new ArrayList<>();
+  public final List<Load> loads = new ArrayList<>();
+  public final List<String> unreadable = new ArrayList<>();
 
   /** Every text that was read under each name. There should be one. */
-  final Map<AnswerName, List<Published>> texts = new LinkedHashMap<>();
+  public final Map<AnswerName, List<PublishedAnswer>> texts = new LinkedHashMap<>();
 
-  private final Map<Long, Published> byDigest = new HashMap<>();
+  private final Map<Long, PublishedAnswer> byDigest = new HashMap<>();
   private final Map<Ask, List<Call>> calls = new EnumMap<>(Ask.class);
 
-  History(RecordFiles files) throws IOException {
+  public History(RecordFiles files) throws IOException {
     run = files.readRun();
     faults = files.readFaults();
     files.readEntries(this::take);
@@ -57,37 +57,37 @@ final class History {
   }
 
   /** In the order in which they were sent. */
-  List<Call> calls(Ask ask) {
+  public List<Call> calls(Ask ask) {
     return calls.getOrDefault(ask, List.of());
   }
 
-  Map<String, List<Call>> attempts(Ask ask) {
+  public Map<String, List<Call>> attempts(Ask ask) {
     return calls(ask).stream()
         .collect(Collectors.groupingBy(Call::subject, LinkedHashMap::new, Collectors.toList()));
   }
 
   /** Null if it was never read. */
-  Published answer(AnswerName name) {
-    List<Published> read = texts.get(name);
+  public PublishedAnswer answer(AnswerName name) {
+    List<PublishedAnswer> read = texts.get(name);
     return read == null ? null : read.get(0);
   }
 
   /** Null if the text was no answer. */
-  Published answer(long digest) {
+  public PublishedAnswer answer(long digest) {
     return byDigest.get(digest);
   }
 
   /** Every text of every revision of the acknowledged queries. */
-  Stream<Published> answers() {
+  public Stream<PublishedAnswer> answers() {
     return texts.values().stream()
         .flatMap(List::stream)
         .filter(answer -> queries.containsKey(answer.name.query()));
   }
 
   /** The revisions 0 that are owed, by epoch. */
-  NavigableMap<Long, List<AnswerName>> due() {
+  public NavigableMap<Long, List<AnswerName>> due() {
     NavigableMap<Long, List<AnswerName>> due = new TreeMap<>();
-    for (Saved query : queries.values()) {
+    for (AcknowledgedQuery query : queries.values()) {
       for (long e = query.firstEpoch(); e <= Math.min(query.lastEpoch(), lastEpoch()); e++) {
         due.computeIfAbsent(e, none -> new ArrayList<>()).add(new AnswerName(query.id(), e, 0));
       }
@@ -99,13 +99,13 @@ final class History {
     return Epochs.at(run.endMs() - LAST_WAIT_MS) - 1;
   }
 
-  static Optional<Call> firstReply(List<Call> attempts, int status) {
+  public static Optional<Call> firstReply(List<Call> attempts, int status) {
     return attempts.stream()
         .filter(call -> call.status() == status)
         .min(Comparator.comparingLong(Call::receivedMs));
   }
 
-  static Envelope envelopeOf(JsonNode query) {
+  public static Envelope envelopeOf(JsonNode query) {
     return new Envelope(
         query.at("/envelope/total").asDouble(), query.at("/envelope/busiest_switch").asDouble());
   }
@@ -136,7 +136,7 @@ final class History {
 
   private void take(Body body) {
     try {
-      Published answer = new Published(body);
+      PublishedAnswer answer = new PublishedAnswer(body);
       byDigest.put(body.digest(), answer);
       texts.computeIfAbsent(answer.name, none -> new ArrayList<>(1)).add(answer);
     } catch (IOException | IllegalArgumentException malformed) {
@@ -147,7 +147,7 @@ final class History {
   private void timeAnswers() {
     for (List<Sighting> stream : streams.values()) {
       for (Sighting seen : stream) {
-        Published answer = answer(seen.digest());
+        PublishedAnswer answer = answer(seen.digest());
         if (answer != null) {
           answer.firstReadMs = Math.min(answer.firstReadMs, seen.atMs());
           if (seen.reader().equals(seen.coordinator())) {
@@ -171,7 +171,7 @@ final class History {
       // If two submissions got one id, the second shows as lost in the lists.
       queries.putIfAbsent(
           id,
-          new Saved(
+          new AcknowledgedQuery(
               id,
               first.subject(),
               QueryJson.parse(first.request()),

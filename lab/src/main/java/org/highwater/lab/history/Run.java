@@ -14,7 +14,7 @@ import org.highwater.lab.traffic.Workload;
  */
 public record Run(
     String workload, long seed, List<String> coordinators, long startMs, long endMs, boolean live) {
-  DeviceSet enrolled() {
+  public DeviceSet enrolled() {
     return DeviceSet.parse("0-" + (Workload.parse(workload).switches() - 1));
   }
 }

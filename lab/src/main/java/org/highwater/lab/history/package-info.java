@@ -1,2 +1,2 @@
-/** Checks the clients' record of a run against each promise. */
+/** The record of what clients sent and got back during a run. */
 package org.highwater.lab.history;

@@ -39,7 +39,7 @@ public final class Cluster implements AutoCloseable {
     down(directory.root());
     directory.clear();
     try {
-      ClusterFile file = new Launch(spec, directory, Slot.claim(directory.root())).run();
+      ClusterFile file = new Launch(spec, directory, PortBlock.claim(directory.root())).run();
       file.write(directory.root());
       return new Cluster(directory, file);
     } catch (IOException | RuntimeException failure) {
@@ -58,7 +58,7 @@ public final class Cluster implements AutoCloseable {
   public static int down(Path path) throws IOException {
     Path root = LabDirectory.at(path).root();
     int stopped = new ProcessTable(root).stopAll();
-    Optional<Slot> slot = Slot.of(root);
+    Optional<PortBlock> slot = PortBlock.of(root);
     if (slot.isPresent()) {
       new IsolatedNetwork(slot.get()).delete();
       slot.get().release();
@@ -238,7 +238,7 @@ public final class Cluster implements AutoCloseable {
   }
 
   private Optional<IsolatedNetwork> network() {
-    return Slot.of(directory()).map(IsolatedNetwork::new).filter(IsolatedNetwork::exists);
+    return PortBlock.of(directory()).map(IsolatedNetwork::new).filter(IsolatedNetwork::exists);
   }
 
   private List<String> addresses(Collection<String> names) {

@@ -19,10 +19,10 @@ public final class FleetDirectory {
   private static final String BLUEPRINT = "fleet.json";
 
   private final LabDirectory directory;
-  private final Blueprint blueprint;
+  private final ClusterLayout blueprint;
   private final Workload workload;
 
-  private FleetDirectory(LabDirectory directory, Blueprint blueprint, Workload workload) {
+  private FleetDirectory(LabDirectory directory, ClusterLayout blueprint, Workload workload) {
     this.directory = directory;
     this.blueprint = blueprint;
     this.workload = workload;
@@ -43,8 +43,8 @@ public final class FleetDirectory {
     voters.forEach(address -> members.add(member(members.size(), address, true)));
     nonVoters.forEach(address -> members.add(member(members.size(), address, false)));
     List<Integer> ids = new SwitchTraffic.Generated(workload).switchIds();
-    Blueprint blueprint =
-        new Blueprint(
+    ClusterLayout blueprint =
+        new ClusterLayout(
             members,
             JvmCommands.deviceSet(ids).toString(),
             AdminToken.generate(),
@@ -67,7 +67,7 @@ public final class FleetDirectory {
     byte[] json = Files.readAllBytes(directory.root().resolve(BLUEPRINT));
     return new FleetDirectory(
         directory,
-        ClusterFile.JSON.readValue(json, Blueprint.class),
+        ClusterFile.JSON.readValue(json, ClusterLayout.class),
         Workload.parse(ClusterFile.read(directory.root()).workload()));
   }
 
@@ -75,7 +75,7 @@ public final class FleetDirectory {
     return workload;
   }
 
-  Blueprint blueprint() {
+  ClusterLayout blueprint() {
     return blueprint;
   }
 
@@ -86,6 +86,6 @@ public final class FleetDirectory {
   private static Member member(int index, String address, boolean voter) {
     InetSocketAddress parsed = Addresses.hostAndPort(address);
     String host = address.substring(0, address.lastIndexOf(':'));
-    return Blueprint.member(index, host, parsed.getPort(), voter);
+    return ClusterLayout.member(index, host, parsed.getPort(), voter);
   }
 }

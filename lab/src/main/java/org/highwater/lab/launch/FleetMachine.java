@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.highwater.coordinator.log.StartOrders;
+import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.lab.traffic.Workload;
@@ -38,7 +38,7 @@ public final class FleetMachine {
    */
   public void startCoordinator(
       FleetDirectory fleet, int index, boolean isNew, List<String> jvmOptions) throws IOException {
-    Blueprint blueprint = fleet.blueprint();
+    ClusterLayout blueprint = fleet.blueprint();
     if (index < 0 || index >= blueprint.members().size()) {
       throw new IllegalArgumentException("the fleet has no coordinator " + index);
     }
@@ -50,11 +50,11 @@ public final class FleetMachine {
     Path configuration = data.configuration(name);
     blueprint.writeConfiguration(configuration, self, "0.0.0.0", fleet.tls(), data.data(name));
     if (isNew) {
-      new StartOrders(data.data(name)).formCluster();
+      new BootstrapRequests(data.data(name)).formCluster();
     }
-    String host = Blueprint.host(self);
+    String host = ClusterLayout.host(self);
     long neighbours =
-        blueprint.members().stream().map(Blueprint::host).filter(host::equals).count();
+        blueprint.members().stream().map(ClusterLayout::host).filter(host::equals).count();
     List<String> command =
         new JvmCommands(table)
             .coordinator(
@@ -74,7 +74,7 @@ public final class FleetMachine {
       List<String> jvmOptions,
       Consumer<String> progress)
       throws IOException {
-    Blueprint blueprint = fleet.blueprint();
+    ClusterLayout blueprint = fleet.blueprint();
     if (perProcess < 1) {
       throw new IllegalArgumentException("switches per process must be at least 1");
     }

@@ -27,7 +27,7 @@ final class IsolatedNetwork {
   private final String gateway;
   private final String hostLink;
 
-  IsolatedNetwork(Slot slot) {
+  IsolatedNetwork(PortBlock slot) {
     prefix = "highwater-" + slot.number() + "-";
     router = prefix + "router";
     subnet = "127." + (100 + slot.number());

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
+import org.highwater.lab.switches.LabSwitch;
 
 /** The command lines of a lab's processes, sized to this machine. */
 final class JvmCommands {

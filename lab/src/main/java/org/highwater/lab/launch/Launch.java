@@ -5,31 +5,31 @@ import java.util.ArrayList;
 import java.util.List;
 import org.highwater.agent.warmup.WarmUp;
 import org.highwater.aggregation.report.MergeWarmUp;
-import org.highwater.coordinator.log.StartOrders;
+import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.core.catalog.Member;
 import org.highwater.identity.AdminToken;
+import org.highwater.lab.switches.TraceFiles;
 
 /** Turns a {@link LabSpec} into files and running processes. */
 final class Launch {
-  private static final int MOST_COORDINATORS = Slot.PORTS / Blueprint.PORTS_PER_COORDINATOR;
+  private static final int MAX_COORDINATORS = PortBlock.PORTS / ClusterLayout.PORTS_PER_COORDINATOR;
 
   private final LabSpec spec;
   private final LabDirectory directory;
   private final JvmCommands commands;
-  private final Slot slot;
+  private final PortBlock slot;
   private final IsolatedNetwork network;
   private final int coordinators;
 
-  Launch(LabSpec spec, LabDirectory directory, Slot slot) throws IOException {
+  Launch(LabSpec spec, LabDirectory directory, PortBlock slot) throws IOException {
     this.spec = spec;
     this.directory = directory;
     this.commands = new JvmCommands(new ProcessTable(directory.root()));
     this.slot = slot;
     this.network = new IsolatedNetwork(slot);
     this.coordinators = spec.voters + spec.nonVoters;
-    if (coordinators > MOST_COORDINATORS) {
-      throw new IllegalArgumentException(
-          "a lab has at most " + MOST_COORDINATORS + " coordinators");
+    if (coordinators > MAX_COORDINATORS) {
+      throw new IllegalArgumentException("a lab has at most " + MAX_COORDINATORS + " coordinators");
     }
   }
 
@@ -38,7 +38,7 @@ final class Launch {
     if (spec.traffic instanceof SwitchTraffic.Replayed replayed) {
       TraceFiles.check(replayed.directory());
     }
-    Blueprint blueprint = blueprint(ids);
+    ClusterLayout blueprint = blueprint(ids);
     blueprint.issueCertificates(directory.tls());
     List<LabProcess> processes = new ArrayList<>(planCoordinators(blueprint, ids.size()));
     processes.addAll(planSwitches(blueprint, ids));
@@ -63,13 +63,13 @@ final class Launch {
     return new ClusterFile(blueprint.token(), workload, startup.started());
   }
 
-  private Blueprint blueprint(List<Integer> ids) {
+  private ClusterLayout blueprint(List<Integer> ids) {
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < coordinators; i++) {
-      int firstPort = slot.firstPort() + i * Blueprint.PORTS_PER_COORDINATOR;
-      members.add(Blueprint.member(i, address(i), firstPort, i < spec.voters));
+      int firstPort = slot.firstPort() + i * ClusterLayout.PORTS_PER_COORDINATOR;
+      members.add(ClusterLayout.member(i, address(i), firstPort, i < spec.voters));
     }
-    return new Blueprint(
+    return new ClusterLayout(
         members,
         JvmCommands.deviceSet(ids).toString(),
         AdminToken.generate(),
@@ -77,14 +77,15 @@ final class Launch {
         spec.retentionSeconds);
   }
 
-  private List<LabProcess> planCoordinators(Blueprint blueprint, int switches) throws IOException {
+  private List<LabProcess> planCoordinators(ClusterLayout blueprint, int switches)
+      throws IOException {
     List<LabProcess> planned = new ArrayList<>();
     for (Member member : blueprint.members()) {
       String name = member.name();
-      String host = Blueprint.host(member);
+      String host = ClusterLayout.host(member);
       blueprint.writeConfiguration(
           directory.configuration(name), member, host, directory.tls(), directory.data(name));
-      new StartOrders(directory.data(name)).formCluster();
+      new BootstrapRequests(directory.data(name)).formCluster();
       List<String> command =
           commands.coordinator(
               name,
@@ -98,7 +99,8 @@ final class Launch {
     return planned;
   }
 
-  private List<LabProcess> planSwitches(Blueprint blueprint, List<Integer> ids) throws IOException {
+  private List<LabProcess> planSwitches(ClusterLayout blueprint, List<Integer> ids)
+      throws IOException {
     List<Integer> living = ids.stream().filter(id -> !spec.dead.contains(id)).toList();
     List<List<Integer>> groups = Packing.of(living, spec.switchesPerProcess);
     List<LabProcess> planned = new ArrayList<>();

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.highwater.lab.switches.LabSwitch;
+import org.highwater.lab.switches.TraceFiles;
 import org.highwater.lab.traffic.Workload;
 
 /** What a lab's switches measure, which also says which switches there are. */

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.agent.plan.Program;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.answer.Answer;
@@ -67,7 +67,7 @@ public class MergeBenchmark {
   @Setup
   public void measureTraffic() {
     Workload workload = Workload.of(Profile.WIDE, random.nextInt(1 << 30));
-    Plan plan = LoneSwitch.planOf(workload, StandardMix.QUERIES);
+    Plan plan = StandaloneSwitch.planOf(workload, StandardMix.QUERIES);
     for (int i = 0; i < EPOCHS; i++) {
       sent.add(framesOf(workload, plan, EPOCH + i));
     }
@@ -78,12 +78,12 @@ public class MergeBenchmark {
 
   private static List<Sent> framesOf(Workload workload, Plan plan, long epoch) {
     List<Sent> frames = Collections.synchronizedList(new ArrayList<>());
-    Program program = new PlanCompiler().compile(plan, epoch);
+    CompiledPlan program = new PlanCompiler().compile(plan, epoch);
     IntStream.range(0, workload.switches())
         .parallel()
         .forEach(
             id ->
-                new LoneSwitch(
+                new StandaloneSwitch(
                         plan,
                         program,
                         (of, frame, last) -> frames.add(new Sent(id, frame)),

@@ -47,7 +47,7 @@ public class PacketPathBenchmark {
   public int queries;
 
   private final List<Path> traces = new ArrayList<>();
-  private LoneSwitch loneSwitch;
+  private StandaloneSwitch loneSwitch;
 
   private int next;
 
@@ -89,9 +89,9 @@ public class PacketPathBenchmark {
         }
       }
     }
-    Plan plan = LoneSwitch.planOf(workload, queries);
+    Plan plan = StandaloneSwitch.planOf(workload, queries);
     loneSwitch =
-        new LoneSwitch(
+        new StandaloneSwitch(
             plan,
             new PlanCompiler().compile(plan, 0),
             (epoch, frame, last) -> {},

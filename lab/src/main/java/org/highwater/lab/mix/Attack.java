@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.lab.traffic.Event;
-import org.highwater.lab.traffic.Planting;
+import org.highwater.lab.traffic.EventRecords;
 import org.highwater.lab.traffic.Workload;
 
 /** A planted spread attack: the query that should catch it, its key, and its decoys' keys. */
@@ -15,13 +15,13 @@ public record Attack(Query query, List<Object> culprit, List<List<Object>> decoy
     return switch (form) {
       case SPREAD_EVEN ->
           of(
-              prefixes(form, Threshold.absolute(Planting.evenThreshold(workload)), 0.1),
-              i -> next(Planting.EVEN_VICTIM, 2, i));
+              prefixes(form, Threshold.absolute(EventRecords.evenThreshold(workload)), 0.1),
+              i -> next(EventRecords.EVEN_VICTIM, 2, i));
       case SPREAD_PROPORTIONAL ->
           of(
               prefixes(form, new Threshold(Threshold.Basis.TOTAL, 0.00025), 0.25),
-              i -> next(Planting.PROPORTIONAL_VICTIM, 2, i));
-      case SPREAD_SCAN -> of(Examples.SUPERSPREADERS, i -> next(Planting.SCANNER, 3, i));
+              i -> next(EventRecords.PROPORTIONAL_VICTIM, 2, i));
+      case SPREAD_SCAN -> of(Examples.SUPERSPREADERS, i -> next(EventRecords.SCANNER, 3, i));
       default -> throw new IllegalArgumentException(form + " is no spread attack");
     };
   }
@@ -30,7 +30,7 @@ public record Attack(Query query, List<Object> culprit, List<List<Object>> decoy
     return new Attack(
         query,
         List.of(key.apply(0)),
-        IntStream.rangeClosed(1, Planting.DECOYS)
+        IntStream.rangeClosed(1, EventRecords.DECOYS)
             .mapToObj(i -> List.<Object>of(key.apply(i)))
             .toList());
   }

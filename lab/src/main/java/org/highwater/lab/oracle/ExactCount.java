@@ -20,7 +20,7 @@ import org.highwater.core.query.Threshold;
  */
 final class ExactCount {
   private static final int SUM_BUCKETS = 1 << 12;
-  private static final int MOST_DISTINCT_BUCKETS = 1 << 22;
+  private static final int MAX_DISTINCT_BUCKETS = 1 << 22;
 
   private final Question question;
   private final Query query;
@@ -59,7 +59,7 @@ final class ExactCount {
     counts = new Counts[threads];
     if (query.measure().isDistinct()) {
       item = new Projection(query.measure().items(), lists);
-      double buckets = Math.min(MOST_DISTINCT_BUCKETS, 8 * expectedRecords / threshold);
+      double buckets = Math.min(MAX_DISTINCT_BUCKETS, 8 * expectedRecords / threshold);
       bucketMask = Integer.highestOneBit(Math.max(SUM_BUCKETS, (int) buckets)) - 1;
       recordsSeen = new AtomicIntegerArray(bucketMask + 1);
     } else {

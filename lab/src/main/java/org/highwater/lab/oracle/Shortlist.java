@@ -17,7 +17,7 @@ final class Shortlist {
   static final int LISTS = 5;
 
   private static final int[] NONE = {};
-  private static final int MOST_VALUES = 2_048;
+  private static final int MAX_VALUES = 2_048;
 
   private final Long2ObjectOpenHashMap<int[]> filed = new Long2ObjectOpenHashMap<>();
 
@@ -79,7 +79,7 @@ final class Shortlist {
   }
 
   private static long[] values(List<Range> ranges) {
-    if (ranges.stream().mapToLong(range -> range.high() - range.low() + 1).sum() > MOST_VALUES) {
+    if (ranges.stream().mapToLong(range -> range.high() - range.low() + 1).sum() > MAX_VALUES) {
       return new long[0];
     }
     return ranges.stream()

@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.highwater.coordinator.admit.Budget;
-import org.highwater.coordinator.admit.Capacity;
-import org.highwater.coordinator.admit.Verdict;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.admission.decision.Capacity;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
@@ -150,9 +150,9 @@ public final class AdmissionStudy {
           outcome.claims().size(),
           outcome.ok(),
           reserved(capacity, Budget.COUNTERS),
-          outcome.highest(SwitchCensus::countersNeeded),
+          outcome.highest(TrafficStats::countersNeeded),
           reserved(capacity, Budget.UPLINK) / 1000,
-          outcome.highest(SwitchCensus::reportBytes) / 1000,
+          outcome.highest(TrafficStats::reportBytes) / 1000,
           reserved(capacity, Budget.CLOSING_BURST) / 1000,
           outcome.drainMs() * VirtualSwitch.DRAIN_BYTES_PER_MS / 1000,
           reserved(capacity, Budget.MERGE) / 1e6,

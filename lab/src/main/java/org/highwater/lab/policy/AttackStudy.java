@@ -8,7 +8,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Event;
-import org.highwater.lab.traffic.Planting;
+import org.highwater.lab.traffic.EventRecords;
 import org.highwater.lab.traffic.Workload;
 
 /** The three spread attacks in their first epoch, and what fixed local thresholds make of them. */
@@ -36,22 +36,25 @@ public final class AttackStudy {
   /** Whether our policy listed every attack and no decoy. */
   public boolean run() {
     Query prefixes = Examples.HEAVY_PREFIXES;
-    Threshold absolute = Threshold.absolute(Planting.evenThreshold(study.workload()));
+    Threshold absolute = Threshold.absolute(EventRecords.evenThreshold(study.workload()));
     Query even =
         new Query(
             "even", prefixes.key(), prefixes.measure(), prefixes.filter(), absolute, 0.1, 1e-6);
     Query proportional = prefixes.withThreshold(0.00025).withEpsilon(0.25);
     boolean first =
-        attack(Event.Kind.SPREAD_EVEN, even, Planting.EVEN_VICTIM, "198.19.1[789]\\..*");
+        attack(Event.Kind.SPREAD_EVEN, even, EventRecords.EVEN_VICTIM, "198.19.1[789]\\..*");
     boolean second =
         attack(
             Event.Kind.SPREAD_PROPORTIONAL,
             proportional,
-            Planting.PROPORTIONAL_VICTIM,
+            EventRecords.PROPORTIONAL_VICTIM,
             "198.19.3[345]\\..*");
     boolean third =
         attack(
-            Event.Kind.SPREAD_SCAN, Examples.SUPERSPREADERS, Planting.SCANNER, "198.18.0.1[789]");
+            Event.Kind.SPREAD_SCAN,
+            Examples.SUPERSPREADERS,
+            EventRecords.SCANNER,
+            "198.18.0.1[789]");
     return first && second && third;
   }
 

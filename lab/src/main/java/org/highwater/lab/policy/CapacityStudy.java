@@ -7,12 +7,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
-import org.highwater.coordinator.admit.Budget;
-import org.highwater.coordinator.admit.Capacity;
-import org.highwater.coordinator.admit.Verdict;
+import org.highwater.admission.decision.Capacity;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.query.Query;
 import org.highwater.lab.mix.StandardMix;
@@ -164,14 +164,14 @@ public final class CapacityStudy {
         outside,
         simulation.raiseEnvelopes(),
         reserved(capacity, Budget.COUNTERS),
-        outcome.highest(SwitchCensus::countersNeeded),
+        outcome.highest(TrafficStats::countersNeeded),
         reserved(capacity, Budget.UPLINK) / 1000,
-        outcome.highest(SwitchCensus::reportBytes) / 1000,
+        outcome.highest(TrafficStats::reportBytes) / 1000,
         reserved(capacity, Budget.CLOSING_BURST) / 1000,
         reserved(capacity, Budget.MERGE) / 1e6,
         outcome.reports() / 1e6,
         mostUsed(outcome, counters, census -> census.countersNeeded() - unreservable),
-        mostUsed(outcome, uplink, SwitchCensus::reportBytes));
+        mostUsed(outcome, uplink, TrafficStats::reportBytes));
     refused = 0;
     return outcome.claims().size();
   }
@@ -222,7 +222,7 @@ public final class CapacityStudy {
 
   /** The highest ratio of any switch's use to its own reservation. */
   private static double mostUsed(
-      EpochResult outcome, Map<Integer, Long> reserved, ToIntFunction<SwitchCensus> used) {
+      EpochResult outcome, Map<Integer, Long> reserved, ToIntFunction<TrafficStats> used) {
     return outcome.census().stream()
         .mapToDouble(
             census -> (double) used.applyAsInt(census) / reserved.getOrDefault(census.device(), 1L))

@@ -4,7 +4,7 @@ import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Query;
 import org.highwater.lab.mix.StandardMix;
@@ -48,7 +48,7 @@ public final class Comparison {
           outcome.busiestFrameBytes() / 1000,
           outcome.drainMs(),
           outcome.reports() / 1e6,
-          outcome.highest(SwitchCensus::countersNeeded));
+          outcome.highest(TrafficStats::countersNeeded));
     }
     if (outcomes.containsKey(Policy.OURS)) {
       PacketSampling sampling = PacketSampling.fillingTheBusiestLink(outcomes.get(Policy.OURS));
@@ -69,7 +69,7 @@ public final class Comparison {
           same.busiestFrameBytes() / 1000,
           same.drainMs(),
           same.reports() / 1e6,
-          same.highest(SwitchCensus::countersNeeded));
+          same.highest(TrafficStats::countersNeeded));
     }
     return outcomes;
   }

@@ -1,6 +1,6 @@
 package org.highwater.lab.policy;
 
-import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Plan;
 import org.highwater.wire.message.Census;
@@ -9,7 +9,7 @@ import org.highwater.wire.message.Tuning;
 
 /** What turns one switch's records into frames: the product's meter, or a rival to it. */
 interface Counting {
-  void open(long epoch, Plan plan, Program program);
+  void open(long epoch, Plan plan, CompiledPlan program);
 
   void measure(RecordBatch batch, int from, int to);
 

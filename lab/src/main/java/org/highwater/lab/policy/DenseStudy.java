@@ -2,8 +2,8 @@ package org.highwater.lab.policy;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.highwater.coordinator.admit.Verdict;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.mix.StandardMix;
@@ -78,9 +78,9 @@ public final class DenseStudy {
           what,
           outcome.claims().size(),
           outcome.ok(),
-          outcome.highest(SwitchCensus::reportBytes) / 1000,
+          outcome.highest(TrafficStats::reportBytes) / 1000,
           outcome.drainMs(),
-          outcome.highest(SwitchCensus::countersNeeded));
+          outcome.highest(TrafficStats::countersNeeded));
     }
     return ok;
   }

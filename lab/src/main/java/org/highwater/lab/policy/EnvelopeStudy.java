@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.highwater.coordinator.admit.Budget;
-import org.highwater.coordinator.admit.Verdict;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Query;
 import org.highwater.lab.mix.StandardMix;
@@ -114,8 +114,8 @@ public final class EnvelopeStudy {
               .mapToDouble(claim -> claim.answer().epsilon() / claim.query().epsilon())
               .max()
               .orElse(0),
-          outcome.highest(SwitchCensus::countersNeeded),
-          outcome.highest(SwitchCensus::reportBytes) / 1000,
+          outcome.highest(TrafficStats::countersNeeded),
+          outcome.highest(TrafficStats::reportBytes) / 1000,
           outcome.drainMs(),
           outcome.reports() / 1e6);
     }

@@ -3,7 +3,7 @@ package org.highwater.lab.policy;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.lab.oracle.Oracle.Claim;
 
 /**
@@ -16,7 +16,7 @@ import org.highwater.lab.oracle.Oracle.Claim;
  */
 public record EpochResult(
     List<Claim> claims,
-    List<SwitchCensus> census,
+    List<TrafficStats> census,
     long frameBytes,
     long busiestFrameBytes,
     long drainMs,
@@ -35,7 +35,7 @@ public record EpochResult(
     return claims.stream().mapToInt(claim -> claim.answer().keys().size()).sum();
   }
 
-  public int highest(ToIntFunction<SwitchCensus> amount) {
+  public int highest(ToIntFunction<TrafficStats> amount) {
     return census.stream().mapToInt(amount).max().orElse(0);
   }
 }

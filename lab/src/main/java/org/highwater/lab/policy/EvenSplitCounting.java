@@ -4,17 +4,17 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.highwater.agent.classify.Classifier;
-import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
-import org.highwater.core.bound.SumAllowance;
+import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
-import org.highwater.wire.frame.Seal;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Census;
 
@@ -36,7 +36,7 @@ final class EvenSplitCounting implements Counting {
   private final BlockBuilder block = new BlockBuilder();
   private final Classifier.Scratch scratch = new Classifier.Scratch();
   private Plan plan;
-  private Program program;
+  private CompiledPlan program;
   private Table[] tables;
 
   private int countersEach;
@@ -50,7 +50,7 @@ final class EvenSplitCounting implements Counting {
   }
 
   @Override
-  public void open(long newEpoch, Plan newPlan, Program next) {
+  public void open(long newEpoch, Plan newPlan, CompiledPlan next) {
     epoch = newEpoch;
     plan = newPlan;
     program = next;
@@ -137,7 +137,7 @@ final class EvenSplitCounting implements Counting {
       held += tables[slot].slack > 0 ? countersEach : tables[slot].counts.size();
       reportBytes += tables[slot].mass > 0 ? report(program.sums[slot], tables[slot]) : 0;
     }
-    frames.seal(new Seal(plan.version(), plan.baseVersion(), bytes, packets, 1));
+    frames.seal(new EpochTrailer(plan.version(), plan.baseVersion(), bytes, packets, 1));
     tables = null;
     return Census.newBuilder()
         .setEpoch(epoch)
@@ -151,11 +151,11 @@ final class EvenSplitCounting implements Counting {
 
   private int report(SumSlot sum, Table table) {
     double credit = Double.POSITIVE_INFINITY;
-    for (SumAllowance allowance : sum.allowances()) {
+    for (ErrorBudgetAllocator allowance : sum.allowances()) {
       double whole = sum.countsBytes() ? bytes : packets;
       credit = Math.min(credit, allowance.credit(table.mass, whole, 0, plan.switches()));
     }
-    long quantum = 1 + (long) Math.max(0, SumAllowance.slackFor(credit) - table.slack);
+    long quantum = 1 + (long) Math.max(0, ErrorBudgetAllocator.slackFor(credit) - table.slack);
     long lost = 0;
     for (Map.Entry<Key, long[]> entry : table.counts.entrySet()) {
       Key key = entry.getKey();

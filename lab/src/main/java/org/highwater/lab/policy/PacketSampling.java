@@ -1,10 +1,10 @@
 package org.highwater.lab.policy;
 
 import java.util.List;
-import org.highwater.core.bound.Listing;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.SumBound;
 import org.highwater.core.bound.SumNoise;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
@@ -25,8 +25,8 @@ record PacketSampling(long rate, List<Query> answerable, long samples, long busi
    * @param reference the same epoch under another policy, for its totals and thresholds
    */
   static PacketSampling fillingTheBusiestLink(EpochResult reference) {
-    long busiest = reference.census().stream().mapToLong(SwitchCensus::packets).max().orElse(0);
-    long packets = reference.census().stream().mapToLong(SwitchCensus::packets).sum();
+    long busiest = reference.census().stream().mapToLong(TrafficStats::packets).max().orElse(0);
+    long packets = reference.census().stream().mapToLong(TrafficStats::packets).sum();
     long rate = 1 + busiest * SAMPLE_BYTES / Budgets.REPORT_BYTES_PER_EPOCH;
     List<Query> answerable =
         reference.claims().stream()
@@ -50,6 +50,6 @@ record PacketSampling(long rate, List<Query> answerable, long samples, long busi
     double mass = claim.answer().total() != null ? claim.answer().total() : packets * largest;
     SumNoise noise = new SumNoise(0, 0, rate * largest, 0);
     SumBound bound = new SumBound(noise, mass, threshold, query.epsilon(), query.delta());
-    return Listing.best(bound, threshold).epsilon() <= query.epsilon();
+    return ListingCutoff.best(bound, threshold).epsilon() <= query.epsilon();
   }
 }

@@ -9,20 +9,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import org.highwater.agent.plan.Program;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.decision.AdmissionPolicy;
+import org.highwater.admission.decision.Capacity;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.aggregation.merge.LocalMerge;
-import org.highwater.coordinator.admit.AdmissionSettings;
-import org.highwater.coordinator.admit.Assessor;
-import org.highwater.coordinator.admit.Budget;
-import org.highwater.coordinator.admit.Capacity;
-import org.highwater.coordinator.admit.Raise;
-import org.highwater.coordinator.admit.Verdict;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.PairLevels;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
@@ -43,11 +43,11 @@ public final class PolicyRun {
 
   private final Workload workload;
   private final Policy policy;
-  private final Assessor assessor;
+  private final AdmissionPolicy assessor;
   private final VirtualFleet fleet;
   private final List<VirtualSwitch> switches;
   private final List<PlannedQuery> queries = new ArrayList<>();
-  private final Deque<List<SwitchCensus>> census = new ArrayDeque<>();
+  private final Deque<List<TrafficStats>> census = new ArrayDeque<>();
   private final Map<Long, Double> lastThresholds = new HashMap<>();
   private final PairLevels levels = new PairLevels();
   private final DeviceSet enrolled;
@@ -61,7 +61,7 @@ public final class PolicyRun {
   public PolicyRun(Workload workload, Policy policy, double headroom) {
     this.workload = workload;
     this.policy = policy;
-    assessor = new Assessor(AdmissionSettings.withHeadroom(headroom));
+    assessor = new AdmissionPolicy(AdmissionSettings.withHeadroom(headroom));
     SplittableRandom random = new SplittableRandom(~workload.seed());
     secret = random.nextLong();
     fleet = new VirtualFleet(workload.switches(), 1, policy, random);
@@ -158,7 +158,8 @@ public final class PolicyRun {
 
   /** Raises what the last epoch's answers call for, and returns how many envelopes grew. */
   int raiseEnvelopes() {
-    Map<Long, Envelope> raised = studied().raise(catalog()).map(Raise::envelopes).orElse(Map.of());
+    Map<Long, Envelope> raised =
+        studied().raise(catalog()).map(EnvelopeIncrease::envelopes).orElse(Map.of());
     version++;
     queries.replaceAll(
         was ->
@@ -191,7 +192,7 @@ public final class PolicyRun {
     return outcome;
   }
 
-  private Assessor studied() {
+  private AdmissionPolicy studied() {
     if (!studied) {
       studied = true;
       assessor.study(census.stream().flatMap(List::stream).toList(), catalog());
@@ -204,9 +205,9 @@ public final class PolicyRun {
     return new Catalog(plan, enrolled, members, Set.of());
   }
 
-  private Program compile(List<PlannedQuery> active) {
-    Program program =
-        new Program(
+  private CompiledPlan compile(List<PlannedQuery> active) {
+    CompiledPlan program =
+        new CompiledPlan(
             active,
             policy == Policy.EXACT ? planned -> 0 : levels.within(active, switches.size()),
             switches.size());
@@ -218,7 +219,7 @@ public final class PolicyRun {
             double fixed =
                 planned.query().threshold().isShare() ? 0 : planned.query().threshold().value();
             double last = lastThresholds.getOrDefault(planned.number(), fixed);
-            slot.allowances()[index++] = new RivalAllowance(policy, planned, last, localPart);
+            slot.allowances()[index++] = new BaselineErrorBudget(policy, planned, last, localPart);
           }
         }
       }
@@ -238,7 +239,7 @@ public final class PolicyRun {
         merge.merge().stream()
             .map(answer -> new Claim(byNumber.get(answer.query()), answer))
             .toList();
-    List<SwitchCensus> all = switches.stream().map(each -> each.census).toList();
+    List<TrafficStats> all = switches.stream().map(each -> each.census).toList();
     if (policy == Policy.POLLING) {
       return Polling.outcome(switches, active, claims, all);
     }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.DoubleStream;
 import org.highwater.core.flow.Hashing;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.lab.oracle.Oracle.Claim;
@@ -63,7 +63,7 @@ final class Polling {
       List<VirtualSwitch> switches,
       List<PlannedQuery> active,
       List<Claim> claims,
-      List<SwitchCensus> census) {
+      List<TrafficStats> census) {
     Map<Long, Measurement> ofQuery = new HashMap<>();
     active.forEach(planned -> ofQuery.put(planned.number(), planned.measurement()));
     Map<Measurement, Double> cutoffs = new HashMap<>();

@@ -5,15 +5,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.agent.plan.Program;
 import org.highwater.core.bound.Bound;
 import org.highwater.core.bound.DistinctBound;
-import org.highwater.core.bound.Listing;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SumBound;
 import org.highwater.core.bound.SumNoise;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Measure;
@@ -54,7 +54,7 @@ public final class StormStudy {
   private final Study study;
   private final int oneIn;
   private final Plan plan;
-  private final Program program;
+  private final CompiledPlan program;
   private final List<String> notes = new ArrayList<>();
   private long slowestMs;
 
@@ -132,7 +132,7 @@ public final class StormStudy {
     Map<Long, Reported> reported = new HashMap<>();
     fleet.switches.forEach(
         each -> each.frames.forEach(frame -> add(Frame.fromSwitch(frame), reported)));
-    List<SwitchCensus> census = fleet.switches.stream().map(each -> each.census).toList();
+    List<TrafficStats> census = fleet.switches.stream().map(each -> each.census).toList();
     int ok = 0;
     int sumsNotOk = 0;
     int inside = 0;
@@ -173,14 +173,14 @@ public final class StormStudy {
         sumsNotOk,
         inside,
         worst,
-        oneIn * census.stream().mapToLong(SwitchCensus::reportBytes).sum() / 1_000_000,
+        oneIn * census.stream().mapToLong(TrafficStats::reportBytes).sum() / 1_000_000,
         (long) sumBytes / 1_000_000,
         oneIn * fleet.switches.stream().mapToLong(each -> each.backlog).sum() / 1_000_000,
-        census.stream().mapToLong(SwitchCensus::reportBytes).max().orElse(0) / 1000,
+        census.stream().mapToLong(TrafficStats::reportBytes).max().orElse(0) / 1000,
         lastSealMs,
         pairs / 1e6,
         Math.max(0, Math.rint((pairs - kept) / 1e4) / 100),
-        census.stream().mapToLong(SwitchCensus::countersNeeded).max().orElse(0));
+        census.stream().mapToLong(TrafficStats::countersNeeded).max().orElse(0));
   }
 
   private void add(Frame frame, Map<Long, Reported> reported) {
@@ -212,7 +212,7 @@ public final class StormStudy {
     return PairSampling.COMPACT.probability(level);
   }
 
-  private double epsilon(PlannedQuery planned, Reported own, List<SwitchCensus> census) {
+  private double epsilon(PlannedQuery planned, Reported own, List<TrafficStats> census) {
     Query query = planned.query();
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
     double whole = census.stream().mapToDouble(each -> bytes ? each.bytes() : each.packets()).sum();
@@ -232,6 +232,6 @@ public final class StormStudy {
             ? new DistinctBound(
                 sampling, own.level, own.startLevel, own.mass, own.slack, query.delta())
             : new SumBound(noise, own.mass, threshold, query.epsilon(), query.delta());
-    return Listing.best(bound, threshold).epsilon();
+    return ListingCutoff.best(bound, threshold).epsilon();
   }
 }

@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
@@ -36,7 +36,7 @@ final class VirtualFleet {
   }
 
   /** Measures and seals one epoch at every switch. */
-  void run(Workload traffic, long epoch, Plan plan, Program program) {
+  void run(Workload traffic, long epoch, Plan plan, CompiledPlan program) {
     atEverySwitch(each -> each.open(traffic, epoch, plan, program));
     tuner.setPlan(plan);
     Tuning heard = null;

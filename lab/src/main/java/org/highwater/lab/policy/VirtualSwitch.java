@@ -4,19 +4,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.agent.ReportSchedule;
 import org.highwater.agent.SwitchHost;
-import org.highwater.agent.Timetable;
 import org.highwater.agent.count.Meter;
-import org.highwater.agent.plan.Program;
-import org.highwater.agent.report.Backlog;
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.uplink.Backlog;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.SwitchCensus;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;
-import org.highwater.wire.codec.CensusCodec;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 
@@ -40,7 +40,7 @@ final class VirtualSwitch {
   /** Of the last step; null if it told nothing. */
   Progress progress;
 
-  SwitchCensus census;
+  TrafficStats census;
 
   /** Bytes that have yet to leave. */
   long backlog;
@@ -51,7 +51,7 @@ final class VirtualSwitch {
   private final Backlog pressure = new Backlog();
   private final Counting counting;
   private final RecordBatch batch = new RecordBatch();
-  private final Timetable timetable = new Timetable();
+  private final ReportSchedule timetable = new ReportSchedule();
   private RecordSource source;
   private long epoch;
   private long records;
@@ -64,8 +64,8 @@ final class VirtualSwitch {
     counting =
         policy.splitsMemoryEvenly()
             ? new EvenSplitCounting(this::send)
-            : new OurCounting(new Meter(this::send, random, false));
-    if (policy == Policy.NO_ADVANCE && counting instanceof OurCounting ours) {
+            : new HighwaterCounting(new Meter(this::send, random, false));
+    if (policy == Policy.NO_ADVANCE && counting instanceof HighwaterCounting ours) {
       ours.meter().neverReportInAdvance();
     }
   }
@@ -81,7 +81,7 @@ final class VirtualSwitch {
     lateBytes = Budgets.SEND_BUFFER_BYTES;
   }
 
-  void open(Workload workload, long newEpoch, Plan plan, Program program) {
+  void open(Workload workload, long newEpoch, Plan plan, CompiledPlan program) {
     epoch = newEpoch;
     frames.clear();
     source = workload.source(id, epoch, epoch);
@@ -123,12 +123,12 @@ final class VirtualSwitch {
     if (closing) {
       observe(elapsedMs);
       census =
-          CensusCodec.decode(
+          TrafficStatsCodec.decode(
               counting
                   .seal()
                   .setDevice(id)
                   .setSamplingRate(1)
-                  .setHelpers(SwitchHost.MOST_HELPERS)
+                  .setHelpers(SwitchHost.MAX_HELPERS)
                   .build());
     }
   }
@@ -139,7 +139,7 @@ final class VirtualSwitch {
   }
 
   private boolean isBusy() {
-    return Math.max(records, census == null ? 0 : census.records()) >= SwitchCensus.BUSY_RECORDS;
+    return Math.max(records, census == null ? 0 : census.records()) >= TrafficStats.BUSY_RECORDS;
   }
 
   private void measureUntil(long limitMs) {

@@ -20,8 +20,8 @@ public final class AddressPlan {
   public static final int CUSTOMERS = 256;
 
   static final int SWITCHES_PER_REGION = 4;
-  static final int MOST_SWITCHES = (64 << 8) * SWITCHES_PER_REGION;
-  static final int MOST_ATTACHMENTS = 8;
+  static final int MAX_SWITCHES = (64 << 8) * SWITCHES_PER_REGION;
+  static final int MAX_ATTACHMENTS = 8;
 
   /** A block of sources is its first address, and in the low bits a mask of the /8s it spans. */
   static final int GLOBAL_BLOCK = 128 << 24 | 31;

@@ -74,22 +74,22 @@ final class BackboneLink {
     }
     long draw = draw(first);
     if (isLone(first)) {
-      return Draws.mix(draw) | IS_LONE | ((draw >>> 20 & 3) == 0 ? 0 : PROBES);
+      return HashRandom.mix(draw) | IS_LONE | ((draw >>> 20 & 3) == 0 ? 0 : PROBES);
     }
     long choice = draw >>> 24;
     if ((draw & 1023) < LONE + SHORT) {
       long atOnce = Math.max(1, packets * SHORT / 1024 / PACKETS_A_SHORT_FLOW / SHORT_LIFE);
-      return Draws.of(~epochSeed, first * SHORT_LIFE / packets, choice % atOnce) & ~IS_LONE;
+      return HashRandom.of(~epochSeed, first * SHORT_LIFE / packets, choice % atOnce) & ~IS_LONE;
     }
     int sender = (int) (choice % SENDING);
     long burst = (first + (long) sender * BURST_PACKETS / SENDING) / BURST_PACKETS;
-    int rank = LONG_FLOWS.rank((int) Draws.of(epochSeed, sender, burst));
-    return Draws.of(lastingSeed, rank) & ~IS_LONE;
+    int rank = LONG_FLOWS.rank((int) HashRandom.of(epochSeed, sender, burst));
+    return HashRandom.of(lastingSeed, rank) & ~IS_LONE;
   }
 
   /** Gives a finished row the addresses that this kind of link calls for. */
   void reshape(RecordBatch batch, int row, long flow) {
-    long draw = Draws.mix(flow + 1);
+    long draw = HashRandom.mix(flow + 1);
     boolean lone = (flow & IS_LONE) != 0;
     boolean v6 = Header.isV6(batch.header[row]);
     int src = (int) batch.srcLow[row];
@@ -114,7 +114,7 @@ final class BackboneLink {
   }
 
   private long draw(long index) {
-    return Draws.of(epochSeed, index);
+    return HashRandom.of(epochSeed, index);
   }
 
   private boolean isLone(long index) {

@@ -3,7 +3,7 @@ package org.highwater.lab.traffic;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.traffic.Era.Purpose;
+import org.highwater.lab.traffic.TrafficPhase.Purpose;
 
 /**
  * The ordinary traffic of one switch in one epoch. Record {@code i} is a function of {@code i}.
@@ -38,7 +38,7 @@ final class Background {
   private final long sharedSeed;
   private final long keySalt;
   private final int trainMask;
-  private final Era era;
+  private final TrafficPhase era;
   private final int[] blocks;
 
   /** What chooses the flows in place of the slots; null in all profiles but one. */
@@ -49,14 +49,14 @@ final class Background {
    */
   Background(Workload workload, int id, long epoch, Background previous) {
     this.epoch = epoch;
-    era = Era.at(workload, epoch);
+    era = TrafficPhase.at(workload, epoch);
     records = era.records(id, epoch);
     startMs = Epochs.startMs(epoch);
     msPerRecord = ((long) Epochs.LENGTH_MS << 48) / records;
     double slots = slotsFor((double) records / workload.profile().recordsPerPair());
     slotsPerRecord = (long) (slots / records * 0x1p32);
     octaves = octavesUpTo(1 + slots / HEAD_SLOTS);
-    recordSeed = Draws.of(era.draw(Purpose.RECORDS, id), epoch);
+    recordSeed = HashRandom.of(era.draw(Purpose.RECORDS, id), epoch);
     ownSeed = era.draw(Purpose.OWN_FLOWS, id);
     sharedSeed = era.draw(Purpose.SHARED_FLOWS, era.region(id));
     keySalt = era.draw(Purpose.KEYS, 0);
@@ -101,7 +101,7 @@ final class Background {
     }
     for (int row = from; link != null && row < to; row++) {
       flows[row] = link.flow(firstIndex + row - from);
-      origins[row] = Draws.fold(flows[row]) >>> 1;
+      origins[row] = HashRandom.fold(flows[row]) >>> 1;
     }
     drawSources(origins, batch.srcLow, from, to);
     drawDestinations(flows, batch.dstLow, from, to);
@@ -118,7 +118,7 @@ final class Background {
       long[] timeMs, long[] draws, long[] slots, long indexOfRowZero, int from, int to) {
     for (int row = from; row < to; row++) {
       long index = indexOfRowZero + row;
-      long draw = Draws.fold(recordSeed + index * Draws.GOLDEN);
+      long draw = HashRandom.fold(recordSeed + index * HashRandom.GOLDEN);
       timeMs[row] = timeMs(index);
       draws[row] = draw;
       slots[row] = slot(index, draw);
@@ -129,15 +129,15 @@ final class Background {
   private void drawFlows(long[] flows, long[] origins, int from, int to) {
     for (int row = from; row < to; row++) {
       long slot = flows[row];
-      long nature = (slot + 1) * Draws.GOLDEN;
+      long nature = (slot + 1) * HashRandom.GOLDEN;
       int lifetime = LIFETIMES >>> (int) (nature >>> 61) * 4 & 15;
       long generation = epoch + (nature >>> 40 & 31) >>> lifetime;
       // One flow in eight takes several paths: every switch of the region has it.
       long shared = (slot & 7) - 1 >> 63;
       long seed = ownSeed ^ (ownSeed ^ sharedSeed) & shared;
-      long flow = Draws.fold(seed + nature + generation * 0xD1342543DE82EF95L);
+      long flow = HashRandom.fold(seed + nature + generation * 0xD1342543DE82EF95L);
       flows[row] = flow;
-      origins[row] = Draws.fold(flow) >>> 1 | shared << 63;
+      origins[row] = HashRandom.fold(flow) >>> 1 | shared << 63;
     }
   }
 
@@ -179,7 +179,7 @@ final class Background {
       long draw = bytes[row];
       int service = (int) (flow >>> 54);
       // A pair has up to two connections, told apart by a port's last bit.
-      long ports = (flow * Draws.GOLDEN >>> 32) ^ (draw & 1) * 0x1_0001;
+      long ports = (flow * HashRandom.GOLDEN >>> 32) ^ (draw & 1) * 0x1_0001;
       long drawn = (ports | Services.sessionFlags((int) draw >>> 1)) & Services.DRAWN[service];
       int train = Services.EXTRA_PACKETS[(int) (flow >>> 44) & 1023] & Services.BULK[service];
       long count = 1 + (train & trainMask);

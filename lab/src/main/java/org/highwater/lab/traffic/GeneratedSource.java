@@ -82,7 +82,7 @@ final class GeneratedSource implements RecordSource {
     if (plantedIndex == planted.size()) {
       return records;
     }
-    long phase = (Draws.of(id, epoch) >>> 1) % records;
+    long phase = (HashRandom.of(id, epoch) >>> 1) % records;
     return (plantedIndex * records + phase) / planted.size();
   }
 }

@@ -15,8 +15,8 @@ import org.highwater.traffic.RecordSource;
 public record Workload(
     Profile profile, long seed, int switches, double load, long startEpoch, List<Event> events) {
   public Workload {
-    if (switches < 1 || switches > AddressPlan.MOST_SWITCHES) {
-      throw new IllegalArgumentException("switches must be 1 to " + AddressPlan.MOST_SWITCHES);
+    if (switches < 1 || switches > AddressPlan.MAX_SWITCHES) {
+      throw new IllegalArgumentException("switches must be 1 to " + AddressPlan.MAX_SWITCHES);
     }
     if (!(load > 0 && load <= 10)) {
       throw new IllegalArgumentException("load must be above 0 and at most 10");
@@ -88,12 +88,12 @@ public record Workload(
 
   /** The records that events add to a switch's epoch. */
   public List<PlantedRecord> planted(int id, long epoch) {
-    return epoch < startEpoch ? List.of() : Planting.at(this, id, epoch);
+    return epoch < startEpoch ? List.of() : EventRecords.at(this, id, epoch);
   }
 
   /** How many records a switch has in an epoch, apart from the planted ones. */
   public long records(int id, long epoch) {
-    return epoch < startEpoch ? 0 : Era.at(this, epoch).records(id, epoch);
+    return epoch < startEpoch ? 0 : TrafficPhase.at(this, epoch).records(id, epoch);
   }
 
   /** The packets that a switch's {@link #records} hold on average. */
@@ -103,7 +103,7 @@ public record Workload(
 
   /** The whole network's records in an average epoch without events. */
   public double nominalRecords() {
-    int busy = Era.busySwitches(this);
+    int busy = TrafficPhase.busySwitches(this);
     double perSecond =
         (double) (switches - busy) * profile.meanRecordsPerSecond()
             + (double) busy * profile.busyRecordsPerSecond();

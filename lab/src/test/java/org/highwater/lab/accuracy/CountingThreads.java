@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.sum.ParallelCounting;
-import org.highwater.agent.select.Selection;
+import org.highwater.agent.sample.SampledBatch;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.lab.accuracy.Pipeline.Row;
 
@@ -47,7 +47,7 @@ final class CountingThreads implements AutoCloseable {
           RecordBatch lasting = ring[next++ % ring.length];
           counting.finish(lasting);
           lasting.copyFrom(batch);
-          meter.measure(lasting, 0, lasting.size, new Selection());
+          meter.measure(lasting, 0, lasting.size, new SampledBatch());
         });
   }
 

@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.agent.select.Selector;
+import org.highwater.agent.sample.BatchSampler;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.Answer;
@@ -21,7 +21,7 @@ import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.accuracy.Pipeline.Row;
-import org.highwater.traffic.Fidelity;
+import org.highwater.traffic.InputQuality;
 import org.highwater.wire.message.Tuning;
 
 /**
@@ -37,7 +37,7 @@ final class HostileFleet {
   private record Sent(int device, byte[] frame) {}
 
   private final SplittableRandom random;
-  private final Selector helper;
+  private final BatchSampler helper;
   private final List<Meter> meters = new ArrayList<>();
   private final List<Sent> frames = new ArrayList<>();
   private final PlanCompiler compiler = new PlanCompiler();
@@ -51,7 +51,7 @@ final class HostileFleet {
    */
   HostileFleet(int switches, int enrolled, long seed) {
     random = new SplittableRandom(seed);
-    helper = new Selector(random.split());
+    helper = new BatchSampler(random.split());
 
     plan = new Plan(1, 1, 0, random.nextLong(), enrolled, List.of());
     for (int id = 0; id < switches; id++) {
@@ -130,7 +130,7 @@ final class HostileFleet {
       Tuning tuning = times(lie, tuner.tuning(Epochs.startMs(epoch) + elapsedMs));
       meters.forEach(meter -> meter.tune(tuning));
     }
-    meters.forEach(meter -> meter.seal(Fidelity.EXACT));
+    meters.forEach(meter -> meter.seal(InputQuality.EXACT));
   }
 
   private static Tuning times(double factor, Tuning tuning) {

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.PairSampling;
-import org.highwater.core.bound.Withholding;
+import org.highwater.core.bound.SingletonSuppression;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Field;
@@ -224,7 +224,7 @@ class ObservedErrorTest {
     }
     Query query = query(DESTINATIONS, Threshold.absolute(1_000), 0.25, DELTA);
     assertThat(PairSampling.neededBy(query)).isEqualTo(PairSampling.LOSSY);
-    assertThat(Withholding.slack(query, 20)).isZero();
+    assertThat(SingletonSuppression.slack(query, 20)).isZero();
     assertHeldToBound("distinct counts", scene, trials(query, scene.shuffled(), TRIALS));
   }
 
@@ -267,7 +267,7 @@ class ObservedErrorTest {
       }
     }
     Query query = query(DESTINATIONS, Threshold.absolute(1_000), 0.25, DELTA);
-    assertThat(Withholding.slack(query, 16)).isEqualTo(16);
+    assertThat(SingletonSuppression.slack(query, 16)).isEqualTo(16);
     assertHeldToBound("withheld reports", scene, trials(query, scene.shuffled(), TRIALS));
   }
 

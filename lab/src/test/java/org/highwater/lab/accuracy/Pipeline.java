@@ -10,9 +10,9 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.agent.select.Criteria;
-import org.highwater.agent.select.Selection;
-import org.highwater.agent.select.Selector;
+import org.highwater.agent.sample.BatchSampler;
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.sample.SamplingRules;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.Answer;
@@ -27,7 +27,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.Fidelity;
+import org.highwater.traffic.InputQuality;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.message.Tuning;
 
@@ -139,7 +139,7 @@ final class Pipeline {
       Plan own = planOfSwitch == null ? plan : planOfSwitch.apply(id);
       meters.get(id).open(EPOCH, own, compiler.compile(own, EPOCH, id));
     }
-    Selector helper = new Selector(new SplittableRandom(~seed));
+    BatchSampler helper = new BatchSampler(new SplittableRandom(~seed));
     CountingThreads threads = null;
     Tuner tuner = new Tuner();
     tuner.tuning(Epochs.startMs(EPOCH));
@@ -163,7 +163,7 @@ final class Pipeline {
       meters.forEach(meter -> meter.tune(tuning));
     }
     long bytesBefore = held.bytes();
-    meters.forEach(meter -> meter.seal(Fidelity.EXACT));
+    meters.forEach(meter -> meter.seal(InputQuality.EXACT));
     Optional.ofNullable(threads).ifPresent(CountingThreads::close);
     return new Result(
         held.merge(),
@@ -187,9 +187,9 @@ final class Pipeline {
   }
 
   /** Every other switch selects ahead as its helpers would, by criteria that are a step old. */
-  static void measure(Meter meter, List<Row> rows, Selector helper) {
-    Criteria old = meter.criteria();
-    Selection ahead = new Selection();
+  static void measure(Meter meter, List<Row> rows, BatchSampler helper) {
+    SamplingRules old = meter.criteria();
+    SampledBatch ahead = new SampledBatch();
     inBatches(
         rows,
         batch -> {

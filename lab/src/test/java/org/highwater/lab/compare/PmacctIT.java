@@ -12,7 +12,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.bench.drive.Pace;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Question;
@@ -32,7 +32,7 @@ class PmacctIT {
     Workload workload = Workload.parse("demo,seed=1,switches=4");
     Query query = Examples.HEAVY_PREFIXES;
     try (Pmacct pmacct = new Pmacct(directory, List.of(query))) {
-      long epoch = Pace.epoch() + 1;
+      long epoch = WallClock.epoch() + 1;
       Sampling sampling =
           Sampling.fillingUplinks(workload, epoch, SampleExporter.SAMPLE_BYTES)
               .thinnedTo(2_000, epoch);
@@ -46,9 +46,9 @@ class PmacctIT {
       long nearlyAll = lossless.total() * 90 / 100;
       Truth held = new Truth(0L, 0, Map.of());
       for (int second = 0; second < 30 && held.total() < nearlyAll; second++) {
-        Pace.until(Epochs.closeMs(epoch) + 500 + second * 1_000L);
+        WallClock.until(Epochs.closeMs(epoch) + 500 + second * 1_000L);
         List<RecordBatch> rows = new ArrayList<>();
-        for (long bin = epoch - 1; bin < Pace.epoch(); bin++) {
+        for (long bin = epoch - 1; bin < WallClock.epoch(); bin++) {
           rows.addAll(PmacctOutput.read(pmacct.files(query, bin)));
         }
         held = truth((device, any, into) -> rows.forEach(into), epoch, "0", query);

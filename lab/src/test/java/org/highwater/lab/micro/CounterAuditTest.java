@@ -50,7 +50,7 @@ class CounterAuditTest {
               "SumTable\\.(staged|found|hashes)|SumCounter\\.v6Items|Sifter\\.listed",
               "SumPartition\\.(addresses|draws|v4Rows|v6Rows)"));
 
-  private static final long MOST_BYTES_THAT_ARE_NOT_COUNTERS = 600_000;
+  private static final long MAX_BYTES_THAT_ARE_NOT_COUNTERS = 600_000;
 
   /** The highest figures that any audit of a run found. */
   private static final class Peaks {
@@ -87,7 +87,7 @@ class CounterAuditTest {
         profile, peaks.counters, peaks.bytes, peaks.otherBytes);
 
     assertThat(peaks.counters).isLessThanOrEqualTo(Budgets.COUNTERS);
-    assertThat(peaks.otherBytes).isLessThanOrEqualTo(MOST_BYTES_THAT_ARE_NOT_COUNTERS);
+    assertThat(peaks.otherBytes).isLessThanOrEqualTo(MAX_BYTES_THAT_ARE_NOT_COUNTERS);
   }
 
   @Test
@@ -105,9 +105,9 @@ class CounterAuditTest {
             .boxed()
             .max(Comparator.comparingDouble(id -> workload.records(id, FIRST_EPOCH)))
             .orElseThrow();
-    Plan plan = LoneSwitch.planOf(workload, 500);
-    LoneSwitch lone =
-        new LoneSwitch(
+    Plan plan = StandaloneSwitch.planOf(workload, 500);
+    StandaloneSwitch lone =
+        new StandaloneSwitch(
             plan,
             new PlanCompiler().compile(plan, 0),
             (epoch, frame, last) -> {},

@@ -91,7 +91,7 @@ class WorkloadTest {
 
   @Test
   void aCustomerSendsThroughAtMostEightSwitches() {
-    Era era = Era.at(Workload.parse("wide,seed=5"), EPOCH);
+    TrafficPhase era = TrafficPhase.at(Workload.parse("wide,seed=5"), EPOCH);
     int[] entries = new int[AddressPlan.CUSTOMERS];
     IntStream.range(0, 4_000)
         .flatMap(id -> IntStream.of(era.customersAt(id)))
@@ -114,7 +114,8 @@ class WorkloadTest {
       assertThat(touches).isEqualTo(Long.signum(bytes));
       if (bytes > 0) {
         attackers++;
-        assertThat(bytes / Planting.evenThreshold(even)).isCloseTo(0.0005, withinPercentage(0.1));
+        assertThat(bytes / EventRecords.evenThreshold(even))
+            .isCloseTo(0.0005, withinPercentage(0.1));
       }
     }
     assertThat(attackers).isEqualTo(3_000);

@@ -13,7 +13,7 @@ public interface StreamDecoder {
    * waits for input only before it has appended anything, so a quiet pipe holds no record back.
    *
    * @return false at the end of the stream
-   * @throws Damage with every record before the damage appended
+   * @throws MalformedInputException with every record before the damage appended
    */
   boolean step(RecordBatch batch) throws IOException;
 

@@ -1,12 +1,13 @@
 package org.highwater.traffic.export;
 
-import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.MalformedInputException;
 
 /** The datagrams that share one sequence: those of an observation domain, or of an sFlow agent. */
 public interface ExportStream {
   /**
    * @return whether it described any traffic, at the edge or not
-   * @throws Damage with the offset in the datagram, after giving the sink what came before
+   * @throws MalformedInputException with the offset in the datagram, after giving the sink what
+   *     came before
    */
   boolean read(byte[] datagram, int length, ExportSink sink);
 }

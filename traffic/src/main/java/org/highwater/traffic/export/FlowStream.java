@@ -8,8 +8,8 @@ import java.net.InetSocketAddress;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.Template;
@@ -60,10 +60,11 @@ final class FlowStream implements ExportStream {
           case NETFLOW -> NETFLOW_HEADER;
           case IpfixDecoder.VERSION -> IpfixDecoder.MESSAGE_HEADER;
           default ->
-              throw new Damage(0, "version " + version + " is not IPFIX or NetFlow v5 or v9");
+              throw new MalformedInputException(
+                  0, "version " + version + " is not IPFIX or NetFlow v5 or v9");
         };
     if (length < header) {
-      throw new Damage(0, "the header is cut short");
+      throw new MalformedInputException(0, "the header is cut short");
     }
     long domain =
         version == NetflowV5Stream.VERSION
@@ -105,7 +106,8 @@ final class FlowStream implements ExportStream {
 
   private void readIpfix(byte[] datagram, int length, ExportSink sink) {
     if (u16(datagram, 2) != length) {
-      throw new Damage(2, "a message of " + u16(datagram, 2) + " bytes came in " + length);
+      throw new MalformedInputException(
+          2, "a message of " + u16(datagram, 2) + " bytes came in " + length);
     }
     clock.beginIpfix(u32(datagram, 4));
     readSets(false, datagram, IpfixDecoder.MESSAGE_HEADER, length, sink);
@@ -131,7 +133,7 @@ final class FlowStream implements ExportStream {
       int body = at + IpfixDecoder.SET_HEADER;
       int setEnd = at + u16(datagram, at + 2);
       if (setEnd < body || setEnd > end) {
-        throw new Damage(at, "a set does not fit its message");
+        throw new MalformedInputException(at, "a set does not fit its message");
       }
       if (id >= Templates.FIRST_DATA_SET) {
         readRecords(templates.get(id), datagram, body, setEnd, sink);

@@ -9,8 +9,8 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
 
 /** NetFlow version 5 from one flow engine: fixed records of IPv4 flows. */
 final class NetflowV5Stream implements ExportStream {
@@ -40,7 +40,7 @@ final class NetflowV5Stream implements ExportStream {
   public boolean read(byte[] datagram, int length, ExportSink sink) {
     int count = u16(datagram, 2);
     if (HEADER_BYTES + count * RECORD_BYTES > length) {
-      throw new Damage(2, count + " records do not fit in " + length + " bytes");
+      throw new MalformedInputException(2, count + " records do not fit in " + length + " bytes");
     }
     if (!sequence.followsRecords(i32(datagram, 16), count, 0)) {
       sink.lose(Counter.SEQUENCE_GAPS);

@@ -7,8 +7,8 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.LinkType;
@@ -28,7 +28,7 @@ final class SflowStream implements ExportStream {
   private static final int SHORTEST_SAMPLE_BYTES = 80;
 
   /** A datagram that is no further behind was overtaken or repeated; any other is a restart. */
-  private static final int MOST_OVERTAKEN = 16;
+  private static final int MAX_OVERTAKEN = 16;
 
   private final EdgeInterfaces edges;
   private final Counters counters;
@@ -52,11 +52,11 @@ final class SflowStream implements ExportStream {
   private static long readAgent(Xdr xdr) {
     long version = xdr.u32();
     if (version != 5) {
-      throw new Damage(0, "version " + version + " is not sFlow v5");
+      throw new MalformedInputException(0, "version " + version + " is not sFlow v5");
     }
     long family = xdr.u32();
     if (family > 2) {
-      throw new Damage(4, "the agent's address has the unknown type " + family);
+      throw new MalformedInputException(4, "the agent's address has the unknown type " + family);
     }
     return family == 0 ? 0 : family == 1 ? xdr.u32() : 31 * xdr.i64() + xdr.i64();
   }
@@ -89,7 +89,7 @@ final class SflowStream implements ExportStream {
     int missing = heard ? sequence - lastSequence - 1 : 0;
     long samplesEach = largestDatagramBytes / SHORTEST_SAMPLE_BYTES;
     heard = true;
-    if (missing < 0 && missing >= -MOST_OVERTAKEN) {
+    if (missing < 0 && missing >= -MAX_OVERTAKEN) {
       sink.loseSamples(Counter.SEQUENCE_GAPS, samplesEach);
       return false;
     }

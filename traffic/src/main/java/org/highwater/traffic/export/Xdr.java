@@ -1,7 +1,7 @@
 package org.highwater.traffic.export;
 
 import org.highwater.traffic.decode.Bytes;
-import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.MalformedInputException;
 
 /** A cursor over nested XDR structures, which cannot read past the end of the one it is in. */
 final class Xdr {
@@ -45,7 +45,7 @@ final class Xdr {
 
   private void require(long count) {
     if (count > end - at) {
-      throw new Damage(at, "a structure is longer than the one around it");
+      throw new MalformedInputException(at, "a structure is longer than the one around it");
     }
   }
 }

@@ -7,10 +7,10 @@ import java.io.IOException;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.decode.Window;
 
 /**
  * IPFIX messages back to back (RFC 5655). A step reads on until a message ends or a batch fills.
@@ -24,7 +24,7 @@ public final class IpfixDecoder implements StreamDecoder {
 
   private static final int MAX_TEMPLATE_BYTES = 4 << 20;
 
-  private final Window window;
+  private final ReadBuffer window;
   private final byte[] bytes;
   private final Counters counters;
   private final EdgeInterfaces edges;
@@ -44,7 +44,7 @@ public final class IpfixDecoder implements StreamDecoder {
     return magic >>> 16 == VERSION;
   }
 
-  public IpfixDecoder(Window window, Counters counters, EdgeInterfaces edges) {
+  public IpfixDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges) {
     this.window = window;
     this.bytes = window.bytes;
     this.counters = counters;
@@ -65,7 +65,7 @@ public final class IpfixDecoder implements StreamDecoder {
           readRecords(batch);
         }
       }
-    } catch (Damage damage) {
+    } catch (MalformedInputException damage) {
       throw damage.within(window.start());
     }
     return true;
@@ -88,18 +88,21 @@ public final class IpfixDecoder implements StreamDecoder {
       if (window.buffered() == 0) {
         return false;
       }
-      throw new Damage(window.offset(), "a message header is cut short");
+      throw new MalformedInputException(window.offset(), "a message header is cut short");
     }
     int version = u16(bytes, window.position());
     int length = u16(bytes, window.position() + 2);
     if (version != VERSION) {
-      throw new Damage(window.offset(), "a message has version " + version + ", not 10");
+      throw new MalformedInputException(
+          window.offset(), "a message has version " + version + ", not 10");
     }
     if (length < MESSAGE_HEADER) {
-      throw new Damage(window.offset(), "a message has the impossible length " + length);
+      throw new MalformedInputException(
+          window.offset(), "a message has the impossible length " + length);
     }
     if (!window.fill(length)) {
-      throw new Damage(window.offset(), "a message of " + length + " bytes is cut short");
+      throw new MalformedInputException(
+          window.offset(), "a message of " + length + " bytes is cut short");
     }
     templates.enter(i32(bytes, window.position() + 12));
     at = window.position() + MESSAGE_HEADER;
@@ -130,7 +133,7 @@ public final class IpfixDecoder implements StreamDecoder {
   private void skipMessagePadding() {
     for (int i = at; i < messageEnd; i++) {
       if (bytes[i] != 0) {
-        throw new Damage(at, "a set does not fit its message");
+        throw new MalformedInputException(at, "a set does not fit its message");
       }
     }
     at = messageEnd;
@@ -141,7 +144,8 @@ public final class IpfixDecoder implements StreamDecoder {
       counters.add(Counter.SETS_WITHOUT_TEMPLATE);
     } else if (found.describesTraffic() && found.has(Element.END_MS)) {
       if (!edges.isAll() && !found.has(Element.INGRESS_INTERFACE)) {
-        throw new Damage(at, "edge interfaces are set, but the records lack ingressInterface");
+        throw new MalformedInputException(
+            at, "edge interfaces are set, but the records lack ingressInterface");
       }
       return found;
     } else if (!found.isOptions()) {
@@ -169,7 +173,7 @@ public final class IpfixDecoder implements StreamDecoder {
     int end = template.locate(bytes, at, setEnd);
     long timeMs = template.value(Element.END_MS, bytes, at);
     if (timeMs < 0 || timeMs > MAX_TIME_MS) {
-      throw new Damage(at, "a record's time is out of range");
+      throw new MalformedInputException(at, "a record's time is out of range");
     }
     if (timeMs >= skipBeforeMs) {
       skipBeforeMs = 0;

@@ -7,7 +7,7 @@ import static org.highwater.traffic.decode.Bytes.u8;
 import java.util.Arrays;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.LinkType;
 
@@ -131,7 +131,7 @@ public final class Template {
     long packetCount = value(Element.PACKETS, bytes, at);
     long byteCount = value(Element.BYTES, bytes, at);
     if ((packetCount | byteCount) < 0) {
-      throw new Damage(at, "a record counts 2^63 or more");
+      throw new MalformedInputException(at, "a record counts 2^63 or more");
     }
     boolean v6 = hasV6() && (!hasV4() || prefersV6(bytes, at));
     long header =
@@ -207,7 +207,8 @@ public final class Template {
       require(at + length <= setEnd, start);
       if (elements[i] != null) {
         if (!elements[i].fits(length)) {
-          throw new Damage(at, "element " + elements[i].number + " has the length " + length);
+          throw new MalformedInputException(
+              at, "element " + elements[i].number + " has the length " + length);
         }
         place(elements[i], at - start, length);
       }
@@ -218,7 +219,7 @@ public final class Template {
 
   private static void require(boolean inside, int record) {
     if (!inside) {
-      throw new Damage(record, "a record is longer than its set");
+      throw new MalformedInputException(record, "a record is longer than its set");
     }
   }
 

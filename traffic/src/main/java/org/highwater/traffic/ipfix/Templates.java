@@ -5,7 +5,7 @@ import static org.highwater.traffic.decode.Bytes.u16;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.MalformedInputException;
 
 /** The templates in force, by observation domain, within a fixed amount of memory. */
 public final class Templates {
@@ -90,12 +90,12 @@ public final class Templates {
       int scopes,
       boolean enterprises) {
     if (id < FIRST_DATA_SET) {
-      throw new Damage(start, "a template has the reserved id " + id);
+      throw new MalformedInputException(start, "a template has the reserved id " + id);
     }
     // Whatever happens next, the old layout no longer describes this id's records.
     remove(id);
     if (start + 4 * fields > end) {
-      throw new Damage(start, "template " + id + " is longer than its set");
+      throw new MalformedInputException(start, "template " + id + " is longer than its set");
     }
     Element[] elements = new Element[fields];
     int[] lengths = new int[fields];
@@ -103,7 +103,7 @@ public final class Templates {
     for (int i = 0; i < fields; i++) {
       int size = at + 4 <= end && enterprises && u16(bytes, at) >= ENTERPRISE ? 8 : 4;
       if (at + size > end) {
-        throw new Damage(start, "template " + id + " is longer than its set");
+        throw new MalformedInputException(start, "template " + id + " is longer than its set");
       }
       elements[i] = i < scopes ? scope(u16(bytes, at)) : Element.numbered(u16(bytes, at));
       lengths[i] = u16(bytes, at + 2);
@@ -119,12 +119,14 @@ public final class Templates {
 
   private void add(Template template, int offset) {
     if (template.shortestRecord() == 0) {
-      throw new Damage(offset, "template " + template.id + " describes empty records");
+      throw new MalformedInputException(
+          offset, "template " + template.id + " describes empty records");
     }
     if (weight + template.weight() > maxWeight) {
       // An exporter repeats the templates that it still uses, so forgetting all makes room.
       clear();
-      throw new Damage(offset, "the templates in force need over " + maxWeight + " bytes");
+      throw new MalformedInputException(
+          offset, "the templates in force need over " + maxWeight + " bytes");
     }
     byDomainAndId.put(key(template.id), template);
     weight += template.weight();

@@ -10,7 +10,7 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
+import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.Exporters.Exporter;
@@ -53,7 +53,7 @@ public final class Collector {
   private final Counters counters;
   private final Exporters exporters;
   private final RecordBuffer buffer;
-  private final EpochLedger ledger;
+  private final EpochLossTracker ledger;
   private final LossLog log = new LossLog();
   private final ExportSink sink = new Sink();
   private long openEpoch;
@@ -75,7 +75,7 @@ public final class Collector {
     exporters =
         new Exporters(id -> settings.protocol().newStream(id, settings.edges(), counters, scratch));
     buffer = new RecordBuffer(settings.bufferBytes());
-    ledger = new EpochLedger(Epochs.at(startMs));
+    ledger = new EpochLossTracker(Epochs.at(startMs));
     delayMs = settings.delayMs();
     openEpoch = Epochs.at(startMs - delayMs);
     drainedMs = startMs;
@@ -106,7 +106,7 @@ public final class Collector {
     dropUnread(arrivalMs);
     try {
       read(settings.protocol().identify(from, datagram, length), datagram, length);
-    } catch (Damage damage) {
+    } catch (MalformedInputException damage) {
       sender = sender + ": byte " + damage.offset() + ": " + damage.getMessage();
       lose(Counter.DATAGRAMS_DAMAGED);
     }

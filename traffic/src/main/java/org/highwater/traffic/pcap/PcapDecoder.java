@@ -5,10 +5,10 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.decode.Window;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.LinkType;
 
@@ -24,7 +24,7 @@ public final class PcapDecoder implements StreamDecoder {
 
   private static final int COOKED_OUTGOING = 4;
 
-  private final Window window;
+  private final ReadBuffer window;
   private final Counters counters;
   private final EdgeInterfaces edges;
   private final boolean swapped;
@@ -40,22 +40,23 @@ public final class PcapDecoder implements StreamDecoder {
     return magic == MICROSECONDS || magic == NANOSECONDS;
   }
 
-  public PcapDecoder(Window window, Counters counters, EdgeInterfaces edges) throws IOException {
+  public PcapDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
+      throws IOException {
     this.window = window;
     this.counters = counters;
     this.edges = edges;
     if (!window.fill(FILE_HEADER)) {
-      throw new Damage(0, "the pcap file header is cut short");
+      throw new MalformedInputException(0, "the pcap file header is cut short");
     }
     swapped = !isMagic(Bytes.i32(window.bytes, window.position()));
     nanoseconds = (int) u32(0) == NANOSECONDS;
     int linkNumber = (int) u32(20) & 0xffff;
     link = LinkType.of(linkNumber);
     if (link == LinkType.UNKNOWN) {
-      throw new Damage(20, "link type " + linkNumber + " is not supported");
+      throw new MalformedInputException(20, "link type " + linkNumber + " is not supported");
     }
     if (!edges.isAll() && (link != LinkType.LINUX_COOKED_2 || edges.hasNames())) {
-      throw new Damage(
+      throw new MalformedInputException(
           20,
           "edge interfaces are set, but classic pcap has no interface names, and has numbers"
               + " only with link type LINUX_SLL2");
@@ -70,14 +71,14 @@ public final class PcapDecoder implements StreamDecoder {
       if (window.buffered() == 0) {
         return false;
       }
-      throw new Damage(offset, "a packet header is cut short");
+      throw new MalformedInputException(offset, "a packet header is cut short");
     }
     long timeMs = u32(0) * 1000 + (nanoseconds ? u32(4) / 1_000_000 : u32(4) / 1000);
     long captured = u32(8);
     if (captured > MAX_CAPTURED) {
-      throw new Damage(offset, "a packet claims " + captured + " captured bytes");
+      throw new MalformedInputException(offset, "a packet claims " + captured + " captured bytes");
     }
-    int visible = (int) Math.min(PACKET_HEADER + captured, Window.CAPACITY);
+    int visible = (int) Math.min(PACKET_HEADER + captured, ReadBuffer.CAPACITY);
     int sizeBefore = batch.size;
     if (window.fill(visible) && timeMs >= skipBeforeMs) {
       skipBeforeMs = 0;
@@ -85,7 +86,7 @@ public final class PcapDecoder implements StreamDecoder {
     }
     if (!window.skip(PACKET_HEADER + captured)) {
       batch.size = sizeBefore;
-      throw new Damage(offset, "a packet of " + captured + " bytes is cut short");
+      throw new MalformedInputException(offset, "a packet of " + captured + " bytes is cut short");
     }
     return true;
   }

@@ -8,10 +8,10 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.Damage;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.decode.Window;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.LinkType;
 
@@ -34,7 +34,7 @@ public final class PcapngDecoder implements StreamDecoder {
   private static final int PACKET_DATA = 28;
   private static final int MAX_INTERFACES = 1 << 16;
 
-  private final Window window;
+  private final ReadBuffer window;
   private final Counters counters;
   private final EdgeInterfaces edges;
   private final List<CaptureInterface> interfaces = new ArrayList<>();
@@ -45,7 +45,7 @@ public final class PcapngDecoder implements StreamDecoder {
     return magic == SECTION;
   }
 
-  public PcapngDecoder(Window window, Counters counters, EdgeInterfaces edges) {
+  public PcapngDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges) {
     this.window = window;
     this.counters = counters;
     this.edges = edges;
@@ -68,7 +68,7 @@ public final class PcapngDecoder implements StreamDecoder {
     if (length < SHORTEST_BLOCK || length % 4 != 0) {
       throw damage("a block has the impossible length " + length);
     }
-    int visible = (int) Math.min(length, Window.CAPACITY);
+    int visible = (int) Math.min(length, ReadBuffer.CAPACITY);
     if (!window.fill(visible)) {
       throw damage("a block of " + length + " bytes is cut short");
     }
@@ -82,7 +82,8 @@ public final class PcapngDecoder implements StreamDecoder {
     }
     if (!window.skip(length - 4) || !window.fill(4) || u32(0) != length) {
       batch.size = sizeBefore;
-      throw new Damage(offset, "a block of " + length + " bytes does not end with its length");
+      throw new MalformedInputException(
+          offset, "a block of " + length + " bytes does not end with its length");
     }
     window.skip(4);
     return true;
@@ -108,7 +109,7 @@ public final class PcapngDecoder implements StreamDecoder {
   }
 
   private void addInterface(long length) {
-    if (length < 20 || length > Window.CAPACITY) {
+    if (length < 20 || length > ReadBuffer.CAPACITY) {
       throw damage("an interface block has the length " + length);
     }
     if (interfaces.size() == MAX_INTERFACES) {
@@ -206,7 +207,7 @@ public final class PcapngDecoder implements StreamDecoder {
     return swapped ? Long.reverseBytes(word) : word;
   }
 
-  private Damage damage(String problem) {
-    return new Damage(window.offset(), problem);
+  private MalformedInputException damage(String problem) {
+    return new MalformedInputException(window.offset(), problem);
   }
 }

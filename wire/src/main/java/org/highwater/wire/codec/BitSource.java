@@ -3,7 +3,7 @@ package org.highwater.wire.codec;
 /** Reads what {@link BitSink} wrote, and throws {@link BadFrameException} past the end. */
 public final class BitSource {
   /** What one word holds, wherever in its first byte it begins. */
-  private static final int MOST_AT_ONCE = 57;
+  private static final int MAX_AT_ONCE = 57;
 
   private final byte[] bytes;
   private final int end;
@@ -18,7 +18,7 @@ public final class BitSource {
 
   /** A number of 0 to 64 bits. */
   public long bits(int count) {
-    if (count > MOST_AT_ONCE) {
+    if (count > MAX_AT_ONCE) {
       return bits(count - Integer.SIZE) << Integer.SIZE | bits(Integer.SIZE);
     }
     long value = peek(count);
@@ -43,7 +43,7 @@ public final class BitSource {
   public long below(long limit) {
     int shorter = 63 - Long.numberOfLeadingZeros(limit);
     long shortCodes = (2L << shorter) - limit;
-    if (shorter >= MOST_AT_ONCE) {
+    if (shorter >= MAX_AT_ONCE) {
       long value = bits(shorter);
       return value < shortCodes ? value : (value << 1 | bits(1)) - shortCodes;
     }

@@ -89,11 +89,11 @@ public final class Frame {
     return message.toArray();
   }
 
-  public static Seal readSeal(ByteSource source) {
+  public static EpochTrailer readSeal(ByteSource source) {
     long versionAndLists = source.varint();
     long version = versionAndLists >>> 1;
-    Seal seal =
-        new Seal(
+    EpochTrailer seal =
+        new EpochTrailer(
             version,
             version - source.varint(),
             source.varint(),
@@ -115,14 +115,14 @@ public final class Frame {
         : new InputSampling(rate, 0, 0, 0);
   }
 
-  static void writeHead(ByteSink sink, long epoch, int sequence, Seal seal) {
+  static void writeHead(ByteSink sink, long epoch, int sequence, EpochTrailer seal) {
     sink.oneByte(Messages.FRAME).varint(epoch).varint(2L * sequence + (seal == null ? 0 : 1));
     if (seal != null) {
       writeSeal(sink, seal);
     }
   }
 
-  public static void writeSeal(ByteSink sink, Seal seal) {
+  public static void writeSeal(ByteSink sink, EpochTrailer seal) {
     sink.varint(2 * seal.planVersion() + (seal.lists().isEmpty() ? 0 : 1));
     sink.varint(seal.planVersion() - seal.planBaseVersion());
     sink.varint(seal.bytes()).varint(seal.packets()).varint(seal.samplingRate());

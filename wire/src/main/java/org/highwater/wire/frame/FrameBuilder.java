@@ -72,11 +72,11 @@ public final class FrameBuilder {
     }
   }
 
-  public void seal(Seal seal) {
+  public void seal(EpochTrailer seal) {
     emit(seal);
   }
 
-  private void emit(Seal seal) {
+  private void emit(EpochTrailer seal) {
     scratch.clear();
     Frame.writeHead(scratch, epoch, sequence++, seal);
     scratch.fixed(present | (pack.size() > 0 ? Frame.HAS_PACK : 0), 8);

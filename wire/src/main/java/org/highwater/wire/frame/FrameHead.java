@@ -8,7 +8,7 @@ import org.highwater.wire.codec.ByteSource;
  * @param sequence counts a switch's frames of the epoch from 0
  * @param seal null unless this is the epoch's last frame
  */
-public record FrameHead(long epoch, int sequence, Seal seal) {
+public record FrameHead(long epoch, int sequence, EpochTrailer seal) {
   /** A switch sends far fewer frames in one epoch. */
   public static final int MAX_SEQUENCE = 1023;
 

@@ -27,7 +27,7 @@ public final class KeyLayout {
   public static final int HASH_SECRETS = 10;
 
   /** Of a key with every part, for IPv6. */
-  public static final int MOST_BYTES = 50;
+  public static final int MAX_BYTES = 50;
 
   private static final int DEVICE_BYTES = 3;
 

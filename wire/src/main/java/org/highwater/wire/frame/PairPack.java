@@ -26,14 +26,14 @@ import org.highwater.wire.codec.BitSource;
  * PairUnpacker} turns it into the {@link Block}s that coordinators read.
  */
 final class PairPack {
-  static final int MOST_REPORTS = 4_096;
+  static final int MAX_REPORTS = 4_096;
 
   static final int V6 = 0x80;
   static final int EXACT = 0x40;
   static final int LENGTH = 0x3f;
 
   /** Stands for this many shared bits or more, and implies nothing of the next. */
-  static final int MOST_SHARED = 254;
+  static final int MAX_SHARED = 254;
 
   static final int NEW_KIND = 255;
 

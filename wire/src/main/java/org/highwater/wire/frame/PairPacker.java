@@ -19,7 +19,7 @@ import org.highwater.wire.codec.ByteSource;
  */
 public final class PairPacker {
   /** The most pairs that wait. Each holds a counter meanwhile. */
-  public static final int CAPACITY = PairPack.MOST_REPORTS;
+  public static final int CAPACITY = PairPack.MAX_REPORTS;
 
   /** Keeps a pack of long keys within one message. */
   private static final int FULL_BYTES = 38_000;
@@ -28,7 +28,7 @@ public final class PairPacker {
   public static final int SORTED_TOGETHER = 7_500;
 
   /** Of the pairs that wait. Their starts must fit a char. */
-  private static final int MOST_WAITING_BYTES = 60_000;
+  private static final int MAX_WAITING_BYTES = 60_000;
 
   /** In a pack. Eight would save another 0.5%, for twice the sorting. */
   private static final int RUNS = 4;
@@ -97,7 +97,7 @@ public final class PairPacker {
   }
 
   public boolean isFull() {
-    return size == CAPACITY || strings.size() >= MOST_WAITING_BYTES;
+    return size == CAPACITY || strings.size() >= MAX_WAITING_BYTES;
   }
 
   public void add(
@@ -346,8 +346,8 @@ public final class PairPacker {
     } else {
       int changed = (bytes[start + differs] ^ bytes[lastStart + differs]) & 0xff;
       int shared = 8 * (differs - 1) + Integer.numberOfLeadingZeros(changed) - 24;
-      keySymbols.oneByte(Math.min(shared, PairPack.MOST_SHARED));
-      bit = 8 + Math.min(shared + 1, PairPack.MOST_SHARED);
+      keySymbols.oneByte(Math.min(shared, PairPack.MAX_SHARED));
+      bit = 8 + Math.min(shared + 1, PairPack.MAX_SHARED);
     }
     for (int end = 8 + 8 * (bytes[start] & PairPack.LENGTH); bit < end; bit = (bit | 7) + 1) {
       bits.bits(bytes[start + bit / 8], 8 - bit % 8);

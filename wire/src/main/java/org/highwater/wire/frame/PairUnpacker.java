@@ -16,12 +16,12 @@ final class PairUnpacker {
   private final Huffman huffman = new Huffman();
   private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
   private final ByteSink scratch = new ByteSink();
-  private final BlockBuilder[] blocks = new BlockBuilder[PairPack.MOST_REPORTS];
-  private final long[] ids = new long[PairPack.MOST_REPORTS];
-  private final int[] levels = new int[PairPack.MOST_REPORTS];
-  private final long[] cuts = new long[PairPack.MOST_REPORTS];
-  private final int[] couponBytes = new int[PairPack.MOST_REPORTS];
-  private final int[] sameCoupon = new int[PairPack.MOST_REPORTS];
+  private final BlockBuilder[] blocks = new BlockBuilder[PairPack.MAX_REPORTS];
+  private final long[] ids = new long[PairPack.MAX_REPORTS];
+  private final int[] levels = new int[PairPack.MAX_REPORTS];
+  private final long[] cuts = new long[PairPack.MAX_REPORTS];
+  private final int[] couponBytes = new int[PairPack.MAX_REPORTS];
+  private final int[] sameCoupon = new int[PairPack.MAX_REPORTS];
 
   /** The last key, from its highest bit on. */
   private final long[] key = new long[PairPack.LENGTH / Long.BYTES + 1];
@@ -48,8 +48,8 @@ final class PairUnpacker {
 
   private ByteSink[] read(ByteSource pack) {
     readMeasurements(pack);
-    int keyCount = pack.varintUpTo(PairPack.MOST_REPORTS);
-    int end = keyCount + pack.varintUpTo(PairPack.MOST_REPORTS);
+    int keyCount = pack.varintUpTo(PairPack.MAX_REPORTS);
+    int end = keyCount + pack.varintUpTo(PairPack.MAX_REPORTS);
     byte[] symbols = huffman.decode(pack, end);
     BitSource bits = new BitSource(pack);
     kind = -1;
@@ -68,7 +68,7 @@ final class PairUnpacker {
   }
 
   private void readMeasurements(ByteSource pack) {
-    measurements = pack.varintUpTo(PairPack.MOST_REPORTS);
+    measurements = pack.varintUpTo(PairPack.MAX_REPORTS);
     long id = 0;
     for (int place = 0; place < measurements; place++) {
       id += pack.varint();
@@ -94,7 +94,7 @@ final class PairUnpacker {
       bit = 0;
     } else if (kind < 0 || shared >= 8 * (kind & PairPack.LENGTH)) {
       throw new BadFrameException("a key shares bits that the one before does not have");
-    } else if (shared < PairPack.MOST_SHARED) {
+    } else if (shared < PairPack.MAX_SHARED) {
       key[bit >> 6] ^= Long.MIN_VALUE >>> bit++;
     }
     for (int end = 8 * (kind & PairPack.LENGTH); bit < end; bit = (bit | 63) + 1) {

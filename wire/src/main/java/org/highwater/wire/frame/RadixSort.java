@@ -7,7 +7,7 @@ import java.util.Arrays;
  */
 final class RadixSort {
   /** Fewer words do not repay the passes over the counts. */
-  private static final int LEAST_WORDS = 96;
+  private static final int MIN_WORDS = 96;
 
   private final int[] places = new int[1 << Byte.SIZE];
   private long[] spare = {};
@@ -15,7 +15,7 @@ final class RadixSort {
   /** By bits {@code [lowBit, endBit)}, a whole number of bytes. The words have none above those. */
   void sort(long[] words, int from, int to, int lowBit, int endBit) {
     int count = to - from;
-    if (count < LEAST_WORDS) {
+    if (count < MIN_WORDS) {
       Arrays.sort(words, from, to);
       return;
     }

@@ -22,13 +22,14 @@ import java.util.function.Consumer;
  * connection that has proved who it is.
  */
 public final class PortGuard extends ChannelInboundHandlerAdapter {
-  private static final AttributeKey<Stranger> STRANGER = AttributeKey.valueOf("highwater.stranger");
+  private static final AttributeKey<PendingConnection> STRANGER =
+      AttributeKey.valueOf("highwater.stranger");
 
   /**
    * Accepting pauses while so many sockets wait for their threads' first look at them. Otherwise a
    * flood could evict a connection whose request had arrived, but had not been read.
    */
-  private static final int MOST_UNSEEN = 64;
+  private static final int MAX_UNSEEN = 64;
 
   /** One host can have a whole IPv6 network of this many bytes of prefix. */
   private static final int IPV6_NETWORK_BYTES = 8;
@@ -49,7 +50,7 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
 
   /** Takes the connection out of the guard's hands. Call it on the connection's thread. */
   public static void authenticated(Channel socket) {
-    Stranger stranger = socket.attr(STRANGER).getAndSet(null);
+    PendingConnection stranger = socket.attr(STRANGER).getAndSet(null);
     if (stranger != null) {
       stranger.leave();
     }
@@ -57,7 +58,7 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
 
   /** Starts the deadline again, for a connection that is in use without credentials. */
   public static void renew(Channel socket) {
-    Stranger stranger = socket.attr(STRANGER).get();
+    PendingConnection stranger = socket.attr(STRANGER).get();
     if (stranger != null) {
       stranger.startDeadline();
     }
@@ -83,18 +84,18 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext listening, Object accepted) {
     Channel socket = (Channel) accepted;
-    Stranger stranger = new Stranger(socket);
+    PendingConnection stranger = new PendingConnection(socket);
     socket.attr(STRANGER).set(stranger);
     socket.pipeline().addLast(stranger);
     listening.fireChannelRead(socket);
-    if (unseen.incrementAndGet() >= MOST_UNSEEN && listening.channel().config().isAutoRead()) {
+    if (unseen.incrementAndGet() >= MAX_UNSEEN && listening.channel().config().isAutoRead()) {
       listening.channel().config().setAutoRead(false);
       resumeWhenSeen(listening.channel());
     }
   }
 
   private void resumeWhenSeen(Channel listening) {
-    if (unseen.get() < MOST_UNSEEN) {
+    if (unseen.get() < MAX_UNSEEN) {
       listening.config().setAutoRead(true);
     } else {
       listening.eventLoop().schedule(() -> resumeWhenSeen(listening), 1, TimeUnit.MILLISECONDS);
@@ -111,12 +112,12 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
   }
 
   /** One connection that has yet to authenticate. */
-  private final class Stranger extends ChannelInboundHandlerAdapter {
+  private final class PendingConnection extends ChannelInboundHandlerAdapter {
     private final Channel socket;
     private final FairShare.Claim place;
     private Future<?> deadline;
 
-    Stranger(Channel socket) {
+    PendingConnection(Channel socket) {
       this.socket = socket;
       // A new claim only ever evicts older ones, whose sockets have been given a thread.
       place = places.claim(origin(socket), 1, this::evict);

@@ -44,7 +44,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   static final int HANDSHAKE_TIMEOUT_MS = 30_000;
 
   /** The end that dials keeps a window of its own, so this only catches a fault in that. */
-  private static final long MOST_UNSENT_BYTES_OF_DIALLER = 8L * Messages.MAX_BYTES;
+  private static final long MAX_UNSENT_BYTES_OF_DIALLER = 8L * Messages.MAX_BYTES;
 
   private final Listener listener;
   private final Executor owner;
@@ -156,7 +156,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       return false;
     }
     long unsent = outboxBytes.getAndAdd(message.length) + unsentInSocket();
-    if (unsent > (channel.parent() == null ? MOST_UNSENT_BYTES_OF_DIALLER : Messages.MAX_BYTES)) {
+    if (unsent > (channel.parent() == null ? MAX_UNSENT_BYTES_OF_DIALLER : Messages.MAX_BYTES)) {
       LOG.warn("Closing the connection with {}: it does not read", channel.remoteAddress());
       close();
       return false;

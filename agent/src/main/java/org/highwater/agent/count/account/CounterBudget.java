@@ -1,6 +1,6 @@
 package org.highwater.agent.count.account;
 
-import org.highwater.agent.plan.Program;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.core.plan.Budgets;
 
 /**
@@ -18,11 +18,11 @@ public final class CounterBudget {
   private int peak;
 
   /** Starts an epoch, with nothing held. */
-  public void open(Program program, int sampleCounters) {
+  public void open(CompiledPlan program, int sampleCounters) {
     setAside =
         BASE
             + sampleCounters
-            // An EnvelopeWatch keeps half a word of each. Distinct counts have that to spare.
+            // An EnvelopeMonitor keeps half a word of each. Distinct counts have that to spare.
             + (program.sums.length + 1) / 2
             // A class has three totals, and a byte for each of its two least gates.
             + (13 * program.classes + 3) / 4

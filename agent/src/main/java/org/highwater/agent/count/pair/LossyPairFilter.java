@@ -1,7 +1,7 @@
 package org.highwater.agent.count.pair;
 
 import org.highwater.core.bound.PairSampling;
-import org.highwater.core.bound.Withholding;
+import org.highwater.core.bound.SingletonSuppression;
 import org.highwater.core.flow.Hashing;
 
 /**
@@ -21,7 +21,7 @@ final class LossyPairFilter implements PairFilter {
   private static final int CACHE_ONE_IN = 32;
 
   /** It asks for no more room until this part of its bits is set. */
-  private static final int LEAST_FILL_ONE_IN = 32;
+  private static final int MIN_FILL_ONE_IN = 32;
 
   private GrowingBloomFilter coupons = new GrowingBloomFilter(0);
 
@@ -70,7 +70,7 @@ final class LossyPairFilter implements PairFilter {
    */
   void reset(int counters, int expected, boolean withKeys) {
     cache = new long[(counters + CACHE_ONE_IN - 1) / CACHE_ONE_IN];
-    keys = new GrowingBloomFilter(withKeys ? (int) (Withholding.KEYS_PART * counters) : 0);
+    keys = new GrowingBloomFilter(withKeys ? (int) (SingletonSuppression.KEYS_PART * counters) : 0);
     coupons = new GrowingBloomFilter(counters - cache.length - keys.counters());
     passed = 0;
     countersExpected = expected;
@@ -102,7 +102,7 @@ final class LossyPairFilter implements PairFilter {
   /** Growing leaves the same part of the bits set, so it must come early. */
   @Override
   public boolean isCrowded() {
-    return coupons.ones() > coupons.bits() / LEAST_FILL_ONE_IN
+    return coupons.ones() > coupons.bits() / MIN_FILL_ONE_IN
         && countersWanted() > countersExpected
         && !isFull();
   }

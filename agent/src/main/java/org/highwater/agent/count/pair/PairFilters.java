@@ -3,14 +3,14 @@ package org.highwater.agent.count.pair;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.PairSlot;
-import org.highwater.agent.plan.Program;
-import org.highwater.core.bound.Forgetting;
+import org.highwater.core.bound.FilterEvictionCost;
 import org.highwater.core.bound.PairSampling;
 
 /** The duplicate filter of each kind of sampling, and how many counters each gets. */
 public final class PairFilters {
-  private static final int LEAST_COUNTERS = 256;
+  private static final int MIN_COUNTERS = 256;
 
   /** Every filter can be this small. */
   private static final int UNIT = BloomPairFilter.BLOCK_WORDS;
@@ -29,7 +29,7 @@ public final class PairFilters {
    * Covers all that admission books. Where pairs repeat often, a filter that is short fails at
    * once.
    */
-  private static final double MOST_PART = 0.62;
+  private static final double MAX_PART = 0.62;
 
   /** A new measurement with a filter is taken to match this part of the pairs. */
   private static final double FILTERED_PART = 0.15;
@@ -53,7 +53,7 @@ public final class PairFilters {
     /** Enough from the start, if it can be told, as growing later wastes much. */
     double counters() {
       return used
-          ? LEAST_COUNTERS + Math.max(SLACK * expected, Math.min(HEADROOM * expected, reserved))
+          ? MIN_COUNTERS + Math.max(SLACK * expected, Math.min(HEADROOM * expected, reserved))
           : 0;
     }
   }
@@ -103,19 +103,21 @@ public final class PairFilters {
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  void open(Program program, int[] previousSlot, int sumsNeed) {
+  void open(CompiledPlan program, int[] previousSlot, int sumsNeed) {
     int pool = budget.pool();
     int spare = pool - sumsNeed * 3 / 2;
     Need ofLossy = need(PairSampling.LOSSY, program, previousSlot);
     Need ofCompact = need(PairSampling.COMPACT, program, previousSlot);
-    Forgetting inLossy = Forgetting.at(PairSampling.LOSSY, recordsLastEpoch, pairsLastEpoch);
-    Forgetting inCompact = Forgetting.at(PairSampling.COMPACT, recordsLastEpoch, pairsLastEpoch);
+    FilterEvictionCost inLossy =
+        FilterEvictionCost.at(PairSampling.LOSSY, recordsLastEpoch, pairsLastEpoch);
+    FilterEvictionCost inCompact =
+        FilterEvictionCost.at(PairSampling.COMPACT, recordsLastEpoch, pairsLastEpoch);
     double booked =
         inLossy.filterPart() * ofLossy.reserved() + inCompact.filterPart() * ofCompact.reserved();
     part =
-        inLossy.equals(Forgetting.NONE)
-            ? MOST_PART
-            : Math.max(USUAL_PART, Math.min(MOST_PART, booked / pool));
+        inLossy.equals(FilterEvictionCost.NONE)
+            ? MAX_PART
+            : Math.max(USUAL_PART, Math.min(MAX_PART, booked / pool));
     int forSums = Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length);
     limit = pool - Math.max(pool / 5, Math.min((int) (pool * (1 - part)), forSums));
     double covered = Math.min(1, spare / Math.max(1, ofLossy.counters() + ofCompact.counters()));
@@ -151,7 +153,7 @@ public final class PairFilters {
     budget.holdFilters(lossy.counters() + compact.counters() + exact.counters());
   }
 
-  private Need need(PairSampling sampling, Program program, int[] previousSlot) {
+  private Need need(PairSampling sampling, CompiledPlan program, int[] previousSlot) {
     double expected = of(sampling).countersWanted();
     double reserved = 0;
     boolean used = false;

@@ -4,13 +4,13 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.CounterBudget;
-import org.highwater.agent.count.account.EnvelopeWatch;
-import org.highwater.agent.count.account.Reporter;
-import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.count.account.EnvelopeMonitor;
+import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.ExtendedKeyFields;
 import org.highwater.agent.plan.PairSlot;
-import org.highwater.agent.plan.Program;
-import org.highwater.agent.plan.WideParts;
-import org.highwater.agent.select.Selection;
+import org.highwater.agent.sample.SampledBatch;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
@@ -41,19 +41,19 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private final long[] salted = new long[FETCHED];
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
-  private final PairGauge gauge = new PairGauge();
+  private final PairCardinalityEstimator gauge = new PairCardinalityEstimator();
 
   private final CounterBudget budget;
-  private final Totals totals;
-  private final Reporter reporter;
+  private final TrafficTotals totals;
+  private final ReportWriter reporter;
   private final PairThrottle throttle;
-  private final EnvelopeWatch watch;
+  private final EnvelopeMonitor watch;
   private final ToLongFunction<Boolean> closingBytes;
   private final SplittableRandom random;
 
   public final PairFilters filters;
 
-  private Program program;
+  private CompiledPlan program;
   private PairSlot[] slots = {};
   private long slotSalt;
   private long salt;
@@ -82,8 +82,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
    */
   public PairSampler(
       CounterBudget budget,
-      Totals totals,
-      Reporter reporter,
+      TrafficTotals totals,
+      ReportWriter reporter,
       ToLongFunction<Boolean> closingBytes,
       SplittableRandom random) {
     this.closingBytes = closingBytes;
@@ -94,13 +94,13 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     this.random = random;
     throttle = new PairThrottle(reporter);
     // The gauge reads low, which is margin enough.
-    watch = new EnvelopeWatch(gauge::used, this::matchedRecords, 1);
+    watch = new EnvelopeMonitor(gauge::used, this::matchedRecords, 1);
   }
 
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  public void open(Program next, int[] previousSlot, int sumsNeed) {
+  public void open(CompiledPlan next, int[] previousSlot, int sumsNeed) {
     program = next;
     slots = next.pairs;
     levels = new short[slots.length];
@@ -126,7 +126,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   /** Takes the pairs that were picked by the plan's cuts, and are below the present ones too. */
-  public void take(RecordBatch batch, Selection selection) {
+  public void take(RecordBatch batch, SampledBatch selection) {
     for (int from = 0; from < selection.pairCount; from += FETCHED) {
       int count = Math.min(FETCHED, selection.pairCount - from);
       for (int i = 0; i < count; i++) {
@@ -164,7 +164,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   /** The device is left out, as it is the same for every pair here. */
-  private long wideTerms(WideParts key, RecordBatch batch, int row) {
+  private long wideTerms(ExtendedKeyFields key, RecordBatch batch, int row) {
     return Hashing.term(key.ingress(0, batch, row), couponSecrets[3], couponSecrets[4])
         + Hashing.term(key.labels(batch, row), couponSecrets[5], couponSecrets[6]);
   }
@@ -176,7 +176,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
       return;
     }
     PairSampling sampling = pairs.sampling();
-    WideParts wide = program.pairKeyParts[slot];
+    ExtendedKeyFields wide = program.pairKeyParts[slot];
     waiting.add(
         slot,
         pairs.key(),

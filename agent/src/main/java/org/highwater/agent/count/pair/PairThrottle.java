@@ -2,18 +2,18 @@ package org.highwater.agent.count.pair;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
-import org.highwater.agent.count.account.Reporter;
+import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.time.Epochs;
 
 /**
- * Keeps sampled pairs within the {@link Reporter}'s limit. It forecasts the rest of the epoch, and
- * if that does not fit, lowers the sampling probability of counts that are beyond their envelope.
- * One that is inside is late rather than coarse, whatever a failure has held up. It is sampled less
- * only if the switch would break the limit even on a link that never failed, and then those go
- * first that have overrun their reservation.
+ * Keeps sampled pairs within the {@link ReportWriter}'s limit. It forecasts the rest of the epoch,
+ * and if that does not fit, lowers the sampling probability of counts that are beyond their
+ * envelope. One that is inside is late rather than coarse, whatever a failure has held up. It is
+ * sampled less only if the switch would break the limit even on a link that never failed, and then
+ * those go first that have overrun their reservation.
  *
  * <p>A probability cannot rise again within an epoch, and coordinators use the lowest of any
  * switch. So the forecast errs low, and is corrected in small steps.
@@ -23,7 +23,7 @@ final class PairThrottle {
   private static final double LAST_RESORT = 1.0 / 3;
 
   /** A forecast is at most so many times the demand so far, or else the last epoch's demand. */
-  private static final int MOST_AHEAD = 3;
+  private static final int MAX_AHEAD = 3;
 
   /** Once it has to thin, it aims this low, since a cut that comes later has to be deeper. */
   private static final double AIMED_PART = 0.8;
@@ -52,7 +52,7 @@ final class PairThrottle {
     long closingBytes(boolean onlyReserved);
   }
 
-  private final Reporter reporter;
+  private final ReportWriter reporter;
 
   /** Bytes since {@link #recentSinceMs}, had each count kept its planned probability. */
   private float[] recentDemand = {};
@@ -64,7 +64,7 @@ final class PairThrottle {
 
   private double lastEpochDemand;
 
-  PairThrottle(Reporter reporter) {
+  PairThrottle(ReportWriter reporter) {
     this.reporter = reporter;
   }
 
@@ -87,7 +87,7 @@ final class PairThrottle {
     }
     double windows = windowsAhead();
     double soFar = sum(demand);
-    double mostDemand = Math.max(MOST_AHEAD * soFar, lastEpochDemand - soFar);
+    double mostDemand = Math.max(MAX_AHEAD * soFar, lastEpochDemand - soFar);
     double believed = Math.min(1, mostDemand / (windows * sum(recentDemand)));
     double[] used = new double[demand.length];
     double[] toCome = new double[demand.length];
@@ -123,11 +123,11 @@ final class PairThrottle {
     long room = reporter.room() - closing;
     long ownRoom = reporter.ownRoom() - closing;
     // No answer is spoilt for the sake of a few bytes.
-    double tolerated = LoadShedding.LEAST_PART * Budgets.CLOSING_BYTES;
+    double tolerated = LoadShedding.MIN_PART * Budgets.CLOSING_BYTES;
     if (sum(toCome, ALL) > room) {
       double spare = ownRoom - sum(inside, ALL);
       double least =
-          Math.max(LoadShedding.LEAST_PART * tolerated, Math.min(fairPart(), spare + tolerated));
+          Math.max(LoadShedding.MIN_PART * tolerated, Math.min(fairPart(), spare + tolerated));
       thin(slots, toCome, slot -> used[slot] > 1 ? 1 : 0, AIMED_PART * room, least);
     }
     if (sum(inside, ALL) > ownRoom) {
@@ -147,7 +147,7 @@ final class PairThrottle {
   /** What the counts beyond their envelope keep, whatever a failure has held up or sums want. */
   private double fairPart() {
     long drained = (long) Budgets.REPORT_BYTES_PER_MS * reporter.remainingMs();
-    return LoadShedding.LEAST_PART * (drained + Budgets.CLOSING_BYTES);
+    return LoadShedding.MIN_PART * (drained + Budgets.CLOSING_BYTES);
   }
 
   /**
@@ -156,7 +156,7 @@ final class PairThrottle {
    * mean rate.
    */
   private double windowsAhead() {
-    double nowMs = Math.max(Epochs.LEAST_FORECAST_MS, reporter.elapsedMs());
+    double nowMs = Math.max(Epochs.MIN_FORECAST_MS, reporter.elapsedMs());
     double windowMs = nowMs - recentSinceMs;
     double exponent = Math.min(1, sum(recentDemand) / windowMs * nowMs / sum(demand));
     return nowMs * Math.expm1(exponent * Math.log(Epochs.LENGTH_MS / nowMs)) / exponent / windowMs;
@@ -165,11 +165,11 @@ final class PairThrottle {
   /** Keeps about as much of the past as a forecast needs. */
   private void forgetOldDemand() {
     int windowMs = reporter.elapsedMs() - recentSinceMs;
-    if (windowMs > 2 * Epochs.LEAST_FORECAST_MS) {
+    if (windowMs > 2 * Epochs.MIN_FORECAST_MS) {
       for (int slot = 0; slot < recentDemand.length; slot++) {
-        recentDemand[slot] *= (float) Epochs.LEAST_FORECAST_MS / windowMs;
+        recentDemand[slot] *= (float) Epochs.MIN_FORECAST_MS / windowMs;
       }
-      recentSinceMs += windowMs - Epochs.LEAST_FORECAST_MS;
+      recentSinceMs += windowMs - Epochs.MIN_FORECAST_MS;
     }
   }
 

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
-import org.highwater.agent.select.Gates;
+import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.RecordBatch;
 
@@ -30,7 +30,7 @@ public final class ParallelCounting {
     RecordBatch batch;
     int from;
     int to;
-    Gates gates;
+    SamplingThresholds gates;
   }
 
   private final class Follower extends CacheLinePadding {
@@ -96,7 +96,7 @@ public final class ParallelCounting {
   }
 
   /** The batch must stay as it is until {@link #finish} has returned for it. */
-  void publish(RecordBatch batch, int from, int to, Gates gates) {
+  void publish(RecordBatch batch, int from, int to, SamplingThresholds gates) {
     await(published + 1 - JOBS, PATIENCE_NS);
     Job job = jobs[(int) (published % JOBS)];
     job.batch = batch;

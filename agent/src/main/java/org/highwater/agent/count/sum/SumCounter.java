@@ -5,14 +5,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
-import org.highwater.agent.count.account.Reporter;
-import org.highwater.agent.count.account.Totals;
-import org.highwater.agent.plan.Program;
+import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.ExtendedKeyFields;
 import org.highwater.agent.plan.SumSlot;
-import org.highwater.agent.plan.WideParts;
-import org.highwater.agent.select.Criteria;
-import org.highwater.agent.select.Gates;
-import org.highwater.agent.select.Selection;
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.sample.SamplingRules;
+import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
@@ -22,9 +22,10 @@ import org.highwater.core.time.Epochs;
  * Counts bytes and packets by key, for all sum measurements, within one limit on their counters.
  *
  * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
- * spends each measurement's credit on clearing out its light keys ({@link Sifter}), so counters end
- * up wherever keys survive that. If too many do, {@link Overflow} makes room. {@link SumCredit}
- * keeps the account of error, and at the close {@link SumReports} reports what is left.
+ * spends each measurement's credit on clearing out its light keys ({@link Evictor}), so counters
+ * end up wherever keys survive that. If too many do, {@link TableFullPolicy} makes room. {@link
+ * ErrorBudget} keeps the account of error, and at the close {@link SumReports} reports what is
+ * left.
  *
  * <p>All sums begin in one {@link SumPartition}. Once there are helper threads, those without a
  * filter move to the helpers' partitions ({@link ParallelCounting}). Whatever looks at more than
@@ -44,10 +45,10 @@ public final class SumCounter {
   private static final double LEFT_AT_NEXT_SWEEP = 0.4;
 
   /** But a sweep is not worth its time for fewer new entries than this part of the table. */
-  private static final double LEAST_GROWTH = 0.06;
+  private static final double MIN_GROWTH = 0.06;
 
   /** Fewer free counters for each helper are not worth dealing out again before a sweep. */
-  private static final int LEAST_SHARE = 128;
+  private static final int MIN_SHARE = 128;
 
   /** Entries are sifted once they take this part of what the tally leaves them. */
   private static final double CROWDED_BY_TALLY = 0.75;
@@ -64,30 +65,30 @@ public final class SumCounter {
   static final int LABELS = 1;
 
   private final CounterBudget budget;
-  private final Outlook outlook;
-  private final Reporter reporter;
+  private final NetworkVolumeEstimate outlook;
+  private final ReportWriter reporter;
   private final SplittableRandom random;
   private final long tableSeed;
   private final List<SumPartition> partitions = new ArrayList<>();
-  private final List<SumTable.Door> doors = new ArrayList<>();
+  private final List<SumTable.InsertPolicy> doors = new ArrayList<>();
   private final List<SumTable> tables = new ArrayList<>();
 
   /** The partition that the switch's own thread counts in. */
   private final SumPartition own;
 
   private final int[] v6Items = new int[SumTable.STAGED];
-  private final SumCredit credit;
-  private final Sifter sifter;
+  private final ErrorBudget credit;
+  private final Evictor sifter;
   private final SumReports reports;
-  private final Overflow overflow;
-  private final Advance advance;
+  private final TableFullPolicy overflow;
+  private final EarlyFlush advance;
 
   /** Null until there are helpers. */
   private ParallelCounting parallel;
 
   private SumSlot[] slots = {};
   private long[] keyMasks;
-  private Program program;
+  private CompiledPlan program;
   private int limit;
   private int ceded;
   private int sweepAtRoom;
@@ -100,20 +101,20 @@ public final class SumCounter {
 
   public SumCounter(
       CounterBudget budget,
-      Totals totals,
-      Outlook outlook,
-      Reporter reporter,
+      TrafficTotals totals,
+      NetworkVolumeEstimate outlook,
+      ReportWriter reporter,
       SplittableRandom random) {
     this.budget = budget;
     this.outlook = outlook;
     this.reporter = reporter;
     this.random = random;
     tableSeed = random.nextLong();
-    credit = new SumCredit(totals, outlook);
-    sifter = new Sifter(tables, credit, budget, random);
+    credit = new ErrorBudget(totals, outlook);
+    sifter = new Evictor(tables, credit, budget, random);
     reports = new SumReports(tables, credit, totals, reporter, random);
-    overflow = new Overflow(credit, sifter, reports, reporter);
-    advance = new Advance(credit, reports, reporter, random);
+    overflow = new TableFullPolicy(credit, sifter, reports, reporter);
+    advance = new EarlyFlush(credit, reports, reporter, random);
     own = addPartition();
   }
 
@@ -154,7 +155,7 @@ public final class SumCounter {
     }
   }
 
-  public void open(Program next) {
+  public void open(CompiledPlan next) {
     stop();
     slots = next.sums;
     keyMasks = next.sumKeyMasks;
@@ -178,16 +179,17 @@ public final class SumCounter {
   }
 
   /** As high as what is known of the epoch's traffic allows. The proof needs them free of coins. */
-  public Gates raise(Gates gates) {
+  public SamplingThresholds raise(SamplingThresholds gates) {
     return gates.raised(outlook::gate);
   }
 
   /**
-   * Counts rows {@code [from, to)} for the {@linkplain Program#plainSums plain sums}.
+   * Counts rows {@code [from, to)} for the {@linkplain CompiledPlan#plainSums plain sums}.
    *
    * @param lasting whether the batch stays as it is until {@link ParallelCounting#finish}
    */
-  public void countPlain(RecordBatch batch, int from, int to, Gates gates, boolean lasting) {
+  public void countPlain(
+      RecordBatch batch, int from, int to, SamplingThresholds gates, boolean lasting) {
     if (program.plainSums.length == 0) {
       return;
     }
@@ -205,7 +207,7 @@ public final class SumCounter {
   }
 
   /** Counts what was selected, which is for all other sums. */
-  public void count(RecordBatch batch, Selection selection) {
+  public void count(RecordBatch batch, SampledBatch selection) {
     for (int from = 0; from < selection.sumCount; ) {
       if (own.room() == 0) {
         makeRoom(own);
@@ -225,7 +227,7 @@ public final class SumCounter {
   /** Sweeps, unless only one partition's share has run out and the others have enough to deal. */
   private void makeRoom(SumPartition asking) {
     stop();
-    if (room() - sweepAtRoom <= LEAST_SHARE * (partitions.size() - 1)) {
+    if (room() - sweepAtRoom <= MIN_SHARE * (partitions.size() - 1)) {
       sweep();
     }
     resume(asking);
@@ -269,19 +271,19 @@ public final class SumCounter {
   }
 
   /** Lists the IPv6 and the wide items instead, and returns how many they are. */
-  private int stageV4(RecordBatch batch, Selection selection, int from, int to) {
+  private int stageV4(RecordBatch batch, SampledBatch selection, int from, int to) {
     long[] masks = keyMasks;
     byte[] isWide = program.sumIsWide;
-    Gates gates = selection.criteria.gates;
+    SamplingThresholds gates = selection.criteria.gates;
     int[] items = selection.sums;
     int v6Updates = 0;
     for (int i = from; i < to; i++) {
       int item = items[i];
-      int slot = item >>> Selection.SLOT_SHIFT;
+      int slot = item >>> SampledBatch.SLOT_SHIFT;
       int row = item >>> 1 & 0xff;
       long header = batch.header[row] & masks[2 * slot];
       long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
-      long weight = Gates.lift(gates.of(slot), weightOf(batch, item));
+      long weight = SamplingThresholds.lift(gates.of(slot), weightOf(batch, item));
       own.v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, weight);
       v6Items[v6Updates] = item;
       v6Updates += Header.family(header) | isWide[slot];
@@ -289,27 +291,27 @@ public final class SumCounter {
     return v6Updates;
   }
 
-  private void stageV6(RecordBatch batch, Gates gates, int count) {
+  private void stageV6(RecordBatch batch, SamplingThresholds gates, int count) {
     for (int i = 0; i < count; i++) {
-      int slot = v6Items[i] >>> Selection.SLOT_SHIFT;
+      int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
       int row = v6Items[i] >>> 1 & 0xff;
-      long weight = Gates.lift(gates.of(slot), weightOf(batch, v6Items[i]));
+      long weight = SamplingThresholds.lift(gates.of(slot), weightOf(batch, v6Items[i]));
       own.stageV6(i, slot, slots[slot].key(), batch, row, weight);
     }
   }
 
   /** Completes what {@link #stageV6} staged, and stages again the wide keys that are not IPv6. */
-  private void stageWide(RecordBatch batch, Criteria criteria, int count) {
+  private void stageWide(RecordBatch batch, SamplingRules criteria, int count) {
     for (int i = 0; i < count; i++) {
-      int slot = v6Items[i] >>> Selection.SLOT_SHIFT;
+      int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
       int row = v6Items[i] >>> 1 & 0xff;
       long header = batch.header[row] & keyMasks[2 * slot];
       if (!Header.isV6(header)) {
         long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & keyMasks[2 * slot + 1];
-        long weight = Gates.lift(criteria.gates.of(slot), weightOf(batch, v6Items[i]));
+        long weight = SamplingThresholds.lift(criteria.gates.of(slot), weightOf(batch, v6Items[i]));
         own.v6.stageV6(i, SumTable.tag(slot, header), addresses, 0, 0, 0, weight);
       }
-      WideParts parts = program.sumKeyParts[slot];
+      ExtendedKeyFields parts = program.sumKeyParts[slot];
       own.v6.stageExtra(
           i,
           INGRESS,
@@ -323,7 +325,7 @@ public final class SumCounter {
     return bytes ^ (bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L);
   }
 
-  /** Whether the {@link FlowTally} can have so many counters, for which it may sift. */
+  /** Whether the {@link FlowCache} can have so many counters, for which it may sift. */
   boolean canCede(int wanted) {
     int left = limit + ceded - wanted;
     stop();
@@ -338,7 +340,7 @@ public final class SumCounter {
     return fits;
   }
 
-  /** Leaves so many counters to the {@link FlowTally}, which has seen that there is room. */
+  /** Leaves so many counters to the {@link FlowCache}, which has seen that there is room. */
   void cede(int counters) {
     stop();
     limit += ceded - counters;
@@ -395,7 +397,7 @@ public final class SumCounter {
     }
     overflow.relieve(target, removed);
     sweepAtRoom =
-        (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * LEAST_GROWTH));
+        (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * MIN_GROWTH));
     budget.holdEntries(sifter.counters());
   }
 
@@ -404,7 +406,7 @@ public final class SumCounter {
     return advance.dueMs();
   }
 
-  /** Reports what would otherwise crowd the close. The {@link Deferral} has ended. */
+  /** Reports what would otherwise crowd the close. The {@link PreAggregation} has ended. */
   public void reportInAdvance() {
     finishAndStop();
     budget.holdEntries(sifter.counters());
@@ -414,7 +416,7 @@ public final class SumCounter {
   }
 
   /** Reports everything that is left, with each measurement's summary. */
-  public void close(Gates gates) {
+  public void close(SamplingThresholds gates) {
     finishAndStop();
     budget.holdEntries(sifter.counters());
     if (sweeps > 0) {

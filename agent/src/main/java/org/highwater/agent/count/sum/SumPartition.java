@@ -1,8 +1,8 @@
 package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
-import org.highwater.agent.plan.Program;
-import org.highwater.agent.select.Gates;
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
@@ -42,9 +42,9 @@ final class SumPartition extends CacheLinePadding {
   private int v4Staged;
   private int v6Staged;
 
-  private Program program;
+  private CompiledPlan program;
   private int[] held;
-  private SumTable.Door door;
+  private SumTable.InsertPolicy door;
   private int askAtSize;
   private int mostSize;
 
@@ -54,10 +54,12 @@ final class SumPartition extends CacheLinePadding {
   private RecordBatch batch;
   private int from;
   private int to;
-  private Gates gates;
+  private SamplingThresholds gates;
   private int unit;
 
-  /** In {@link Gates#unfiltered} of the unit; and the sum that is there, with its gate. */
+  /**
+   * In {@link SamplingThresholds#unfiltered} of the unit; and the sum that is there, with its gate.
+   */
   private int place;
 
   private int slot;
@@ -77,7 +79,7 @@ final class SumPartition extends CacheLinePadding {
   /**
    * @param entries by slot, which it keeps up to date for its own sums
    */
-  void open(Program next, int[] entries) {
+  void open(CompiledPlan next, int[] entries) {
     program = next;
     held = entries;
     v4.clear();
@@ -93,7 +95,7 @@ final class SumPartition extends CacheLinePadding {
    * @param most new entries, and no fewer than {@code untilAsking}
    * @param newDoor null to let every new key in
    */
-  void allow(int untilAsking, int most, SumTable.Door newDoor) {
+  void allow(int untilAsking, int most, SumTable.InsertPolicy newDoor) {
     askAtSize = size() + untilAsking;
     mostSize = size() + most;
     door = newDoor;
@@ -115,7 +117,7 @@ final class SumPartition extends CacheLinePadding {
   }
 
   /** Draws for rows {@code [first, end)}, which must not change until they have been counted. */
-  void begin(RecordBatch next, int first, int end, Gates nextGates) {
+  void begin(RecordBatch next, int first, int end, SamplingThresholds nextGates) {
     batch = next;
     from = first;
     to = end;
@@ -259,7 +261,7 @@ final class SumPartition extends CacheLinePadding {
       int row = rows[i];
       staged[at] = headers[row] & headerMask | tag;
       staged[at + 1] = both[row] & addressMask;
-      staged[at + 2] = Gates.lift(least, weights[row]);
+      staged[at + 2] = SamplingThresholds.lift(least, weights[row]);
     }
   }
 
@@ -267,7 +269,7 @@ final class SumPartition extends CacheLinePadding {
     long[] weights = weights();
     for (int i = 0; i < count; i++) {
       int row = v6Rows[v6Staged + i];
-      stageV6(firstUpdate + i, slot, key, batch, row, Gates.lift(gate, weights[row]));
+      stageV6(firstUpdate + i, slot, key, batch, row, SamplingThresholds.lift(gate, weights[row]));
     }
     for (int i = 0; i < count && program.hasWideSums; i++) {
       v6.stageExtra(firstUpdate + i, SumCounter.INGRESS, 0);

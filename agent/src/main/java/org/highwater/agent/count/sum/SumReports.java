@@ -3,11 +3,11 @@ package org.highwater.agent.count.sum;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
-import org.highwater.agent.count.account.Reporter;
-import org.highwater.agent.count.account.Totals;
+import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.SumSlot;
-import org.highwater.agent.select.Gates;
-import org.highwater.core.bound.SumAllowance;
+import org.highwater.agent.sample.SamplingThresholds;
+import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
@@ -36,9 +36,9 @@ final class SumReports {
   private static final long NEXT_COIN = 0x9e3779b97f4a7c15L;
 
   private final List<SumTable> tables;
-  private final SumCredit credit;
-  private final Totals totals;
-  private final Reporter reporter;
+  private final ErrorBudget credit;
+  private final TrafficTotals totals;
+  private final ReportWriter reporter;
   private final SplittableRandom random;
   private final BlockBuilder block = new BlockBuilder();
 
@@ -47,9 +47,9 @@ final class SumReports {
 
   SumReports(
       List<SumTable> tables,
-      SumCredit credit,
-      Totals totals,
-      Reporter reporter,
+      ErrorBudget credit,
+      TrafficTotals totals,
+      ReportWriter reporter,
       SplittableRandom random) {
     this.tables = tables;
     this.credit = credit;
@@ -88,11 +88,11 @@ final class SumReports {
    *
    * @param switches in the fleet
    */
-  void close(int[] held, Gates gates, int switches) {
+  void close(int[] held, SamplingThresholds gates, int switches) {
     boolean roomy =
-        switches <= SumAllowance.SMALL_FLEET && reporter.room() > Budgets.CLOSING_BYTES / 2;
+        switches <= ErrorBudgetAllocator.SMALL_FLEET && reporter.room() > Budgets.CLOSING_BYTES / 2;
     long[] quanta = closingQuanta(held, roomy ? FEW_ENTRIES : 0);
-    long least = (long) (LoadShedding.LEAST_PART * Budgets.CLOSING_BYTES);
+    long least = (long) (LoadShedding.MIN_PART * Budgets.CLOSING_BYTES);
     long room = Math.max(least, reporter.ownRoom());
     fit(quanta, room, bytes -> credit.spareThoseInside(bytes, room));
     fit(quanta, room, this::keepOverruns);
@@ -187,7 +187,7 @@ final class SumReports {
    *
    * @param closing the last gates, for the summaries; null before the close
    */
-  private void roundAndReport(long[] quanta, Gates closing) {
+  private void roundAndReport(long[] quanta, SamplingThresholds closing) {
     long[] lost = new long[slots.length];
     char[][] first = new char[tables.size()][];
     for (int i = 0; i < first.length; i++) {

@@ -24,13 +24,13 @@ final class SumTable extends CacheLinePadding {
   /** Cells of the index for each entry, as long as it is no larger than a part of the cache. */
   private static final int SPARSENESS = 4;
 
-  private static final int MOST_CELLS = 1 << 17;
+  private static final int MAX_CELLS = 1 << 17;
 
   /** The tag of the first entry while there is none. */
   private static final long NO_TAG = -1;
 
   /** Deals with a key that has no entry. */
-  interface Door {
+  interface InsertPolicy {
     /** What the key's entry starts at, or 0 if it gets none. */
     long admit(int slot, long keyHash, long weight);
   }
@@ -133,7 +133,7 @@ final class SumTable extends CacheLinePadding {
    * @param held null for a table without slots
    * @param door null to let every new key in
    */
-  void apply(int count, int[] held, Door door) {
+  void apply(int count, int[] held, InsertPolicy door) {
     makeRoom(size + count + 1);
     if (!indexed) {
       reindex();
@@ -170,7 +170,7 @@ final class SumTable extends CacheLinePadding {
     if (needed * stride > entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
     }
-    while (needed * SPARSENESS > index.length && index.length < MOST_CELLS) {
+    while (needed * SPARSENESS > index.length && index.length < MAX_CELLS) {
       index = new char[2 * index.length];
       indexed = false;
     }
@@ -254,7 +254,7 @@ final class SumTable extends CacheLinePadding {
   }
 
   /** Most often the home cell is empty. */
-  private void insert(int update, int[] held, Door door) {
+  private void insert(int update, int[] held, InsertPolicy door) {
     long[] all = entries;
     char[] cells = index;
     int from = update * stride;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleBiFunction;
-import org.highwater.agent.count.account.Reporter;
+import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
@@ -163,7 +163,7 @@ class PairThrottleTest {
   }
 
   private double backlogAtClose(ToDoubleBiFunction<Integer, Integer> load, double backlog) {
-    Reporter reporter = new Reporter(null);
+    ReportWriter reporter = new ReportWriter(null);
     PairThrottle throttle = new PairThrottle(reporter);
     throttle.open(SLOTS);
     reporter.open();

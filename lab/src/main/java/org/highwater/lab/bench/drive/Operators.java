@@ -25,7 +25,7 @@ public final class Operators implements AutoCloseable {
   private static final int SUBMITTERS = 8;
 
   private final List<HighwaterClient> clients = new ArrayList<>();
-  private final Audience audience;
+  private final Subscribers audience;
   private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
   private final AtomicInteger turn = new AtomicInteger();
@@ -38,10 +38,10 @@ public final class Operators implements AutoCloseable {
       Collections.rotate(order, -i);
       clients.add(HighwaterClient.connect(order, token));
     }
-    audience = new Audience(clients.get(0));
+    audience = new Subscribers(clients.get(0));
   }
 
-  public Audience audience() {
+  public Subscribers audience() {
     return audience;
   }
 

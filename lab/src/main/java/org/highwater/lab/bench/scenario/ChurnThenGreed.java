@@ -9,9 +9,9 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.lab.bench.drive.Operators;
-import org.highwater.lab.bench.drive.Pace;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.drive.Submission.Purpose;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
@@ -27,7 +27,7 @@ final class ChurnThenGreed implements Scenario {
   private static final int[] COARSENESS = {1, 4, 16};
 
   private static final int REFUSALS_IN_A_ROW = 6;
-  private static final int MOST_GREEDY = 3_000;
+  private static final int MAX_GREEDY = 3_000;
   private static final int EPOCHS_FULL = 4;
   private static final int EPOCHS_TO_RELEASE = 3;
 
@@ -45,7 +45,7 @@ final class ChurnThenGreed implements Scenario {
     int offered = 0;
     for (int coarseness : COARSENESS) {
       int refusals = 0;
-      for (; refusals < REFUSALS_IN_A_ROW && offered < MOST_GREEDY; offered++) {
+      for (; refusals < REFUSALS_IN_A_ROW && offered < MAX_GREEDY; offered++) {
         Submission submission = submit(operators, offered, greedy(offered, coarseness));
         refusals = submission.isAdmitted() ? 0 : refusals + 1;
         if (submission.isAdmitted()) {
@@ -54,13 +54,13 @@ final class ChurnThenGreed implements Scenario {
       }
       filled = refusals == REFUSALS_IN_A_ROW;
     }
-    Pace.epochs(1 + EPOCHS_FULL);
+    WallClock.epochs(1 + EPOCHS_FULL);
     greedy.forEach(operators::cancel);
-    Pace.epochs(EPOCHS_TO_RELEASE);
+    WallClock.epochs(EPOCHS_TO_RELEASE);
     for (int i = 0; i < greedy.size(); i++) {
       again.add(submit(operators, i, greedy.get(i).query()));
     }
-    Pace.epochs(2);
+    WallClock.epochs(2);
   }
 
   @Override

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.highwater.core.json.QueryJson;
 import org.highwater.lab.bench.drive.Operators;
-import org.highwater.lab.bench.drive.Pace;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.drive.Submission.Purpose;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.score.Check;
-import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Quantiles;
@@ -51,10 +51,10 @@ final class Dense implements Scenario {
     JsonNode offer = tooTight.isRefused() ? tooTight.problem().at("/offer/with_epsilon") : null;
     if (offer != null && offer.has("query")) {
       offered = operators.submit(Purpose.PROBE, 1, QueryJson.parse(offer.get("query")));
-      Pace.epochs(offered.isAdmitted() ? 4 : 0);
+      WallClock.epochs(offered.isAdmitted() ? 4 : 0);
       operators.cancel(offered);
     }
-    Pace.epochs(EPOCHS_TO_RELEASE);
+    WallClock.epochs(EPOCHS_TO_RELEASE);
     watches.add(
         operators.submit(Purpose.WATCH, 1, Examples.SUPERSPREADERS.withEpsilon(spreadersEpsilon)));
   }
@@ -81,11 +81,11 @@ final class Dense implements Scenario {
     return checks;
   }
 
-  private static Check admittedAndOk(String what, Submission submission, List<Due> all) {
+  private static Check admittedAndOk(String what, Submission submission, List<ExpectedAnswer> all) {
     if (!submission.isAdmitted()) {
       return new Check(what, false, submission.problem().path("detail").asText());
     }
-    List<Due> dues = all.stream().filter(due -> due.submission() == submission).toList();
+    List<ExpectedAnswer> dues = all.stream().filter(due -> due.submission() == submission).toList();
     Quantiles achieved =
         Quantiles.of(
             dues.stream().filter(d -> !d.isMissing()).mapToDouble(d -> d.answer().epsilon()));

@@ -6,9 +6,9 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Operators;
-import org.highwater.lab.bench.drive.Pace;
+import org.highwater.lab.bench.drive.WallClock;
 import org.highwater.lab.bench.score.Check;
-import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Quantiles;
@@ -41,7 +41,7 @@ final class Live implements Scenario {
 
   @Override
   public void beforeMix(Operators operators, Workload workload) throws InterruptedException {
-    Pace.epochs(EPOCHS_TO_FIRST_CENSUS);
+    WallClock.epochs(EPOCHS_TO_FIRST_CENSUS);
   }
 
   @Override
@@ -49,13 +49,13 @@ final class Live implements Scenario {
     BitSet ids = new BitSet();
     outcome.healthy().stream().filter(id -> !LiveFeed.isExported(id)).forEach(ids::set);
     DeviceSet piped = DeviceSet.copyOf(ids);
-    List<Due> dues = outcome.measured();
+    List<ExpectedAnswer> dues = outcome.measured();
     long prompt =
         dues.stream()
             .filter(due -> due.isOk() && due.answer().contributors().containsAll(piped))
             .count();
-    List<Due> whole = dues.stream().filter(due -> isWhole(due, outcome)).toList();
-    Quantiles waits = Quantiles.of(whole.stream().mapToDouble(Due::revisedAfterMs));
+    List<ExpectedAnswer> whole = dues.stream().filter(due -> isWhole(due, outcome)).toList();
+    Quantiles waits = Quantiles.of(whole.stream().mapToDouble(ExpectedAnswer::revisedAfterMs));
     return List.of(
         Criteria.onTime(figures),
         Check.of(
@@ -72,7 +72,7 @@ final class Live implements Scenario {
             waits.max()));
   }
 
-  private static boolean isWhole(Due due, Outcome outcome) {
+  private static boolean isWhole(ExpectedAnswer due, Outcome outcome) {
     if (due.isMissing()) {
       return false;
     }

@@ -14,7 +14,7 @@ import org.highwater.lab.traffic.Profile;
  * caches, heaps and the retained answers have had their growth.
  */
 final class Soak implements Scenario {
-  private static final double MOST_GROWTH = 1.25;
+  private static final double MAX_GROWTH = 1.25;
 
   @Override
   public Defaults defaults() {
@@ -48,7 +48,7 @@ final class Soak implements Scenario {
     double late = median(series.subList(series.size() - quarter, series.size()), value);
     return Check.of(
         what + " stays flat",
-        late <= MOST_GROWTH * early,
+        late <= MAX_GROWTH * early,
         "a median of %,.0f %s in the second quarter, and %,.0f in the last",
         early,
         unit,

@@ -8,7 +8,7 @@ import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.lab.bench.drive.Operators;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.score.Check;
-import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.mix.Attack;
@@ -65,7 +65,7 @@ final class SpreadAttack implements Scenario {
     for (Event.Kind form : forms) {
       Attack attack = Attack.of(form, outcome.workload());
       long first = Criteria.eventOf(outcome.workload(), form).epoch();
-      List<Due> dues =
+      List<ExpectedAnswer> dues =
           outcome.between(first, first + EPOCHS - 1).stream()
               .filter(due -> due.submission() == watches.get(form) && !due.isMissing())
               .toList();
@@ -83,7 +83,8 @@ final class SpreadAttack implements Scenario {
     return checks;
   }
 
-  private Check listedAtOnce(Event.Kind form, Attack attack, List<Due> dues, long first) {
+  private Check listedAtOnce(
+      Event.Kind form, Attack attack, List<ExpectedAnswer> dues, long first) {
     String what = form + ": listed in its first epoch, in an ok answer";
     if (!watches.get(form).isAdmitted()) {
       return new Check(what, false, "its query was not admitted");
@@ -91,7 +92,7 @@ final class SpreadAttack implements Scenario {
     if (dues.isEmpty() || dues.get(0).epoch() != first) {
       return new Check(what, false, "no answer for that epoch");
     }
-    Due due = dues.get(0);
+    ExpectedAnswer due = dues.get(0);
     for (ListedKey listed : due.answer().keys()) {
       if (listed.key().equals(attack.culprit())) {
         return Check.of(

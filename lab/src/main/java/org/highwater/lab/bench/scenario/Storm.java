@@ -3,7 +3,7 @@ package org.highwater.lab.bench.scenario;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.highwater.lab.bench.score.Check;
-import org.highwater.lab.bench.score.Due;
+import org.highwater.lab.bench.score.ExpectedAnswer;
 import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.bench.score.Usage;
@@ -60,7 +60,8 @@ final class Storm implements Scenario {
     int notOk = 0;
     int inside = 0;
     for (long epoch = storm + EPOCHS_TO_RECOVER; epoch < storm + EPOCHS_WATCHED; epoch++) {
-      List<Due> dues = outcome.between(epoch, epoch).stream().filter(due -> !due.isOk()).toList();
+      List<ExpectedAnswer> dues =
+          outcome.between(epoch, epoch).stream().filter(due -> !due.isOk()).toList();
       if (dues.isEmpty()) {
         continue;
       }

@@ -39,7 +39,8 @@ public final class Audit {
     this.workload = workload;
   }
 
-  public static Audit of(Workload workload, Transcript transcript, List<Due> dues, Duration limit) {
+  public static Audit of(
+      Workload workload, Transcript transcript, List<ExpectedAnswer> dues, Duration limit) {
     Audit audit = new Audit(workload);
     List<Claim> claims = audit.checkForms(transcript, dues);
     audit.note(PlantedCheck.check(workload, claims));
@@ -73,12 +74,12 @@ public final class Audit {
     return exactEpochs.size();
   }
 
-  private List<Claim> checkForms(Transcript transcript, List<Due> dues) {
+  private List<Claim> checkForms(Transcript transcript, List<ExpectedAnswer> dues) {
     DeviceSet enrolled = DeviceSet.parse("0-" + (workload.switches() - 1));
     Set<List<Long>> changed =
         transcript.changed().stream().map(Audit::nameOf).collect(Collectors.toSet());
     List<Claim> replayable = new ArrayList<>();
-    for (Due due : dues) {
+    for (ExpectedAnswer due : dues) {
       Answer before = null;
       for (Answer answer : due.revisions()) {
         Claim claim = new Claim(due.submission().query(), answer);
@@ -102,7 +103,7 @@ public final class Audit {
   }
 
   /** Groups of claims that share an epoch and contributors, in the order of their importance. */
-  private List<List<Claim>> rounds(List<Due> dues, List<Claim> claims) {
+  private List<List<Claim>> rounds(List<ExpectedAnswer> dues, List<Claim> claims) {
     Set<List<Long>> watched =
         dues.stream()
             .filter(due -> due.submission().purpose() == Submission.Purpose.WATCH)

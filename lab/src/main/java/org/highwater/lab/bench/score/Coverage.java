@@ -15,7 +15,7 @@ import org.highwater.lab.oracle.Oracle.Scope;
  * @param busiest the share of the busiest hundredth of the switches
  */
 public record Coverage(double switches, double traffic, double busiest) {
-  static Coverage of(Outcome outcome, List<Due> dues) {
+  static Coverage of(Outcome outcome, List<ExpectedAnswer> dues) {
     Map<Scope, Long> scopes =
         dues.stream()
             .filter(due -> !due.isMissing())

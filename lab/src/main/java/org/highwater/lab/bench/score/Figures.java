@@ -89,7 +89,7 @@ public record Figures(
   }
 
   public static Figures of(Outcome outcome) {
-    List<Due> dues = outcome.measured();
+    List<ExpectedAnswer> dues = outcome.measured();
     List<Submission> asked =
         outcome.submissions().stream().filter(one -> one.purpose() != Purpose.PROBE).toList();
     return new Figures(
@@ -115,7 +115,7 @@ public record Figures(
         commonest(outcome.failures().stream().map(failure -> new Message("", failure))),
         outcome.audit().wrong().stream().limit(EXAMPLES).map(Object::toString).toList(),
         outcome.dues().stream()
-            .filter(Due::isMissing)
+            .filter(ExpectedAnswer::isMissing)
             .limit(EXAMPLES)
             .map(due -> due.submission().saved().id() + " epoch " + due.epoch())
             .toList(),
@@ -127,14 +127,14 @@ public record Figures(
         offered.size(), (int) offered.stream().filter(Submission::isAdmitted).count());
   }
 
-  private static Answers answers(Outcome outcome, List<Due> dues) {
+  private static Answers answers(Outcome outcome, List<ExpectedAnswer> dues) {
     return new Answers(
         dues.size(),
-        dues.stream().filter(Due::isOk).count(),
+        dues.stream().filter(ExpectedAnswer::isOk).count(),
         Outcome.shareOk(dues),
         arrived(dues).mapToLong(due -> due.revisions().size() - 1).sum(),
         arrived(outcome.between(0, outcome.firstEpoch() - 1)).filter(due -> !due.isOk()).count(),
-        outcome.dues().stream().filter(Due::isMissing).count(),
+        outcome.dues().stream().filter(ExpectedAnswer::isMissing).count(),
         outcome.audit().wrong().size(),
         outcome.audit().checkedInForm(),
         outcome.audit().checkedExactly(),
@@ -144,7 +144,7 @@ public record Figures(
   private static List<Epoch> series(Outcome outcome) {
     List<Epoch> series = new ArrayList<>();
     outcome.dues().stream()
-        .collect(Collectors.groupingBy(Due::epoch, TreeMap::new, Collectors.toList()))
+        .collect(Collectors.groupingBy(ExpectedAnswer::epoch, TreeMap::new, Collectors.toList()))
         .forEach(
             (epoch, dues) ->
                 series.add(
@@ -163,21 +163,21 @@ public record Figures(
     return Quantiles.of(submissions.stream().mapToDouble(Submission::replyMs));
   }
 
-  private static Quantiles read(List<Due> dues) {
-    return Quantiles.of(arrived(dues).mapToDouble(Due::readAfterMs));
+  private static Quantiles read(List<ExpectedAnswer> dues) {
+    return Quantiles.of(arrived(dues).mapToDouble(ExpectedAnswer::readAfterMs));
   }
 
-  private static Quantiles proposed(List<Due> dues) {
+  private static Quantiles proposed(List<ExpectedAnswer> dues) {
     return Quantiles.of(
         arrived(dues)
             .mapToDouble(due -> due.answer().publishedAtMs() - Epochs.closeMs(due.epoch())));
   }
 
-  private static Stream<Due> arrived(List<Due> dues) {
+  private static Stream<ExpectedAnswer> arrived(List<ExpectedAnswer> dues) {
     return dues.stream().filter(due -> !due.isMissing());
   }
 
-  private static Message whyNotOk(Due due) {
+  private static Message whyNotOk(ExpectedAnswer due) {
     Answer answer = due.answer();
     String reason = answer.reason() == null ? answer.status().toString() : answer.reason();
     return new Message(due.submission().query().name() + ": ", reason);

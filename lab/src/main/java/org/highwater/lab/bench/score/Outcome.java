@@ -2,7 +2,7 @@ package org.highwater.lab.bench.score;
 
 import java.util.List;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.lab.bench.drive.Reading;
+import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.traffic.Workload;
 
@@ -21,18 +21,18 @@ public record Outcome(
     long lastEpoch,
     List<Submission> submissions,
     double admitMs,
-    List<Due> dues,
+    List<ExpectedAnswer> dues,
     Audit audit,
-    List<Reading> readings,
+    List<ResourceUsage> readings,
     int clients,
     int streamMoves,
     List<String> failures) {
 
-  public List<Due> measured() {
+  public List<ExpectedAnswer> measured() {
     return between(firstEpoch, lastEpoch);
   }
 
-  public List<Due> between(long first, long last) {
+  public List<ExpectedAnswer> between(long first, long last) {
     return dues.stream().filter(due -> due.epoch() >= first && due.epoch() <= last).toList();
   }
 
@@ -41,14 +41,14 @@ public record Outcome(
   }
 
   /** An answer that is missing, wrong or not {@code ok} is infinitely late. */
-  public double waitMs(Due due) {
+  public double waitMs(ExpectedAnswer due) {
     return due.isOk() && !audit.isWrong(due.answer())
         ? due.readAfterMs()
         : Double.POSITIVE_INFINITY;
   }
 
   /** NaN if there are none. */
-  public static double shareOk(List<Due> dues) {
-    return (double) dues.stream().filter(Due::isOk).count() / dues.size();
+  public static double shareOk(List<ExpectedAnswer> dues) {
+    return (double) dues.stream().filter(ExpectedAnswer::isOk).count() / dues.size();
   }
 }

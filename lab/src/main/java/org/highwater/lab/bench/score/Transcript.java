@@ -26,8 +26,8 @@ public final class Transcript {
   }
 
   /** Every answer that the admitted queries are owed up to an epoch, read or not. */
-  public List<Due> dues(List<Submission> submissions, long lastEpoch) {
-    List<Due> dues = new ArrayList<>();
+  public List<ExpectedAnswer> dues(List<Submission> submissions, long lastEpoch) {
+    List<ExpectedAnswer> dues = new ArrayList<>();
     for (Submission submission : submissions) {
       if (submission.isAdmitted()) {
         long last = Math.min(lastEpoch, submission.lastEpoch());
@@ -56,7 +56,7 @@ public final class Transcript {
     }
   }
 
-  private Due due(Submission submission, long epoch) {
+  private ExpectedAnswer due(Submission submission, long epoch) {
     String id = submission.saved().id();
     List<Answer> revisions = new ArrayList<>(1);
     long revisedAtMs = 0;
@@ -65,6 +65,6 @@ public final class Transcript {
       revisedAtMs = read.arrivedAtMs();
     }
     long arrivedAtMs = revisions.isEmpty() ? 0 : reads.get(new Name(id, epoch, 0)).arrivedAtMs();
-    return new Due(submission, epoch, revisions, arrivedAtMs, revisedAtMs);
+    return new ExpectedAnswer(submission, epoch, revisions, arrivedAtMs, revisedAtMs);
   }
 }

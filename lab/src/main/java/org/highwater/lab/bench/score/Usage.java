@@ -6,7 +6,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.bench.drive.Reading;
+import org.highwater.lab.bench.drive.ResourceUsage;
 
 /**
  * What some epochs cost. What could not be read is NaN. Memory and disk are the most that any one
@@ -27,10 +27,11 @@ public record Usage(
     double upstreamBytesPerSecondPeak,
     double countersPeak) {
 
-  public static Usage of(List<Reading> all, long firstEpoch, long lastEpoch) {
-    List<Reading> span =
+  public static Usage of(List<ResourceUsage> all, long firstEpoch, long lastEpoch) {
+    List<ResourceUsage> span =
         all.stream().filter(r -> r.epoch() >= firstEpoch - 1 && r.epoch() <= lastEpoch).toList();
-    List<Reading> heard = span.stream().filter(reading -> reading.switches() != null).toList();
+    List<ResourceUsage> heard =
+        span.stream().filter(reading -> reading.switches() != null).toList();
     int coordinators = span.isEmpty() ? 0 : span.get(0).coordinators().size();
     int switches = heard.isEmpty() ? 0 : heard.get(0).switches().upstreamBytes().length;
     double[] cpuMs =
@@ -41,24 +42,27 @@ public record Usage(
         IntStream.range(0, switches)
             .mapToDouble(id -> perEpoch(heard, reading -> reading.switches().upstreamBytes()[id]))
             .toArray();
-    List<Reading.Switches> fleet =
-        span.stream().map(Reading::switches).filter(Objects::nonNull).toList();
+    List<ResourceUsage.Switches> fleet =
+        span.stream().map(ResourceUsage::switches).filter(Objects::nonNull).toList();
     return new Usage(
         sum(cpuMs),
-        most(DoubleStream.of(cpuMs)) / Epochs.LENGTH_MS / most(span, Reading.Coordinator::cores),
-        most(span, Reading.Coordinator::residentBytes),
-        most(span, Reading.Coordinator::heapBytes),
-        most(span, Reading.Coordinator::diskBytes),
-        perEpoch(span, Reading::switchCpuMs),
-        most(span.stream().mapToDouble(Reading::switchPeakResidentBytes)),
+        most(DoubleStream.of(cpuMs))
+            / Epochs.LENGTH_MS
+            / most(span, ResourceUsage.Coordinator::cores),
+        most(span, ResourceUsage.Coordinator::residentBytes),
+        most(span, ResourceUsage.Coordinator::heapBytes),
+        most(span, ResourceUsage.Coordinator::diskBytes),
+        perEpoch(span, ResourceUsage::switchCpuMs),
+        most(span.stream().mapToDouble(ResourceUsage::switchPeakResidentBytes)),
         sum(upstream),
         most(DoubleStream.of(upstream)),
-        most(fleet.stream().mapToDouble(Reading.Switches::upstreamBytesPerSecondPeak)),
-        most(fleet.stream().mapToDouble(Reading.Switches::countersPeak)));
+        most(fleet.stream().mapToDouble(ResourceUsage.Switches::upstreamBytesPerSecondPeak)),
+        most(fleet.stream().mapToDouble(ResourceUsage.Switches::countersPeak)));
   }
 
   /** The growth of a counter, leaving out the steps over which it was unknown or began again. */
-  private static double perEpoch(List<Reading> span, ToDoubleFunction<Reading> counter) {
+  private static double perEpoch(
+      List<ResourceUsage> span, ToDoubleFunction<ResourceUsage> counter) {
     double growth = 0;
     double elapsedMs = 0;
     for (int i = 1; i < span.size(); i++) {
@@ -71,7 +75,8 @@ public record Usage(
     return growth / elapsedMs * Epochs.LENGTH_MS;
   }
 
-  private static double most(List<Reading> span, ToDoubleFunction<Reading.Coordinator> gauge) {
+  private static double most(
+      List<ResourceUsage> span, ToDoubleFunction<ResourceUsage.Coordinator> gauge) {
     return most(span.stream().flatMap(r -> r.coordinators().stream()).mapToDouble(gauge));
   }
 

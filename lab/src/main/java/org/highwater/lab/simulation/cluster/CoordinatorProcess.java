@@ -8,14 +8,14 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.highwater.aggregation.report.ReportNode;
 import org.highwater.aggregation.store.ChunkPool;
-import org.highwater.coordinator.ledger.Proposals;
-import org.highwater.coordinator.ledger.message.Command;
-import org.highwater.coordinator.ledger.message.RotateSecret;
-import org.highwater.coordinator.ledger.message.SavedMember;
-import org.highwater.coordinator.ledger.message.Tick;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.RotateSecret;
+import org.highwater.state.message.SavedMember;
+import org.highwater.state.message.Tick;
+import org.highwater.state.submit.AnswerProposer;
 
 /** The real report path, ledger and proposals of one coordinator, on a simulated host. */
 public final class CoordinatorProcess {
@@ -30,14 +30,18 @@ public final class CoordinatorProcess {
   public int mergeDelayMs;
 
   private final Network network;
-  private final Consensus consensus;
+  private final ConsensusModel consensus;
   private final Observations seen;
   private final SplittableRandom random;
   private Replica replica;
   private ReportNode node;
 
   CoordinatorProcess(
-      Host host, Network network, Consensus consensus, Observations seen, SplittableRandom random) {
+      Host host,
+      Network network,
+      ConsensusModel consensus,
+      Observations seen,
+      SplittableRandom random) {
     this.host = host;
     this.network = network;
     this.consensus = consensus;
@@ -61,7 +65,8 @@ public final class CoordinatorProcess {
     seen.metrics.add(metrics);
     Replica fresh = new Replica(host, consensus, metrics, event -> seen.read(host, event));
     replica = fresh;
-    Proposals proposals = new Proposals(replica.ledger, replica, this::timeMs, host, metrics);
+    AnswerProposer proposals =
+        new AnswerProposer(replica.ledger, replica, this::timeMs, host, metrics);
     Executor workers = task -> host.after(random.nextInt(1, 40 + mergeDelayMs), task);
     node =
         new ReportNode(

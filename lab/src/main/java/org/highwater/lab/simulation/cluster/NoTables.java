@@ -4,20 +4,20 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import org.highwater.coordinator.ledger.AnswerBook;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.StreamEvent;
-import org.highwater.coordinator.store.Changes;
-import org.highwater.coordinator.store.Table;
-import org.highwater.coordinator.store.Tables;
+import org.highwater.state.machine.AnswerState;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.model.StreamEvent;
+import org.highwater.state.store.Changes;
+import org.highwater.state.store.Table;
+import org.highwater.state.store.Tables;
 
 /** A ledger's disk, for one whose answers are read from memory as soon as they are published. */
 final class NoTables implements Tables {
   /** Shows the reader every answer after a position, and returns the new position. */
-  static long readOn(Ledger ledger, long position, Consumer<StreamEvent> reader) {
-    AnswerBook answers = ledger.answers();
+  static long readOn(ClusterState ledger, long position, Consumer<StreamEvent> reader) {
+    AnswerState answers = ledger.answers();
     long from = Math.max(position, answers.goneThroughPosition());
-    AnswerBook.Page page = answers.recentAfter(from, (query, epoch) -> true, Integer.MAX_VALUE);
+    AnswerState.Page page = answers.recentAfter(from, (query, epoch) -> true, Integer.MAX_VALUE);
     page.events().forEach(reader);
     return page.throughPosition();
   }

@@ -10,13 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.StreamEvent;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.model.StreamEvent;
 
 /** What could be seen of a run from outside. The invariants read nothing else of the system. */
 public final class Observations {
@@ -48,7 +48,8 @@ public final class Observations {
 
   public final Uplinks uplinks;
   private final Timeline timeline;
-  private final Ledger committed = new Ledger(new NoTables(), new SimpleMeterRegistry());
+  private final ClusterState committed =
+      new ClusterState(new NoTables(), new SimpleMeterRegistry());
   private final Map<Long, Revision> byPosition = new HashMap<>();
   private long position;
 

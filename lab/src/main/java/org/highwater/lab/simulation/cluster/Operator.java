@@ -8,15 +8,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import org.highwater.coordinator.ledger.StoredQuery;
-import org.highwater.coordinator.ledger.message.Caller;
-import org.highwater.coordinator.ledger.message.Command;
-import org.highwater.coordinator.ledger.message.Outcome;
-import org.highwater.coordinator.ledger.message.Submit;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Submit;
+import org.highwater.state.model.StoredQuery;
 
 /** Adds and cancels queries throughout a run, trying one coordinator after another. */
 public final class Operator {

@@ -7,31 +7,32 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import org.highwater.coordinator.ledger.Ledger;
-import org.highwater.coordinator.ledger.StreamEvent;
-import org.highwater.coordinator.log.ReplicatedLog;
+import org.highwater.consensus.ReplicatedLog;
 import org.highwater.lab.simulation.world.Host;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.model.StreamEvent;
 
 /** One process's end of the modelled log, with a real ledger that it fills from the start. */
 final class Replica implements ReplicatedLog {
   private static final int RETRY_MS = 150;
 
-  final Ledger ledger;
+  final ClusterState ledger;
 
   /** How many entries are applied or on their way here. */
   int offered;
 
   private final Host host;
-  private final Consensus consensus;
+  private final ConsensusModel consensus;
   private final Consumer<StreamEvent> reader;
   private int applied;
   private long position;
 
-  Replica(Host host, Consensus consensus, MeterRegistry metrics, Consumer<StreamEvent> reader) {
+  Replica(
+      Host host, ConsensusModel consensus, MeterRegistry metrics, Consumer<StreamEvent> reader) {
     this.host = host;
     this.consensus = consensus;
     this.reader = reader;
-    ledger = new Ledger(new NoTables(), metrics);
+    ledger = new ClusterState(new NoTables(), metrics);
   }
 
   void applyUpTo(List<byte[]> entries, int size) {

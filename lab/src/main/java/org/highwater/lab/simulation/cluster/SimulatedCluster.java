@@ -6,13 +6,13 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.coordinator.ledger.message.Command;
-import org.highwater.coordinator.ledger.message.Form;
-import org.highwater.coordinator.ledger.message.SavedCluster;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.SavedCluster;
 import org.highwater.wire.tls.Identity;
 
 /** Coordinators, switches, their network and their traffic, in sizes that the seed chooses. */
@@ -21,7 +21,7 @@ public final class SimulatedCluster {
 
   public final Timeline timeline;
   public final Network network;
-  public final Consensus consensus;
+  public final ConsensusModel consensus;
   public final Observations seen;
   public final Traffic traffic;
   public final List<CoordinatorProcess> coordinators = new ArrayList<>();
@@ -46,7 +46,7 @@ public final class SimulatedCluster {
                     new Host(
                         Identity.Role.COORDINATOR, "coordinator-" + i, timeline, random.split()))
             .toList();
-    consensus = new Consensus(timeline, network, random.split(), voters, seen);
+    consensus = new ConsensusModel(timeline, network, random.split(), voters, seen);
     for (Host host : voters) {
       coordinators.add(new CoordinatorProcess(host, network, consensus, seen, random.split()));
       timeline.after(random.nextInt(300), host::start);

@@ -12,9 +12,9 @@ import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.FrameHead;
-import org.highwater.wire.frame.Seal;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
@@ -129,7 +129,7 @@ public final class Uplinks implements Network.Tap {
   }
 
   private void readFrame(Host from, Host to, long incarnation, FrameHead frame) {
-    Seal seal = frame.seal();
+    EpochTrailer seal = frame.seal();
     timeline.tell(
         () ->
             String.format(

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.highwater.lab.simulation.cluster.CoordinatorProcess;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
-import org.highwater.lab.simulation.world.Way;
+import org.highwater.lab.simulation.world.NetworkPath;
 
 /** Causes one fault now, and arranges for its end. */
 final class Injection {
@@ -222,7 +222,7 @@ final class Injection {
         });
   }
 
-  private void forWays(List<Host> from, List<Host> to, Consumer<Way> action) {
+  private void forWays(List<Host> from, List<Host> to, Consumer<NetworkPath> action) {
     for (Host one : from) {
       to.stream()
           .filter(other -> other != one)

@@ -31,7 +31,7 @@ public final class Network {
   final Tap tap;
   private final int latencyMs;
   private final Map<String, Port> ports = new HashMap<>();
-  private final Map<Ends, Way> ways = new HashMap<>();
+  private final Map<Ends, NetworkPath> ways = new HashMap<>();
   private final List<Socket> sockets = new ArrayList<>();
 
   /**
@@ -44,15 +44,15 @@ public final class Network {
     this.tap = tap;
   }
 
-  public Way way(Host from, Host to) {
-    return ways.computeIfAbsent(new Ends(from, to), unused -> new Way());
+  public NetworkPath way(Host from, Host to) {
+    return ways.computeIfAbsent(new Ends(from, to), unused -> new NetworkPath());
   }
 
   public boolean connects(Host one, Host other) {
     return way(one, other).cuts + way(other, one).cuts == 0 && one.isPowered() && other.isPowered();
   }
 
-  public int transitMs(Way way) {
+  public int transitMs(NetworkPath way) {
     return 1 + random.nextInt(latencyMs) + way.delayMs;
   }
 

@@ -30,7 +30,7 @@ final class Socket implements Connection {
   private final Listener listener;
   private final Deque<Segment> outgoing = new ArrayDeque<>();
   private Socket other;
-  private Way way;
+  private NetworkPath way;
   private boolean open;
   private boolean closed;
 

@@ -68,7 +68,7 @@ class FiguresTest {
                 Submission.Purpose.MIX, 0, Examples.SUPERSPREADERS, 1, saved, 201, null));
     Transcript transcript = new Transcript();
     transcript.add(List.of(events));
-    List<Due> dues = transcript.dues(submissions, 11);
+    List<ExpectedAnswer> dues = transcript.dues(submissions, 11);
     Audit audit = Audit.of(WORKLOAD, transcript, dues, Duration.ofHours(1));
     Outcome outcome =
         new Outcome(

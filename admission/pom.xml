@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>org.highwater</groupId>
+    <artifactId>highwater</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>highwater-admission</artifactId>
+  <description>Decides whether a query fits the budgets: traffic, cost, decision.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.highwater</groupId>
+      <artifactId>highwater-language</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

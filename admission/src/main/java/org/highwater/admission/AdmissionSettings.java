@@ -1,0 +1,54 @@
+package org.highwater.admission;
+
+import java.util.List;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Placement;
+import org.highwater.core.time.TimeBudget;
+
+/**
+ * What admission assumes.
+ *
+ * @param headroom recent traffic is multiplied by this
+ * @param expectedLoad assumed instead where it is larger
+ * @param mergeReportsPerSecond what one coordinator can receive, replicate and merge
+ * @param trustedSwitches are believed even if they claim far more traffic than any other
+ * @param mergeThreads how many each coordinator merges on
+ */
+public record AdmissionSettings(
+    double headroom,
+    ExpectedLoad expectedLoad,
+    long mergeReportsPerSecond,
+    DeviceSet trustedSwitches,
+    TimeBudget timeBudget,
+    int mergeThreads) {
+  /** A little over half of eight cores, at the cost in docs/performance/growth.md. */
+  public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 16_000_000;
+
+  /** Traffic entering the whole network, and its busiest switch. */
+  public record ExpectedLoad(double totalBitsPerSecond, double busiestBitsPerSecond) {
+    public static final ExpectedLoad NONE = new ExpectedLoad(0, 0);
+  }
+
+  /** For coordinators of eight cores, on the default network. */
+  public AdmissionSettings(double headroom, ExpectedLoad expectedLoad, long mergeReportsPerSecond) {
+    this(headroom, expectedLoad, mergeReportsPerSecond, DeviceSet.EMPTY, TimeBudget.DEFAULT, 8);
+  }
+
+  /**
+   * The most reports an epoch that may be reserved. Reservations are for the headroom, so today's
+   * traffic keeps the deadline through failures in the worst order. With all of the headroom used,
+   * it keeps it only through failures that come before the cutoff.
+   */
+  public long reportsWithinDeadline(List<Member> members) {
+    int coordinators = Math.max(1, members.size());
+    int failures = Placement.failuresTolerated(members);
+    return Math.min(
+        (long) (headroom * timeBudget.mergeCapacity(coordinators, mergeThreads, failures)),
+        timeBudget.capacityOfOneMerge(coordinators, mergeThreads, failures));
+  }
+
+  public static AdmissionSettings withHeadroom(double headroom) {
+    return new AdmissionSettings(headroom, ExpectedLoad.NONE, DEFAULT_MERGE_REPORTS_PER_SECOND);
+  }
+}

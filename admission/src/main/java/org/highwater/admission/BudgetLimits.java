@@ -1,0 +1,86 @@
+package org.highwater.admission;
+
+import org.highwater.core.budget.Budget;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.PairPacker;
+
+/** How much of each budget may be reserved. */
+public record BudgetLimits(
+    long mergeReportsPerSecond, long reportsWithinDeadline, int coordinators, int switches) {
+  /** Of each budget, this part is kept for cheap queries. */
+  private static final double RESERVE_PART = 0.04;
+
+  /** A query is cheap if it needs no more than this part of any budget. */
+  public static final double CHEAP_PART = 0.02;
+
+  /** And it takes at most this part of what is left, so that a cheaper one still fits after it. */
+  public static final double PART_OF_RESERVE = 0.25;
+
+  /** A census takes so many counters for each row, with its flows, and for its sketches. */
+  private static final double COUNTERS_A_ROW = 2.5;
+
+  private static final int SKETCH_COUNTERS = 370;
+
+  /** Every listed key goes through the log, to every disk and to every stream. */
+  private static final int ANSWER_KEYS = 200_000;
+
+  /** Bounds the plan on the wire, and the tables that a switch compiles its filters into. */
+  private static final int PLAN_ENTRIES = 50_000;
+
+  /** Nine tenths of a core. */
+  private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
+
+  /** With so many address pairs, a single unfiltered distinct count needs most of an uplink. */
+  private static final double MANY_PAIRS = 150_000;
+
+  /** And with so many, its filter needs over half of the counters. */
+  private static final double FULL_LINK_PAIRS = 1_000_000;
+
+  /** Keeping in touch with a switch for an epoch costs a coordinator as much as these. */
+  private static final long REPORTS_A_SWITCH = 5_000;
+
+  public long of(Budget budget) {
+    return switch (budget) {
+      case COUNTERS -> counters();
+      case UPLINK -> Budgets.REPORT_BYTES_PER_EPOCH;
+      case CLOSING_BURST -> Budgets.CLOSING_BYTES;
+      case MERGE -> mergeReports();
+      case ANSWER_KEYS -> ANSWER_KEYS;
+      case PLAN_ENTRIES -> PLAN_ENTRIES;
+      case PROCESSOR -> PROCESSOR_MICROS;
+      case ACCURACY -> 0;
+    };
+  }
+
+  /** The last of a budget, which only cheap queries may take. */
+  public double reserve(Budget budget) {
+    return RESERVE_PART * of(budget);
+  }
+
+  /**
+   * How much distinct counts may hold together. A few of them could take everything, and lock out
+   * hundreds of sums that cost next to nothing.
+   *
+   * @param addressPairs of the switch in an epoch
+   */
+  public double ofDistinct(Budget budget, double addressPairs) {
+    double uplink = 0.7 + 0.17 * Math.min(1, addressPairs / MANY_PAIRS);
+    double counters = 0.5 + 0.05 * Math.min(1, addressPairs / FULL_LINK_PAIRS);
+    return of(budget)
+        * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? counters : 1);
+  }
+
+  /** A switch's counters less those of its census, and of pairs that wait to be packed. */
+  private long counters() {
+    double census = SKETCH_COUNTERS + COUNTERS_A_ROW * Budgets.censusRows(Long.MAX_VALUE, switches);
+    return Budgets.COUNTERS - PairPacker.CAPACITY - (long) census;
+  }
+
+  /** With one coordinator down, the others must still do everything, and in time. */
+  private long mergeReports() {
+    int survivors = Math.max(1, coordinators - 1);
+    long all = mergeReportsPerSecond * Epochs.LENGTH_MS / 1000 * survivors;
+    return Math.max(1, Math.min(reportsWithinDeadline, all - REPORTS_A_SWITCH * switches));
+  }
+}

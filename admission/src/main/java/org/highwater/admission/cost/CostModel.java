@@ -1,0 +1,126 @@
+package org.highwater.admission.cost;
+
+import java.util.Arrays;
+import org.highwater.admission.traffic.FilteredTraffic;
+import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.bound.PairLevels;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SingletonSuppression;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+
+/**
+ * What one query would take on each switch. It asks the code that switches run ({@link
+ * ErrorBudgetAllocator}, {@link PairLevels}) for the local threshold, quantum or probability, and
+ * the survey for how many keys those leave. docs/admission.md compares the result with real use.
+ */
+public final class CostModel {
+  /** A measurement's own state and its filter's. */
+  static final int FIXED_COUNTERS = Budgets.COUNTERS_PER_MEASUREMENT + Budgets.COUNTERS_PER_FILTER;
+
+  /** The summary that closes a measurement's reports. */
+  static final int SUMMARY_BYTES = 10;
+
+  private final PairLevels levels = new PairLevels();
+
+  /** At today's traffic exactly, to compare with what switches really used. */
+  SwitchLoads today(Query query, Envelope envelope, FilteredTraffic matching, int enrolled) {
+    return of(query, envelope, matching, 1, 1, enrolled, matching.survey.places, false);
+  }
+
+  /**
+   * The highest cost of the assumed traffic or any less.
+   *
+   * @param growth how many times the surveyed matching traffic to assume
+   * @param wholeGrowth the same for all other traffic
+   * @param enrolled how many switches there are, idle ones too
+   * @param places the switches to work it out for
+   */
+  public SwitchLoads of(
+      Query query,
+      Envelope envelope,
+      FilteredTraffic matching,
+      double growth,
+      double wholeGrowth,
+      int enrolled,
+      int[] places) {
+    return of(query, envelope, matching, growth, wholeGrowth, enrolled, places, true);
+  }
+
+  private SwitchLoads of(
+      Query query,
+      Envelope envelope,
+      FilteredTraffic matching,
+      double growth,
+      double wholeGrowth,
+      int enrolled,
+      int[] places,
+      boolean orLess) {
+    SwitchLoads load = new SwitchLoads(matching.mass.length, places);
+    load.fixedCounters = FIXED_COUNTERS;
+    load.planEntries = planEntries(query.filter());
+    double sampled = 0;
+    if (query.measure().isDistinct()) {
+      PairSampling sampling = PairSampling.neededBy(query);
+      sampled =
+          sampling.probability(
+              levels.thrifty(query, envelope, SingletonSuppression.slack(query, enrolled)));
+      PairCost.add(load, query, sampled, matching, growth, enrolled);
+    } else {
+      new SumCost(new ErrorBudgetAllocator(query, envelope), matching, growth, wholeGrowth, orLess)
+          .addTo(load, enrolled);
+    }
+    CpuCost.add(load, query, envelope, matching, sampled);
+    if (growth < 1) {
+      // Effort is that of today's traffic, which is beyond the envelope.
+      Arrays.setAll(load.processorMicros, at -> growth * load.processorMicros[at]);
+      Arrays.setAll(load.serialMicros, at -> growth * load.serialMicros[at]);
+    }
+    load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
+    return load;
+  }
+
+  /** The level of a distinct count that is good for any traffic; 0 if there may be none. */
+  public int ampleLevel(Query query, int enrolled) {
+    return levels.ample(query, new Envelope(0, 0), SingletonSuppression.slack(query, enrolled));
+  }
+
+  public static int planEntries(Filter filter) {
+    return 1
+        + filter.srcIp().size()
+        + filter.dstIp().size()
+        + filter.srcPort().size()
+        + filter.dstPort().size()
+        + filter.proto().size()
+        + filter.device().size()
+        + filter.inIf().size()
+        + filter.lists().stream().mapToInt(condition -> 1 + condition.labels().size()).sum();
+  }
+
+  /** About how many keys an answer would list. */
+  private static double listedKeys(
+      Query query, FilteredTraffic matching, double growth, double wholeGrowth) {
+    double total = matching.total * growth;
+    if (total <= 0) {
+      return 0;
+    }
+    Threshold threshold = query.threshold();
+    double base =
+        switch (threshold.basis()) {
+          case ABSOLUTE -> 1;
+          case MATCHED -> total;
+          case TOTAL -> Math.max(total, matching.wholeTotal * wholeGrowth);
+        };
+    double share = Math.max(1, threshold.value() * base) / total;
+    double flows = matching.flows * growth;
+    // As the threshold nears the size of one flow, a key needs no repeats to pass it.
+    double single =
+        matching.networkKeys.keysIn(Math.min(flows, 1 / share)) * Math.min(1, 1 / share / flows);
+    return Math.min(
+        matching.networkKeys.keysIn(flows),
+        Math.max(matching.networkKeys.keysAbove(share), single));
+  }
+}

@@ -1,0 +1,106 @@
+package org.highwater.admission.cost;
+
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.highwater.admission.traffic.FilteredTraffic;
+import org.highwater.admission.traffic.KeyCompressionEstimate;
+import org.highwater.core.bound.FilterEvictionCost;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SingletonSuppression;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.query.Query;
+import org.highwater.wire.frame.PairPacker;
+
+/** What a distinct count takes on each switch: its sampled pairs, packed, and remembered. */
+final class PairCost {
+  /** About as many pairs as an uplink carries in an epoch. */
+  private static final double FULL_UPLINK_PAIRS = Budgets.REPORT_BYTES_PER_EPOCH / 5.0;
+
+  /**
+   * Of the keys, the part whose first report is withheld. The others are taken for old ones, or are
+   * not there: a small sample suggests too many keys.
+   */
+  private static final double FOUND_NEW = 0.85;
+
+  /** An envelope says nothing of keys, and as many pairs can come on fewer of them than today. */
+  private static final double MAX_WITHHELD = 0.4;
+
+  private PairCost() {}
+
+  /**
+   * @param probability with which pairs are sampled
+   * @param growth how many times the surveyed matching traffic to assume
+   * @param enrolled how many switches there are
+   */
+  static void add(
+      SwitchLoads load,
+      Query query,
+      double probability,
+      FilteredTraffic matching,
+      double growth,
+      int enrolled) {
+    KeyCompressionEstimate usual = matching.survey.packing;
+    Map<Integer, KeyCompressionEstimate> unlike = usual.unlike(query.key());
+    for (KeyCompressionEstimate packing :
+        Stream.concat(Stream.of(usual), unlike.values().stream()).toList()) {
+      int[] places =
+          IntStream.of(load.costed)
+              .filter(at -> unlike.getOrDefault(at, usual) == packing)
+              .toArray();
+      addAt(places, packing, load, query, probability, matching, growth, enrolled);
+    }
+  }
+
+  private static void addAt(
+      int[] places,
+      KeyCompressionEstimate packing,
+      SwitchLoads load,
+      Query query,
+      double probability,
+      FilteredTraffic matching,
+      double growth,
+      int enrolled) {
+    PairSampling sampling = PairSampling.neededBy(query);
+    boolean withholding = SingletonSuppression.slack(query, enrolled) > 0;
+    double keyBits = Byte.SIZE * matching.keyBytes * packing.keptPart(query.key());
+    // The rarer a measurement is in a pack, the longer the code that names it.
+    double busiestPairs =
+        Math.max(1, matching.busiest * growth * probability * sampling.passingPart());
+    double nameBits = Math.max(0, Math.log(FULL_UPLINK_PAIRS / busiestPairs) / Math.log(2));
+    double otherBits = nameBits + sampling.mantissaBits() + KeyCompressionEstimate.EXPONENT_BITS;
+    double keysAPackedPair =
+        Math.max(1, keysIn(matching, packing, query, PairPacker.SORTED_TOGETHER))
+            / PairPacker.SORTED_TOGETHER;
+    for (int at : places) {
+      FilterEvictionCost forgetting =
+          FilterEvictionCost.at(
+              sampling, matching.survey.records[at], matching.survey.addressPairs[at]);
+      double pairs = matching.mass[at] * growth * probability;
+      double passing = pairs * sampling.passingPart();
+      double withheld =
+          withholding
+              ? Math.min(
+                  MAX_WITHHELD * passing, FOUND_NEW * keysIn(matching, packing, query, passing))
+              : 0;
+      double reports = passing * forgetting.sends() - withheld;
+      // A key's first report would have had the whole key, where others may share one.
+      double withKeys = Math.max(0, passing * forgetting.sends() - withheld / keysAPackedPair);
+      double present = Math.min(1, matching.draws[at] * growth);
+      load.counters[at] = pairs * forgetting.filterPart() * sampling.countersAPair(withholding);
+      load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
+      load.uplinkBytes[at] =
+          (withKeys * keyBits + reports * otherBits) / Byte.SIZE + load.closingBytes[at];
+      load.mergeReports += reports + present;
+    }
+  }
+
+  /**
+   * Among so many pairs of one switch. A filter has fewer keys than all traffic, and so has a
+   * switch.
+   */
+  private static double keysIn(
+      FilteredTraffic matching, KeyCompressionEstimate packing, Query query, double pairs) {
+    return Math.min(matching.keys.keysIn(pairs), packing.keysIn(query.key(), pairs));
+  }
+}

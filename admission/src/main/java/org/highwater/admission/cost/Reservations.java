@@ -1,0 +1,305 @@
+package org.highwater.admission.cost;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.highwater.admission.traffic.FilteredTraffic;
+import org.highwater.admission.traffic.FilteredTrafficCache;
+import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Query;
+
+/**
+ * What a plan's standing queries hold, given one survey. Each is promised what it costs at its own
+ * envelope, so a quiet hour frees nothing. One whose traffic is beyond its envelope uses more than
+ * that while there is room, but has no claim to it. Immutable.
+ */
+public final class Reservations {
+  /**
+   * A switch's word on what it uses raises what is promised there to at most this, so that a false
+   * one does not shut out cheap queries. If it is true, the switch coarsens what overruns first.
+   */
+  private static final double MAX_PROMISED_TIMES_MODEL = 3;
+
+  /** The traffic at which a query is costed. */
+  private enum At {
+    TODAY,
+    ENVELOPE,
+    THE_LARGER
+  }
+
+  public final TrafficSnapshot survey;
+  public final Plan plan;
+
+  /** At the envelopes, with the model's known error taken out. */
+  public final ReservedCapacity promised;
+
+  /** The same, but at today's traffic for the queries that are beyond their envelope. */
+  public final ReservedCapacity held;
+
+  private final CostModel model;
+  private final FilteredTrafficCache matchings;
+  private final Map<Long, List<PlannedQuery>> byMeasurement;
+  private final ReservedCapacity modelledPromised;
+  private final ReservedCapacity modelledHeld;
+
+  /** Real use less the model's figure for the same epoch and queries, scaled to what is held. */
+  private final SwitchLoads error;
+
+  /** The part of that error that is put down to queries inside their envelope. */
+  private final SwitchLoads errorInside;
+
+  private Reservations(
+      CostModel model,
+      FilteredTrafficCache matchings,
+      Plan plan,
+      Map<Long, List<PlannedQuery>> byMeasurement,
+      ReservedCapacity modelledPromised,
+      ReservedCapacity modelledHeld,
+      SwitchLoads error,
+      SwitchLoads errorInside) {
+    this.model = model;
+    this.matchings = matchings;
+    this.survey = matchings.survey;
+    this.plan = plan;
+    this.byMeasurement = byMeasurement;
+    this.modelledPromised = modelledPromised;
+    this.modelledHeld = modelledHeld;
+    this.error = error;
+    this.errorInside = errorInside;
+    promised = modelledPromised.corrected(errorInside, MAX_PROMISED_TIMES_MODEL);
+    held = modelledHeld.corrected(error, Double.POSITIVE_INFINITY);
+  }
+
+  /** Costs every query afresh, which takes up to a millisecond for each measurement. */
+  public static Reservations of(CostModel model, TrafficSnapshot survey, Plan plan) {
+    FilteredTrafficCache matchings = new FilteredTrafficCache(survey);
+    SwitchLoads none = new SwitchLoads(survey);
+    ReservedCapacity nothing = new ReservedCapacity(none, none);
+    Reservations empty =
+        new Reservations(model, matchings, plan, Map.of(), nothing, nothing, none, none);
+    Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
+    Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(survey.epoch));
+    ReservedCapacity promised = nothing.copy();
+    CpuCost.addReading(promised.all(), survey);
+    promised.add(CpuCost.ofLabels(survey, labelsOf(standing).size()), false, 1);
+    ReservedCapacity held = promised.copy();
+    SwitchLoads expected = none.copy();
+    SwitchLoads expectedInside = none.copy();
+    SwitchLoads expectedOfPairs = none.copy();
+    SwitchLoads heldForThose = none.copy();
+    for (long id : union(standing, ran)) {
+      SwitchLoads load = empty.book(standing.getOrDefault(id, List.of()), 1, promised, held);
+      List<PlannedQuery> running = ran.getOrDefault(id, List.of());
+      if (!running.isEmpty()) {
+        SwitchLoads today = empty.load(running, At.TODAY);
+        expected.add(today, 1);
+        expectedOfPairs.add(today, running.get(0).query().measure().isDistinct() ? 1 : 0);
+        expectedInside.add(today, empty.isInside(running) ? 1 : 0);
+        heldForThose.add(standing.containsKey(id) ? load : today, 1);
+      }
+    }
+    SwitchLoads error = error(survey, expected, expectedOfPairs, heldForThose);
+    return new Reservations(
+        model,
+        matchings,
+        plan,
+        standing,
+        promised,
+        held,
+        error,
+        partOf(error, expectedInside, expected));
+  }
+
+  /** The same survey with another plan. Costs only the measurements that differ. */
+  public Reservations with(Plan other) {
+    Map<Long, List<PlannedQuery>> standing = group(other, Reservations::isStanding);
+    ReservedCapacity newPromised = modelledPromised.copy();
+    ReservedCapacity newHeld = modelledHeld.copy();
+    SwitchLoads moreLabels =
+        CpuCost.ofLabels(survey, labelsOf(standing).size() - labelsOf(byMeasurement).size());
+    newPromised.add(moreLabels, false, 1);
+    newHeld.add(moreLabels, false, 1);
+    List<String> changedLists =
+        other.lists().stream()
+            .map(ListVersion::name)
+            .filter(name -> !plan.newestList(name).equals(other.newestList(name)))
+            .toList();
+    Reservations costing =
+        new Reservations(
+            model, matchings, other, standing, newPromised, newHeld, error, errorInside);
+    for (long id : union(standing, byMeasurement)) {
+      List<PlannedQuery> before = byMeasurement.getOrDefault(id, List.of());
+      List<PlannedQuery> after = standing.getOrDefault(id, List.of());
+      if (!before.equals(after)
+          || other.switches() != plan.switches()
+          || usesAny(after, changedLists)) {
+        book(before, -1, newPromised, newHeld);
+        costing.book(after, 1, newPromised, newHeld);
+      }
+    }
+    return new Reservations(
+        model, matchings, other, standing, newPromised, newHeld, error, errorInside);
+  }
+
+  /** Uplink that a switch really uses beyond the model's figure, with headroom. */
+  public double unmodelledBytes(int place) {
+    return Math.max(0, error.at(Budget.UPLINK, place));
+  }
+
+  public int queries() {
+    return byMeasurement.values().stream().mapToInt(List::size).sum();
+  }
+
+  public int measurements() {
+    return byMeasurement.size();
+  }
+
+  /** How many of the labels that a query needs no standing query has switches look up yet. */
+  public int newLabelsOf(Query query) {
+    Set<KeyPart> labels = CpuCost.labelsOf(Stream.of(query));
+    return labels.isEmpty()
+        ? 0
+        : (int) labels.stream().filter(Predicate.not(labelsOf(byMeasurement)::contains)).count();
+  }
+
+  private static boolean usesAny(List<PlannedQuery> sharing, List<String> lists) {
+    return !sharing.isEmpty() && lists.stream().anyMatch(sharing.get(0)::uses);
+  }
+
+  private static Set<KeyPart> labelsOf(Map<Long, List<PlannedQuery>> byMeasurement) {
+    return CpuCost.labelsOf(byMeasurement.values().stream().map(sharing -> sharing.get(0).query()));
+  }
+
+  public FilteredTraffic matching(Measurement measurement) {
+    return matchings.of(measurement, plan);
+  }
+
+  /** What is promised to the queries that a measurement already serves; null if it serves none. */
+  public SwitchLoads promisedTo(Measurement measurement) {
+    List<PlannedQuery> sharing = byMeasurement.get(measurement.id());
+    return sharing == null ? null : load(sharing, At.ENVELOPE);
+  }
+
+  /** Adds one measurement's queries so many times to both accounts, and returns what they hold. */
+  private SwitchLoads book(
+      List<PlannedQuery> sharing, int times, ReservedCapacity toPromised, ReservedCapacity toHeld) {
+    if (sharing.isEmpty()) {
+      return null;
+    }
+    boolean distinct = sharing.get(0).query().measure().isDistinct();
+    SwitchLoads atEnvelope = load(sharing, At.ENVELOPE);
+    SwitchLoads larger = isInside(sharing) ? atEnvelope : load(sharing, At.THE_LARGER);
+    toPromised.add(atEnvelope, distinct, times);
+    toHeld.add(larger, distinct, times);
+    return larger;
+  }
+
+  private boolean isInside(List<PlannedQuery> sharing) {
+    FilteredTraffic matching = matching(sharing.get(0).measurement());
+    return sharing.stream().allMatch(each -> matching.growthWithin(each.envelope()) >= 1);
+  }
+
+  private SwitchLoads load(List<PlannedQuery> sharing, At traffic) {
+    SwitchLoads load = null;
+    for (PlannedQuery each : sharing) {
+      FilteredTraffic matching = matching(each.measurement());
+      double within = matching.growthWithin(each.envelope());
+      double growth =
+          switch (traffic) {
+            case TODAY -> 1;
+            case ENVELOPE -> within;
+            case THE_LARGER -> Math.max(1, within);
+          };
+      double whole = growth > 1 ? survey.growth : 1;
+      SwitchLoads own =
+          traffic == At.TODAY
+              ? model.today(each.query(), each.envelope(), matching, plan.switches())
+              : model.of(
+                  each.query(),
+                  each.envelope(),
+                  matching,
+                  growth,
+                  whole,
+                  plan.switches(),
+                  survey.places);
+      if (traffic == At.ENVELOPE && within < 1) {
+        // Today's traffic is not the kind that it was admitted for, so it says little of that.
+        own.limitTo(each.envelope().reserved());
+      }
+      load = load == null ? own : load.share(own);
+    }
+    return load;
+  }
+
+  private static SwitchLoads error(
+      TrafficSnapshot survey, SwitchLoads expected, SwitchLoads ofPairs, SwitchLoads held) {
+    SwitchLoads error = new SwitchLoads(survey);
+    for (int at = 0; at < survey.switches(); at++) {
+      TrafficStats census = survey.newest[at];
+      if (census == null || census.forecast() || census.epoch() < survey.epoch - 1) {
+        continue;
+      }
+      // A table fills whatever it is lent, so only a switch that had to coarsen proves a need.
+      double counters = census.countersNeeded() - expected.at(Budget.COUNTERS, at);
+      error.counters[at] = census.throttled() > 0 ? Math.max(0, counters) : 0;
+      double uplink = census.reportBytes() - expected.uplinkBytes[at];
+      boolean typical = census.throttled() == 0 && census.records() > 0.8 * survey.records[at];
+      // In a large fleet some switch always has a bad epoch, and one full switch refuses
+      // everything.
+      double lasting = Math.max(0, survey.lastingReportBytes[at] - expected.uplinkBytes[at]);
+      double growth =
+          expected.uplinkBytes[at] > 0
+              ? Math.min(survey.growth, held.uplinkBytes[at] / expected.uplinkBytes[at])
+              : survey.growth;
+      // A sum that reports little today may report much more at other traffic inside its envelope.
+      double unused = uplink * ofPairs.uplinkBytes[at] / Math.max(1, expected.uplinkBytes[at]);
+      error.uplinkBytes[at] = uplink > 0 ? lasting * Math.max(1, growth) : typical ? unused : 0;
+    }
+    return error;
+  }
+
+  /**
+   * At each switch, the error times the part of the reports that {@code some} has of {@code all}.
+   */
+  private static SwitchLoads partOf(SwitchLoads error, SwitchLoads some, SwitchLoads all) {
+    SwitchLoads part = error.copy();
+    for (int at = 0; at < part.counters.length; at++) {
+      double share = all.uplinkBytes[at] > 0 ? some.uplinkBytes[at] / all.uplinkBytes[at] : 1;
+      part.counters[at] *= share;
+      part.uplinkBytes[at] *= share;
+    }
+    return part;
+  }
+
+  private static boolean isStanding(PlannedQuery query) {
+    return query.lastEpoch() == PlannedQuery.STANDING;
+  }
+
+  private static Map<Long, List<PlannedQuery>> group(Plan plan, Predicate<PlannedQuery> wanted) {
+    Map<Long, List<PlannedQuery>> groups = new HashMap<>();
+    for (PlannedQuery query : plan.queries()) {
+      if (wanted.test(query)) {
+        groups.computeIfAbsent(query.measurement().id(), id -> new ArrayList<>(2)).add(query);
+      }
+    }
+    return groups;
+  }
+
+  private static Set<Long> union(Map<Long, ?> some, Map<Long, ?> others) {
+    Set<Long> ids = new HashSet<>(some.keySet());
+    ids.addAll(others.keySet());
+    return ids;
+  }
+}

@@ -1,0 +1,42 @@
+package org.highwater.admission.cost;
+
+/**
+ * What standing queries hold of each budget.
+ *
+ * @param pairs the part of {@code all} that distinct counts hold
+ */
+public record ReservedCapacity(SwitchLoads all, SwitchLoads pairs) {
+  /** A switch's real use can lower a reservation, but to no less than this part. */
+  private static final double MIN_PART = 0.6;
+
+  ReservedCapacity copy() {
+    return new ReservedCapacity(all.copy(), pairs.copy());
+  }
+
+  /** Changes this object, which must not have been published yet. */
+  void add(SwitchLoads load, boolean ofPairs, double times) {
+    all.add(load, times);
+    if (ofPairs) {
+      pairs.add(load, times);
+    }
+  }
+
+  /**
+   * With what switches say that they really use beyond the model's figure, or below it.
+   *
+   * @param mostTimes the result is at most so many times the model's figure; may be infinite
+   */
+  ReservedCapacity corrected(SwitchLoads error, double mostTimes) {
+    SwitchLoads corrected = all.copy();
+    correct(corrected.counters, error.counters, mostTimes);
+    correct(corrected.uplinkBytes, error.uplinkBytes, mostTimes);
+    return new ReservedCapacity(corrected, pairs);
+  }
+
+  private static void correct(double[] amounts, double[] errors, double mostTimes) {
+    for (int at = 0; at < amounts.length; at++) {
+      double corrected = Math.min(amounts[at] + errors[at], mostTimes * Math.max(1, amounts[at]));
+      amounts[at] = Math.max(MIN_PART * amounts[at], corrected);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package org.highwater.admission.cost;
+
+import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.plan.Reservation;
+
+/** An amount of each budget, switch by switch. Arrays are indexed as the survey's. */
+public final class SwitchLoads {
+  private static final int[] ONE_PLACE = {0};
+
+  /** The switches that it was worked out for. At any others it says 0. */
+  final int[] costed;
+
+  public final double[] counters;
+  public final double[] uplinkBytes;
+  final double[] closingBytes;
+
+  /** Of each of a switch's threads, if they share the work evenly. */
+  final double[] processorMicros;
+
+  /** The work that only a switch's own thread can do. Both must fit one core. */
+  final double[] serialMicros;
+
+  /** Taken on every switch whatever its traffic, on top of {@link #counters}. */
+  double fixedCounters;
+
+  double mergeReports;
+  public double answerKeys;
+  double planEntries;
+
+  SwitchLoads(TrafficSnapshot survey) {
+    this(survey.switches(), survey.places);
+  }
+
+  SwitchLoads(int switches, int[] costed) {
+    this.costed = costed;
+    counters = new double[switches];
+    uplinkBytes = new double[switches];
+    closingBytes = new double[switches];
+    processorMicros = new double[switches];
+    serialMicros = new double[switches];
+  }
+
+  public SwitchLoads copy() {
+    return new SwitchLoads(counters.length, costed).add(this, 1);
+  }
+
+  public SwitchLoads add(SwitchLoads other, double times) {
+    for (int at = 0; at < counters.length; at++) {
+      counters[at] += times * other.counters[at];
+      uplinkBytes[at] += times * other.uplinkBytes[at];
+      closingBytes[at] += times * other.closingBytes[at];
+      processorMicros[at] += times * other.processorMicros[at];
+      serialMicros[at] += times * other.serialMicros[at];
+    }
+    fixedCounters += times * other.fixedCounters;
+    mergeReports += times * other.mergeReports;
+    answerKeys += times * other.answerKeys;
+    planEntries += times * other.planEntries;
+    return this;
+  }
+
+  /** Adds a query of the same measurement: it is run once, as the stricter needs it. */
+  public SwitchLoads share(SwitchLoads other) {
+    for (int at = 0; at < counters.length; at++) {
+      counters[at] = Math.max(counters[at], other.counters[at]);
+      uplinkBytes[at] = Math.max(uplinkBytes[at], other.uplinkBytes[at]);
+      closingBytes[at] = Math.max(closingBytes[at], other.closingBytes[at]);
+      processorMicros[at] = Math.max(processorMicros[at], other.processorMicros[at]);
+      serialMicros[at] = Math.max(serialMicros[at], other.serialMicros[at]);
+    }
+    fixedCounters = Math.max(fixedCounters, other.fixedCounters);
+    mergeReports = Math.max(mergeReports, other.mergeReports);
+    answerKeys += other.answerKeys;
+    planEntries += other.planEntries;
+    return this;
+  }
+
+  /**
+   * Lowers what any switch takes to the reservation, if that was made for traffic that was seen.
+   */
+  void limitTo(Reservation reserved) {
+    for (int at = 0; reserved.uplinkBytes() > 0 && at < counters.length; at++) {
+      counters[at] = Math.min(counters[at], Math.max(0, reserved.counters() - fixedCounters));
+      uplinkBytes[at] = Math.min(uplinkBytes[at], reserved.uplinkBytes());
+    }
+  }
+
+  /** The places that have their own amount of a budget: each switch, or only the network. */
+  public int[] places(Budget budget) {
+    return budget.isPerSwitch() && costed.length > 0 ? costed : ONE_PLACE;
+  }
+
+  public double at(Budget budget, int place) {
+    boolean idle = counters.length == 0;
+    return switch (budget) {
+      case COUNTERS -> fixedCounters + (idle ? 0 : counters[place]);
+      case UPLINK -> idle ? 0 : uplinkBytes[place];
+      case CLOSING_BURST -> idle ? 0 : closingBytes[place];
+      case PROCESSOR -> idle ? 0 : Math.max(processorMicros[place], serialMicros[place]);
+      case MERGE -> mergeReports;
+      case ANSWER_KEYS -> answerKeys;
+      case PLAN_ENTRIES -> planEntries;
+      case ACCURACY -> 0;
+    };
+  }
+
+  public int fullestPlace(Budget budget) {
+    int fullest = 0;
+    double most = Double.NEGATIVE_INFINITY;
+    for (int place : places(budget)) {
+      if (at(budget, place) > most) {
+        most = at(budget, place);
+        fullest = place;
+      }
+    }
+    return fullest;
+  }
+
+  public Cost highest() {
+    long[] amounts = new long[Budget.COSTED.size()];
+    for (Budget budget : Budget.COSTED) {
+      amounts[budget.ordinal()] = (long) Math.ceil(at(budget, fullestPlace(budget)));
+    }
+    return Cost.of(amounts);
+  }
+}

@@ -1,0 +1,200 @@
+package org.highwater.admission.decision;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.traffic.MatchedTraffic;
+import org.highwater.admission.traffic.OutlierLimit;
+import org.highwater.admission.traffic.RefreshSchedule;
+import org.highwater.admission.traffic.StatsCoverage;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a query fits the budgets beside the standing ones, and keeps its {@link
+ * AdmissionPolicy} up with the traffic. Safe for any thread. docs/admission.md explains the model.
+ */
+public final class Admission implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
+
+  /** By then the censuses are in and the epoch's answers are out, so a study delays nothing. */
+  private static final int STUDY_AFTER_CLOSE_MS = 2_000;
+
+  private static final int POLL_MS = 100;
+
+  private final AdmissionPolicy assessor;
+  private final Fleet fleet;
+  private final DeviceSet trustedSwitches;
+  private final Supplier<Catalog> catalog;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("admission", true));
+
+  private final StatsCoverage coverage = new StatsCoverage();
+  private final RefreshSchedule schedule = new RefreshSchedule();
+
+  private volatile Map<Integer, String> outOfLine = Map.of();
+
+  /** Monotonic. Guarded by this. */
+  private long trustedUntilMs = Long.MIN_VALUE;
+
+  private Admission(AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
+    assessor = new AdmissionPolicy(settings);
+    this.fleet = fleet;
+    trustedSwitches = settings.trustedSwitches();
+    this.catalog = catalog;
+  }
+
+  /** Starts the thread that studies each epoch's traffic, off the request path. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static Admission start(
+      AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
+    Admission admission = new Admission(settings, fleet, catalog);
+    admission.thread.scheduleWithFixedDelay(admission::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
+    return admission;
+  }
+
+  /** Whether the survey is fresh and whole, which a verdict needs if it is to mean anything. */
+  public synchronized boolean hasSurvey() {
+    return nowMs() <= trustedUntilMs;
+  }
+
+  /** As {@link #hasSurvey}, but blocks for as long as one can take to arrive. */
+  public synchronized boolean awaitSurvey() {
+    long deadlineMs = nowMs() + StatsCoverage.CONNECTING_MS + StatsCoverage.PATIENCE_MS;
+    try {
+      for (long now = nowMs(); now > trustedUntilMs && now < deadlineMs; now = nowMs()) {
+        wait(deadlineMs - now);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return hasSurvey();
+  }
+
+  /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
+  public Verdict assess(Query query, Catalog catalog) {
+    return assessor.assess(query, catalog);
+  }
+
+  /**
+   * Why the standing queries would not fit if a prefix list had these entries; empty if they would.
+   */
+  public Optional<String> objectionToList(String name, PrefixList entries, Catalog catalog) {
+    return assessor.objectionToList(name, entries, catalog);
+  }
+
+  public Capacity capacity(Catalog catalog) {
+    return assessor.capacity(catalog);
+  }
+
+  /** Takes note of the matching traffic that a published answer states. */
+  public void hear(Answer answer) {
+    assessor.hear(answer);
+  }
+
+  /** From the query's newest answer that was heard; empty if there has been none. */
+  public Optional<MatchedTraffic> trafficOf(long query) {
+    return assessor.trafficOf(query);
+  }
+
+  /** Whether the query stands, and its newest answer had more traffic than its envelope. */
+  public boolean isOutsideEnvelope(PlannedQuery query) {
+    return query.lastEpoch() == PlannedQuery.STANDING
+        && trafficOf(query.number()).filter(seen -> seen.partOf(query.envelope()) > 1).isPresent();
+  }
+
+  /** Larger envelopes that fit, for the queries that need them. It can take a second. */
+  public Optional<EnvelopeIncrease> raise(Catalog catalog) {
+    return hasSurvey() ? assessor.raise(catalog) : Optional.empty();
+  }
+
+  /** For each switch whose census or progress is not believed in full, a sentence that says why. */
+  public Map<Integer, String> outOfLine() {
+    Map<Integer, String> all = new TreeMap<>(outOfLine);
+    fleet
+        .outOfLine()
+        .forEach((device, why) -> all.merge(device, why, (one, other) -> one + " " + other));
+    return all;
+  }
+
+  private void poll() {
+    try {
+      fleet.setMergeCapacity(assessor.mergeCapacity(catalog.get()));
+      Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
+      if (whole.isPresent()) {
+        studyIfDue(believed(whole.get()));
+        trustUntil(nowMs() + StatsCoverage.TRUSTED_MS);
+      } else if (coverage.lacksSwitches()) {
+        trustUntil(Long.MIN_VALUE);
+        schedule.forget();
+      }
+    } catch (RuntimeException e) {
+      LOG.error("Could not study the traffic", e);
+    }
+  }
+
+  private List<TrafficStats> believed(List<TrafficStats> censuses) {
+    OutlierLimit limit = new OutlierLimit(censuses, catalog.get().enrolled(), trustedSwitches);
+    limit
+        .outOfLine()
+        .forEach(
+            (device, why) -> {
+              if (!outOfLine.containsKey(device)) {
+                LOG.warn("{}", why);
+              }
+            });
+    outOfLine = limit.outOfLine();
+    return limit.believed();
+  }
+
+  private void studyIfDue(List<TrafficStats> censuses) {
+    long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
+    double weight = weight(censuses);
+    long startMs = nowMs();
+    if (schedule.isDue(round, weight, startMs)) {
+      assessor.study(censuses, catalog.get());
+      schedule.studied(weight, startMs, nowMs());
+    }
+  }
+
+  /** Flows, on which most costs depend, in each switch's busiest epoch. */
+  private static double weight(List<TrafficStats> censuses) {
+    Int2LongOpenHashMap peaks = new Int2LongOpenHashMap(censuses.size());
+    censuses.forEach(census -> peaks.mergeLong(census.device(), census.flows(), Math::max));
+    return peaks.values().longStream().asDoubleStream().sum();
+  }
+
+  private synchronized void trustUntil(long monotonicMs) {
+    trustedUntilMs = monotonicMs;
+    notifyAll();
+  }
+
+  private static long nowMs() {
+    return Clock.SYSTEM.monotonicMs();
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+}

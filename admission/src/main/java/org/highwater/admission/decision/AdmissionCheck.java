@@ -1,0 +1,343 @@
+package org.highwater.admission.decision;
+
+import java.util.stream.IntStream;
+import org.highwater.admission.BudgetLimits;
+import org.highwater.admission.Shortage;
+import org.highwater.admission.cost.CostModel;
+import org.highwater.admission.cost.CpuCost;
+import org.highwater.admission.cost.Reservations;
+import org.highwater.admission.cost.ReservedCapacity;
+import org.highwater.admission.cost.SwitchLoads;
+import org.highwater.admission.traffic.FilteredTraffic;
+import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+
+/** One query tried against the standing ones. */
+final class AdmissionCheck {
+  /** A filter's prefixes and ranges. */
+  private static final int MAX_ENTRIES_A_QUERY = 4096;
+
+  /**
+   * A switch that is short of counters reports sums early instead, so spare uplink stands in for
+   * them. The quantum of such reports goes with the root of the switch's part of the network's
+   * traffic, and so does the price of a counter: this many bytes an epoch for a lone switch.
+   */
+  private static final double BYTES_A_COUNTER_ALONE = 150;
+
+  /** What is held is mostly heavy keys, which are back at once. */
+  private static final double MIN_BYTES_A_COUNTER = 20;
+
+  /** With no traffic to go by, a share that needs more counters than this is refused. */
+  private static final double MAX_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
+
+  final Envelope envelope;
+  final SwitchLoads added;
+
+  /** What it would take with a measurement of its own. */
+  final SwitchLoads alone;
+
+  private final Query query;
+  private final Reservations standing;
+  private final BudgetLimits limits;
+  private final FilteredTraffic matching;
+
+  /** Null if it would have a measurement of its own. */
+  private final SwitchLoads shared;
+
+  private final CostModel model;
+  private final PairSampling sampling;
+
+  AdmissionCheck(Query query, Reservations standing, CostModel model, BudgetLimits limits) {
+    this(query, standing, model, limits, null, standing.survey.places, null);
+  }
+
+  /** A query that is to have this envelope, whatever the survey suggests. */
+  static AdmissionCheck withEnvelope(
+      Query query, Envelope envelope, Reservations standing, CostModel model, BudgetLimits limits) {
+    return new AdmissionCheck(
+        query, standing, model, limits, null, standing.survey.places, envelope);
+  }
+
+  /**
+   * @param like a fit of the same filter, key and measure, whose look-ups are used again; or null
+   * @param given the envelope; null to take it from the survey
+   */
+  private AdmissionCheck(
+      Query query,
+      Reservations standing,
+      CostModel model,
+      BudgetLimits limits,
+      AdmissionCheck like,
+      int[] places,
+      Envelope given) {
+    this.query = query;
+    this.standing = standing;
+    this.model = model;
+    this.limits = limits;
+    TrafficSnapshot survey = standing.survey;
+    int enrolled = standing.plan.switches();
+    sampling = Planner.samplingFor(query);
+    if (like != null && like.sampling == sampling) {
+      matching = like.matching;
+      shared = like.shared;
+    } else {
+      Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
+      matching = standing.matching(measurement);
+      shared = standing.promisedTo(measurement);
+    }
+    envelope =
+        given != null ? given : survey.sampledInputs.leaveRoom(query, matching, surveyedEnvelope());
+    double growth = matching.growthWithin(envelope);
+    alone = model.of(query, envelope, matching, growth, survey.growth, enrolled, places);
+    added = shared == null ? alone : alone.copy().share(shared).add(shared, -1);
+    int newLabels = standing.newLabelsOf(query);
+    if (newLabels > 0) {
+      added.add(CpuCost.ofLabels(survey, newLabels), 1);
+    }
+  }
+
+  private Envelope surveyedEnvelope() {
+    Envelope surveyed = matching.envelope(standing.survey.growth);
+    if (matching.seen) {
+      return surveyed;
+    }
+    Envelope blind = WorstCaseEnvelope.of(query, model, limits, standing);
+    return blind.busiestSwitch() > surveyed.busiestSwitch() ? blind : surveyed;
+  }
+
+  /** The same query with another epsilon or threshold. */
+  AdmissionCheck eased(Query other) {
+    return easedAt(other, standing.survey.places);
+  }
+
+  /** As {@link #eased}, at some switches only. What does not fit there does not fit. */
+  AdmissionCheck easedAt(Query other, int[] places) {
+    return new AdmissionCheck(other, standing, model, limits, this, places, null);
+  }
+
+  /** The switch where each budget is tightest. */
+  IntStream tightestPlaces() {
+    return Budget.COSTED.stream()
+        .filter(budget -> budget.isPerSwitch() && !standing.survey.isIdle())
+        .mapToInt(this::tightestPlace);
+  }
+
+  /**
+   * The worst shortage; null if there is none.
+   *
+   * @param usable the part of the free room that may be taken
+   */
+  Shortage shortage(double usable) {
+    Shortage worst = inItself(usable);
+    if (worst != null) {
+      return worst;
+    }
+    double worstRatio = 1;
+    for (Budget budget : Budget.COSTED) {
+      int place = tightestPlace(budget);
+      double ratio = strain(budget, place) / usable;
+      if (ratio > worstRatio) {
+        worstRatio = ratio;
+        worst =
+            new Shortage(
+                budget, added.at(budget, place), available(budget, place), where(budget, place));
+      }
+    }
+    return worst == null ? null : worst.described(limits);
+  }
+
+  /** The switch where a budget is tightest; empty if the budget is not a switch's. */
+  DeviceSet tightestSwitch(Budget budget) {
+    boolean ofASwitch = budget.isPerSwitch() && !standing.survey.isIdle();
+    int device = ofASwitch ? standing.survey.device(tightestPlace(budget)) : -1;
+    return device < 0 ? DeviceSet.EMPTY : DeviceSet.parse(Integer.toString(device));
+  }
+
+  private int tightestPlace(Budget budget) {
+    int worst = 0;
+    double most = -1;
+    for (int place : added.places(budget)) {
+      double strain = strain(budget, place);
+      if (strain > most) {
+        most = strain;
+        worst = place;
+      }
+    }
+    return worst;
+  }
+
+  /** What is needed over what is free. */
+  private double strain(Budget budget, int place) {
+    if (budget.isPerSwitch() && isLeftOut(place)) {
+      return 0;
+    }
+    double needed = added.at(budget, place);
+    // Less than one counter, byte or key is rounding, or a shared measurement's nothing.
+    return needed >= 1 ? needed / Math.max(available(budget, place), 0.5) : 0;
+  }
+
+  /**
+   * A switch that the filter leaves out does not run the query, so it may be as full as it likes.
+   */
+  private boolean isLeftOut(int place) {
+    return !standing.survey.isIdle() && !standing.survey.includes(query.filter(), place);
+  }
+
+  /** What this one query may take of the free room. */
+  private double available(Budget budget, int place) {
+    double ordinary = portion(false, budget, place);
+    double ofReserve = BudgetLimits.PART_OF_RESERVE * room(true, budget, place);
+    double cheap = Math.min(BudgetLimits.CHEAP_PART * limits.of(budget), ofReserve);
+    return ordinary >= cheap
+        ? ordinary
+        : Math.max(ordinary, Math.min(cheap, portion(true, budget, place)));
+  }
+
+  private double portion(boolean cheap, Budget budget, int place) {
+    double room = room(cheap, budget, place);
+    return budget == Budget.UPLINK && query.measure().isDistinct()
+        ? DistinctUplinkCap.of(room, holdings(cheap), limits, place)
+        : room;
+  }
+
+  /** The least room at any place once this query is in. */
+  Cost roomLeft() {
+    long[] room = new long[Budget.COSTED.size()];
+    for (Budget budget : Budget.COSTED) {
+      double least = Double.POSITIVE_INFINITY;
+      for (int place : added.places(budget)) {
+        double free =
+            Math.max(
+                room(false, budget, place),
+                Math.min(limits.reserve(budget), room(true, budget, place)));
+        least = Math.min(least, free - added.at(budget, place));
+      }
+      room[budget.ordinal()] = (long) Math.max(0, least);
+    }
+    return Cost.of(room);
+  }
+
+  /**
+   * What is left for a query of this one's kind.
+   *
+   * @param cheap whether to count the reserve as free, and with it what standing queries use beyond
+   *     their envelopes: a switch that runs short coarsens those first
+   */
+  private double room(boolean cheap, Budget budget, int place) {
+    double free = free(cheap, budget, place);
+    if (query.measure().isDistinct()) {
+      TrafficSnapshot survey = standing.survey;
+      boolean surveyed = budget.isPerSwitch() && place < survey.switches();
+      double addressPairs = surveyed ? survey.addressPairs[place] : Double.POSITIVE_INFINITY;
+      double pairs = holdings(cheap).pairs().at(budget, place);
+      free = Math.min(free, limits.ofDistinct(budget, addressPairs) - pairs);
+    }
+    return Math.max(0, free);
+  }
+
+  private ReservedCapacity holdings(boolean cheap) {
+    return cheap ? standing.promised : standing.held;
+  }
+
+  /**
+   * With the counters that spare uplink can stand in for, and less the uplink that already does.
+   */
+  private double free(boolean cheap, Budget budget, int place) {
+    double free = unreserved(cheap, budget, place);
+    return switch (budget) {
+      case COUNTERS -> {
+        double spare = unreserved(cheap, Budget.UPLINK, place) - added.at(Budget.UPLINK, place);
+        yield free + Math.max(0, spare) / bytesACounter(place);
+      }
+      case UPLINK -> {
+        double owed = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);
+        // Early reports that are being sent already are in the measured use.
+        yield free - Math.max(0, owed - standing.unmodelledBytes(place));
+      }
+      default -> free;
+    };
+  }
+
+  private double unreserved(boolean cheap, Budget budget, int place) {
+    double reserve = cheap ? 0 : limits.reserve(budget);
+    return limits.of(budget) - reserve - holdings(cheap).all().at(budget, place);
+  }
+
+  private double bytesACounter(int place) {
+    TrafficSnapshot survey = standing.survey;
+    double part = survey.isIdle() ? 1 : survey.records[place] / survey.allRecords;
+    return Math.max(MIN_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));
+  }
+
+  /** What would rule the query out even if it were the only one. */
+  private Shortage inItself(double usable) {
+    int entries = CostModel.planEntries(query.filter());
+    if (entries > MAX_ENTRIES_A_QUERY) {
+      return Shortage.of(
+          Budget.PLAN_ENTRIES,
+          entries,
+          MAX_ENTRIES_A_QUERY,
+          "Its filter needs %,.0f entries in the plan, and one query may have %,.0f.");
+    }
+    Shortage ofSamples = standing.survey.sampledInputs.shortage(query, matching, envelope, usable);
+    if (ofSamples != null) {
+      return ofSamples;
+    }
+    if (query.measure().isDistinct()
+        && !standing.survey.isIdle()
+        && model.ampleLevel(query, 0) == 0) {
+      double records = Math.max(0x1p31, envelope.total());
+      double best = DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, records, 0);
+      if (best > query.epsilon()) {
+        return Shortage.of(
+            Budget.ACCURACY,
+            query.epsilon(),
+            best,
+            "It asks for an epsilon of %.3g, and reporting every pair would give %.3g.");
+      }
+    }
+    double counters = 1 / (query.epsilon() * query.threshold().value());
+    // A filter may match so little of the total that a tiny share of that costs nothing.
+    boolean ofItsOwn =
+        query.effectiveFilter().equals(Filter.ALL)
+            || query.threshold().basis() == Threshold.Basis.MATCHED;
+    if (standing.survey.isIdle()
+        && query.threshold().isShare()
+        && ofItsOwn
+        && counters > usable * MAX_COUNTERS_UNSEEN) {
+      return Shortage.of(
+          Budget.COUNTERS,
+          counters,
+          limits.of(Budget.COUNTERS),
+          "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
+    }
+    if (added.answerKeys > usable * ListingCutoff.MAX_KEYS) {
+      return Shortage.of(
+          Budget.ANSWER_KEYS,
+          added.answerKeys,
+          ListingCutoff.MAX_KEYS,
+          "Its answers would list about %,.0f keys, and one answer can list %,.0f.");
+    }
+    return null;
+  }
+
+  private String where(Budget budget, int place) {
+    if (!budget.isPerSwitch()) {
+      return "";
+    }
+    int device = standing.survey.isIdle() ? -1 : standing.survey.device(place);
+    return device < 0 ? "" : " (switch " + device + ")";
+  }
+}

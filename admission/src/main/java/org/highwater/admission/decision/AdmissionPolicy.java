@@ -1,0 +1,237 @@
+package org.highwater.admission.decision;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.function.ToLongFunction;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.BudgetLimits;
+import org.highwater.admission.Shortage;
+import org.highwater.admission.cost.CostModel;
+import org.highwater.admission.cost.Reservations;
+import org.highwater.admission.traffic.MatchedTraffic;
+import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Rates;
+
+/** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
+public final class AdmissionPolicy {
+  private final AdmissionSettings settings;
+  private final CostModel model = new CostModel();
+  private final EnvelopeGrowth growth;
+  private Reservations reservations;
+
+  public AdmissionPolicy(AdmissionSettings settings) {
+    this.settings = settings;
+    growth = new EnvelopeGrowth(settings.headroom());
+    reservations =
+        Reservations.of(
+            model, new TrafficSnapshot(List.of(), Catalog.EMPTY.enrolled(), settings), Plan.NONE);
+  }
+
+  /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
+  public void study(List<TrafficStats> recent, Catalog catalog) {
+    TrafficSnapshot survey = new TrafficSnapshot(recent, catalog.enrolled(), settings);
+    Reservations studied = Reservations.of(model, survey, catalog.plan());
+    // Most of what changed during the study is caught up with before anyone has to wait for it.
+    Plan latest = standing(catalog).plan;
+    studied = studied.with(latest);
+    synchronized (this) {
+      reservations = studied;
+    }
+    growth.retain(latest);
+  }
+
+  public Verdict assess(Query query, Catalog catalog) {
+    Reservations standing = standing(catalog);
+    AdmissionCheck fit = new AdmissionCheck(query, standing, model, limits(catalog));
+    Shortage shortage = fit.shortage(1);
+    if (shortage == null) {
+      CapacityClaim booking =
+          new CapacityClaim(standing.plan.version(), fit.added.highest(), fit.roomLeft());
+      Cost alone = fit.alone.highest();
+      return new Verdict.Admitted(
+          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes()), booking);
+    }
+    CounterOffers offers = new CounterOffers(query, fit);
+    OptionalDouble epsilon = offers.epsilon();
+    OptionalDouble threshold = offers.threshold();
+    DeviceSet sampled = standing.survey.sampledInputs.within(query.filter());
+    // So that no one switch, honest or not, can keep a query from running on all the others.
+    DeviceSet leftOut =
+        sampled.isEmpty() && catalog.enrolled().size() > 1
+            ? fit.tightestSwitch(shortage.budget())
+            : sampled;
+    Optional<Query> narrowed =
+        query
+            .filter()
+            .withoutDevices(leftOut)
+            .filter(unused -> !leftOut.isEmpty())
+            .map(query::withFilter)
+            .filter(
+                other ->
+                    new AdmissionCheck(other, standing, model, limits(catalog)).shortage(1)
+                        == null);
+    return new Verdict.Refused(
+        fit.envelope,
+        fit.added.highest(),
+        shortage.budget(),
+        shortage.needed(),
+        shortage.available(),
+        shortage.sentence()
+            + offerSentence(query, epsilon, threshold, narrowed.map(unused -> leftOut)),
+        epsilon,
+        threshold,
+        narrowed);
+  }
+
+  /**
+   * Why a prefix list may not be given these entries; empty if it may. More labels, or prefixes
+   * that match other traffic, can make the standing queries that use it cost more at the same
+   * envelopes.
+   */
+  public Optional<String> objectionToList(String name, PrefixList entries, Catalog catalog) {
+    Reservations before = standing(catalog);
+    Reservations after =
+        before.with(
+            before.plan.withList(
+                new ListVersion(0, name, 0, 0, PlannedQuery.STANDING, 0, entries)));
+    for (Budget budget : Budget.COSTED) {
+      long limit = limits(catalog).of(budget);
+      for (int place : after.promised.all().places(budget)) {
+        double needed = after.promised.all().at(budget, place);
+        double added = needed - before.promised.all().at(budget, place);
+        // As for a new query, what is cheap may go ahead on a switch that is full.
+        if (needed > limit && added > BudgetLimits.CHEAP_PART * limit) {
+          return Optional.of(
+              String.format(
+                  Locale.ROOT,
+                  "With these entries the queries that use %s would need %,.0f more %s, and %,.0f of %,d are free. Cancel or loosen those queries first.",
+                  name,
+                  added,
+                  budget.unit(),
+                  Math.max(0, limit - needed + added),
+                  limit));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Takes note of the matching traffic that an answer states. */
+  public void hear(Answer answer) {
+    growth.hear(answer);
+  }
+
+  /** From the query's newest answer that was heard; empty if there has been none. */
+  public Optional<MatchedTraffic> trafficOf(long query) {
+    return growth.trafficOf(query);
+  }
+
+  /** Larger envelopes for the queries that have used up most of theirs, as far as they fit. */
+  public Optional<EnvelopeIncrease> raise(Catalog catalog) {
+    Reservations standing = standing(catalog);
+    growth.retain(standing.plan);
+    return growth.propose(standing, model, limits(catalog));
+  }
+
+  /** What is held of a switch's budget, by the id of each switch that has traffic. */
+  public Map<Integer, Long> reservedBySwitch(Budget budget, Catalog catalog) {
+    Reservations standing = standing(catalog);
+    Map<Integer, Long> reserved = new HashMap<>();
+    for (int place : standing.survey.places) {
+      reserved.put(
+          standing.survey.device(place), Math.round(standing.held.all().at(budget, place)));
+    }
+    return reserved;
+  }
+
+  public Capacity capacity(Catalog catalog) {
+    Reservations standing = standing(catalog);
+    TrafficSnapshot survey = standing.survey;
+    List<Capacity.Use> uses = new ArrayList<>();
+    for (Budget budget : Budget.COSTED) {
+      int place = standing.held.all().fullestPlace(budget);
+      long reserved = Math.round(standing.held.all().at(budget, place));
+      long measured =
+          switch (budget) {
+            case COUNTERS -> highest(survey, TrafficStats::countersNeeded);
+            case UPLINK -> highest(survey, TrafficStats::reportBytes);
+            case PLAN_ENTRIES -> reserved;
+            default -> -1;
+          };
+      int device = budget.isPerSwitch() && !survey.isIdle() ? survey.device(place) : -1;
+      uses.add(new Capacity.Use(budget, limits(catalog).of(budget), reserved, measured, device));
+    }
+    return new Capacity(survey.epoch, standing.queries(), standing.measurements(), uses);
+  }
+
+  /** With the catalog's plan, or a newer one that another caller has brought. */
+  private synchronized Reservations standing(Catalog catalog) {
+    Plan plan = catalog.plan();
+    if (plan.version() > reservations.plan.version()
+        || plan.baseVersion() != reservations.plan.baseVersion()) {
+      reservations = reservations.with(plan);
+    }
+    return reservations;
+  }
+
+  long mergeCapacity(Catalog catalog) {
+    return limits(catalog).of(Budget.MERGE);
+  }
+
+  private BudgetLimits limits(Catalog catalog) {
+    return new BudgetLimits(
+        settings.mergeReportsPerSecond(),
+        settings.reportsWithinDeadline(catalog.members()),
+        catalog.members().size(),
+        catalog.enrolled().size());
+  }
+
+  private static long highest(TrafficSnapshot survey, ToLongFunction<TrafficStats> amount) {
+    long highest = -1;
+    for (TrafficStats census : survey.newest) {
+      highest = census == null ? highest : Math.max(highest, amount.applyAsLong(census));
+    }
+    return highest;
+  }
+
+  private static String offerSentence(
+      Query query, OptionalDouble epsilon, OptionalDouble threshold, Optional<DeviceSet> leftOut) {
+    List<String> offers = new ArrayList<>();
+    epsilon.ifPresent(value -> offers.add("an epsilon of " + percent(value)));
+    threshold.ifPresent(
+        value ->
+            offers.add(
+                query.threshold().isShare()
+                    ? "a share of " + percent(value)
+                    : "a threshold of " + Rates.format(query.measure().kind(), value)));
+    leftOut.ifPresent(ids -> offers.add("a device filter that leaves out " + ids));
+    return offers.isEmpty()
+        ? " No other epsilon or threshold would fit."
+        : " It would fit with " + String.join(", or with ", offers) + ".";
+  }
+
+  private static String percent(double fraction) {
+    return BigDecimal.valueOf(fraction).movePointRight(2).stripTrailingZeros().toPlainString()
+        + "%";
+  }
+}

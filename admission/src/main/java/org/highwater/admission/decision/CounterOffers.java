@@ -1,0 +1,110 @@
+package org.highwater.admission.decision;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.function.DoubleFunction;
+import java.util.function.DoublePredicate;
+import java.util.stream.IntStream;
+import org.highwater.core.query.Query;
+
+/**
+ * The nearest round epsilon, and the nearest round threshold, at which a refused query fits.
+ *
+ * <p>The search looks only at the few switches where the query was tightest. What it finds is then
+ * tried everywhere, and if another switch is short, that one joins them and the search goes on.
+ */
+final class CounterOffers {
+  private static final int[] ROUND_DIGITS = {10, 12, 15, 20, 25, 30, 40, 50, 60, 80};
+  private static final double LOOSEST_EPSILON = 0.9;
+  private static final double LARGEST_SHARE = 0.9;
+  private static final double LARGEST_ABSOLUTE = 1e18;
+
+  /** An offer leaves some room, so that it still fits after the next epoch's sample. */
+  private static final double OFFERED_PART = 0.9;
+
+  /**
+   * A budget of the whole network shows only in a full trial, so a search may have to be of those.
+   */
+  private static final int MAX_NARROW_SEARCHES = 2;
+
+  private final Query query;
+  private final AdmissionCheck refused;
+  private int[] watched;
+
+  CounterOffers(Query query, AdmissionCheck refused) {
+    this.query = query;
+    this.refused = refused;
+    watched = refused.tightestPlaces().distinct().toArray();
+  }
+
+  OptionalDouble epsilon() {
+    return least(roundNumbers(query.epsilon(), LOOSEST_EPSILON), query::withEpsilon);
+  }
+
+  OptionalDouble threshold() {
+    boolean share = query.threshold().isShare();
+    double above = Math.max(query.threshold().value(), share ? 0 : 1);
+    return least(
+        roundNumbers(above, share ? LARGEST_SHARE : LARGEST_ABSOLUTE), query::withThreshold);
+  }
+
+  /** Whatever it returns has been tried and fits, even where cost does not fall steadily. */
+  private OptionalDouble least(List<Double> whole, DoubleFunction<Query> eased) {
+    List<Double> ladder = whole;
+    for (int round = 0; round < MAX_NARROW_SEARCHES; round++) {
+      OptionalDouble found =
+          search(ladder, value -> fits(refused.easedAt(eased.apply(value), watched)));
+      AdmissionCheck full =
+          found.isEmpty() ? null : refused.eased(eased.apply(found.getAsDouble()));
+      if (full == null || fits(full)) {
+        return found;
+      }
+      watched = IntStream.concat(IntStream.of(watched), full.tightestPlaces()).distinct().toArray();
+      ladder = ladder.subList(ladder.indexOf(found.getAsDouble()) + 1, ladder.size());
+    }
+    return search(ladder, value -> fits(refused.eased(eased.apply(value))));
+  }
+
+  private static boolean fits(AdmissionCheck fit) {
+    return fit.shortage(OFFERED_PART) == null;
+  }
+
+  private static OptionalDouble search(List<Double> ladder, DoublePredicate fits) {
+    int bad = -1;
+    int good = -1;
+    for (int stride = 4; good < 0; stride += stride / 2) {
+      int next = Math.min(ladder.size() - 1, bad + stride);
+      if (next == bad) {
+        return OptionalDouble.empty();
+      } else if (fits.test(ladder.get(next))) {
+        good = next;
+      } else {
+        bad = next;
+      }
+    }
+    while (good - bad > 1) {
+      int middle = (good + bad) / 2;
+      if (fits.test(ladder.get(middle))) {
+        good = middle;
+      } else {
+        bad = middle;
+      }
+    }
+    return OptionalDouble.of(ladder.get(good));
+  }
+
+  private static List<Double> roundNumbers(double above, double most) {
+    List<Double> numbers = new ArrayList<>();
+    for (int power = (int) Math.max(-18, Math.log10(above) - 2); power < 18; power++) {
+      for (int digits : ROUND_DIGITS) {
+        double number = BigDecimal.valueOf(digits, -power).doubleValue();
+        if (number > above && number <= most) {
+          numbers.add(number);
+        }
+      }
+    }
+    return numbers;
+  }
+}

@@ -1,0 +1,222 @@
+package org.highwater.admission.decision;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.highwater.admission.BudgetLimits;
+import org.highwater.admission.cost.CostModel;
+import org.highwater.admission.cost.Reservations;
+import org.highwater.admission.cost.SwitchLoads;
+import org.highwater.admission.traffic.MatchedTraffic;
+import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+
+/**
+ * Follows each query's matching traffic, as its answers state it, and finds the envelopes that
+ * should grow and can. Safe for any thread.
+ *
+ * <p>An envelope never shrinks, so whatever a storm added would be held long after it. A query that
+ * has never had its headroom was admitted on a low estimate, and gets its larger envelope if it
+ * would be admitted with that. One whose traffic has grown since gets only room that is plentiful.
+ */
+final class EnvelopeGrowth {
+  /** Traffic that has grown may fill this part of a budget. The rest is left for new queries. */
+  private static final double PLENTIFUL_PART = 0.75;
+
+  /** A reservation may grow by this part of a budget however full that is. */
+  private static final double NEGLIGIBLE_PART = 1e-5;
+
+  /**
+   * One switch can declare any traffic, so an envelope grows to no more than so many times the one
+   * that a new query would get.
+   */
+  private static final double MAX_TIMES_SURVEYED = 2;
+
+  /** Trying costs as much as an admission, so a query that did not fit waits for a minute. */
+  private static final int RETRY_EPOCHS = 12;
+
+  /** A revision comes at most this long after its epoch. */
+  private static final int REVISION_EPOCHS = 8;
+
+  private record Heard(MatchedTraffic seen, boolean revision, int contributors) {
+    /** Switches that wait for flow exports are only in revisions, and their traffic counts too. */
+    boolean outranks(Heard other) {
+      return revision
+          && contributors > other.contributors
+          && seen.epoch() + REVISION_EPOCHS >= other.seen.epoch();
+    }
+  }
+
+  private final double headroom;
+  private final Map<Long, Heard> latest = new ConcurrentHashMap<>();
+
+  /** Guarded by this, as is the next. The queries that have had traffic, and their headroom too. */
+  private final Set<Long> confirmed = new HashSet<>();
+
+  private final Map<Long, Long> retryAtEpoch = new TreeMap<>();
+
+  EnvelopeGrowth(double headroom) {
+    this.headroom = headroom;
+  }
+
+  void hear(Answer answer) {
+    if (answer.traffic() != null && answer.status() != Answer.Status.NO_DATA) {
+      MatchedTraffic seen = new MatchedTraffic(answer.epoch(), answer.traffic());
+      latest.merge(
+          answer.query(),
+          new Heard(seen, answer.revision() > 0, answer.contributors().size()),
+          (before, now) ->
+              before.outranks(now) || (!now.outranks(before) && before.seen.epoch() > seen.epoch())
+                  ? before
+                  : now);
+    }
+  }
+
+  Optional<MatchedTraffic> trafficOf(long query) {
+    return Optional.ofNullable(latest.get(query)).map(Heard::seen);
+  }
+
+  /** Drops what it knows of the queries that have left the plan. */
+  synchronized void retain(Plan plan) {
+    Set<Long> numbers =
+        plan.queries().stream().map(PlannedQuery::number).collect(Collectors.toSet());
+    latest.keySet().retainAll(numbers);
+    confirmed.retainAll(numbers);
+    retryAtEpoch.keySet().retainAll(numbers);
+    for (PlannedQuery planned : plan.queries()) {
+      MatchedTraffic seen = trafficOf(planned.number()).orElse(null);
+      if (seen != null && seen.traffic().total() > 0 && !isTight(planned, seen)) {
+        confirmed.add(planned.number());
+      }
+    }
+  }
+
+  /** The older queries come first. */
+  synchronized Optional<EnvelopeIncrease> propose(
+      Reservations before, CostModel model, BudgetLimits limits) {
+    Map<Long, Envelope> raised = new TreeMap<>();
+    Reservations standing = before;
+    boolean plentiful = uplinksHaveRoom(before.survey, limits);
+    for (PlannedQuery planned : before.plan.queries()) {
+      MatchedTraffic seen = trafficOf(planned.number()).orElse(null);
+      if (seen == null
+          || planned.lastEpoch() != PlannedQuery.STANDING
+          || before.survey.isIdle()
+          || (!plentiful && confirmed.contains(planned.number()))
+          || !isTight(planned, seen)
+          || seen.epoch() < retryAtEpoch.getOrDefault(planned.number(), 0L)) {
+        continue;
+      }
+      Envelope wanted = wanted(planned, seen, standing);
+      Reservations after = standing.with(replaced(standing.plan, planned, wanted));
+      if ((wanted.total() > planned.envelope().total()
+              || wanted.busiestSwitch() > planned.envelope().busiestSwitch())
+          && (takesOnlyPlentifulRoom(standing, after, limits)
+              || (!confirmed.contains(planned.number())
+                  && wouldBeAdmitted(planned, wanted, standing, model, limits)))) {
+        raised.put(planned.number(), wanted);
+        standing = after;
+      } else {
+        retryAtEpoch.put(planned.number(), seen.epoch() + RETRY_EPOCHS);
+      }
+    }
+    return raised.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new EnvelopeIncrease(raised, booking(before, standing, limits)));
+  }
+
+  /**
+   * A share's reservation does not grow with its envelope, but what switches send for it does: once
+   * it is inside again, they may no longer coarsen it. So what they really send must leave room for
+   * the headroom.
+   */
+  private boolean uplinksHaveRoom(TrafficSnapshot survey, BudgetLimits limits) {
+    double most = Math.min(PLENTIFUL_PART, 1 / headroom) * limits.of(Budget.UPLINK);
+    return Arrays.stream(survey.newest)
+        .filter(Objects::nonNull)
+        .allMatch(census -> census.reportBytes() <= most);
+  }
+
+  /** Whether half of the headroom is used up, on a logarithmic scale. */
+  private boolean isTight(PlannedQuery planned, MatchedTraffic seen) {
+    return seen.partOf(planned.envelope()) * Math.sqrt(headroom) > 1;
+  }
+
+  private Envelope wanted(PlannedQuery planned, MatchedTraffic seen, Reservations standing) {
+    Envelope surveyed = standing.matching(planned.measurement()).envelope(headroom);
+    double total = withHeadroom(seen.traffic().total(), surveyed.total());
+    double busiest = withHeadroom(seen.traffic().busiestSwitch(), surveyed.busiestSwitch());
+    return planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(surveyed.spread()));
+  }
+
+  private double withHeadroom(double traffic, double surveyed) {
+    return Math.ceil(Math.min(headroom * traffic, MAX_TIMES_SURVEYED * surveyed));
+  }
+
+  private static boolean takesOnlyPlentifulRoom(
+      Reservations before, Reservations after, BudgetLimits limits) {
+    SwitchLoads was = before.promised.all();
+    for (Budget budget : Budget.COSTED) {
+      double limit = limits.of(budget);
+      for (int place : was.places(budget)) {
+        double more = after.promised.all().at(budget, place) - was.at(budget, place);
+        if (more > Math.max(1, NEGLIGIBLE_PART * limit)
+            && after.held.all().at(budget, place) > PLENTIFUL_PART * limit) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean wouldBeAdmitted(
+      PlannedQuery planned,
+      Envelope wanted,
+      Reservations standing,
+      CostModel model,
+      BudgetLimits limits) {
+    Reservations others = standing.with(replaced(standing.plan, planned, null));
+    return AdmissionCheck.withEnvelope(planned.query(), wanted, others, model, limits).shortage(1)
+        == null;
+  }
+
+  /**
+   * @param envelope null to leave the query out
+   */
+  private static Plan replaced(Plan plan, PlannedQuery planned, Envelope envelope) {
+    List<PlannedQuery> queries = new ArrayList<>();
+    for (PlannedQuery each : plan.queries()) {
+      if (each.number() != planned.number()) {
+        queries.add(each);
+      } else if (envelope != null) {
+        queries.add(each.withEnvelope(envelope, each.changedVersion()));
+      }
+    }
+    return plan.withQueries(queries);
+  }
+
+  private static CapacityClaim booking(
+      Reservations before, Reservations after, BudgetLimits limits) {
+    long[] room = after.promised.all().highest().toArray();
+    for (Budget budget : Budget.COSTED) {
+      room[budget.ordinal()] = Math.max(0, limits.of(budget) - room[budget.ordinal()]);
+    }
+    SwitchLoads added = after.promised.all().copy().add(before.promised.all(), -1);
+    return new CapacityClaim(before.plan.version(), added.highest(), Cost.of(room));
+  }
+}

@@ -1,0 +1,78 @@
+package org.highwater.admission.decision;
+
+import org.highwater.admission.BudgetLimits;
+import org.highwater.admission.cost.CostModel;
+import org.highwater.admission.cost.Reservations;
+import org.highwater.admission.traffic.KeyFields;
+import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+
+/**
+ * The envelope of a query whose traffic has not been seen: the most that its reservation carries in
+ * the worst case, where every packet is as small as can be and has a key of its own.
+ *
+ * <p>No number of such queries may be refused or overbook, so the reservation shrinks as the plan
+ * grows. The {@code n}th gets one part in {@code 9n} of a switch. These add up to less than one for
+ * as many measurements as a switch can hold.
+ */
+final class WorstCaseEnvelope {
+  private static final double HARMONIC_SUM = 9;
+
+  /** Beside real traffic, which needs the room, the first query is taken for a later one. */
+  private static final int FIRST_BESIDE_TRAFFIC = 64;
+
+  /** Five seconds of a 100 Gbps link. */
+  private static final double LINK_BYTES = 62.5e9;
+
+  private static final double SMALLEST_PACKET_BYTES = 20;
+
+  /** The most that a key's count or a pair's coupon takes. */
+  private static final int VALUE_BYTES = 9;
+
+  /** The part of a measurement's credit that is sure to go to its local threshold. */
+  private static final double SWEEP_PART = 0.9;
+
+  /** Of a switch's counters, what is left when the plan is as large as it may be. */
+  private static final double SPARE_PART = 0.5;
+
+  private WorstCaseEnvelope() {}
+
+  static Envelope of(Query query, CostModel model, BudgetLimits limits, Reservations standing) {
+    int place = standing.queries() + (standing.survey.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
+    double part = 1 / (HARMONIC_SUM * place);
+    int switches = Math.max(1, standing.plan.switches());
+    double reportBytes = new KeyFields(query.key()).bytes(1) + VALUE_BYTES;
+    double reports = part * limits.of(Budget.UPLINK) / reportBytes;
+    double entries = Math.min(reports, part * SPARE_PART * limits.of(Budget.COUNTERS));
+    entries = Math.max(1, Math.min(entries, part * limits.of(Budget.MERGE) / switches));
+    if (query.measure().isDistinct()) {
+      PairSampling sampling = PairSampling.neededBy(query);
+      int level = model.ampleLevel(query, switches);
+      return everywhere(entries / sampling.reportedPart(level), switches);
+    }
+    double smallest = query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;
+    double link = LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
+    // Switches would take a wider spread for a promise that no one of them will stand out.
+    int spread = Math.min(switches, ErrorBudgetAllocator.THIN_SPREAD);
+    Envelope exact = everywhere(entries * smallest, spread);
+    // No more keys can stay above a local threshold than the traffic has room for.
+    double total = link * spread;
+    for (; total > exact.total(); total /= 1.25) {
+      Envelope swept = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
+      double mass = swept.busiestSwitch();
+      double credit = new ErrorBudgetAllocator(query, swept).credit(mass, mass, 0, switches);
+      if (mass <= entries * ErrorBudgetAllocator.slackFor(SWEEP_PART * credit)) {
+        return swept;
+      }
+    }
+    return exact;
+  }
+
+  private static Envelope everywhere(double each, int switches) {
+    return new Envelope(Math.floor(each) * switches, Math.floor(each));
+  }
+}

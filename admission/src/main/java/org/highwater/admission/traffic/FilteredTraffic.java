@@ -1,0 +1,247 @@
+package org.highwater.admission.traffic;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.highwater.core.flow.Header;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+
+/** The surveyed traffic as one measurement would see it. Arrays are indexed as the survey's. */
+public final class FilteredTraffic {
+  /**
+   * A pair can have many flows, but a filter can pick those that have one. Dividing by no more than
+   * this keeps the envelope above the traffic even then, at the default headroom.
+   */
+  private static final double MAX_FLOWS_A_PAIR = 2;
+
+  /** A count of pairs is taken to be low by at most so many standard errors of its sample. */
+  private static final double PAIR_ERRORS = 5;
+
+  /** The same for bytes or packets, whose flows' sizes have a heavy tail. */
+  private static final double SUM_ERRORS = 10;
+
+  /** However many rows match, the flows that they missed may carry this part of the traffic. */
+  private static final double MIN_MISSED = 0.6;
+
+  public final TrafficSnapshot survey;
+
+  /** The relative standard error of the sum of the draws; 0 if switches have counted them. */
+  private final double error;
+
+  /** Whether any sampled row passes the filter. */
+  public final boolean seen;
+
+  /** How many do. */
+  public final int rows;
+
+  /** Records for a sum, flows for a distinct count. */
+  public final double[] draws;
+
+  /** In the measure: bytes, packets or distinct pairs. */
+  public final double[] mass;
+
+  /** The switch's whole traffic in the measure; null for a distinct count. */
+  public final double[] whole;
+
+  public final double total;
+  public final double wholeTotal;
+  public final double busiest;
+  private final double wholeBusiest;
+
+  /** Matching flows in the network. */
+  public final double flows;
+
+  /** Null for a distinct count. */
+  public final RecordWeights weights;
+
+  /** At one switch. */
+  public final DistinctKeyCurve keys;
+
+  /** The same, unless the device is part of the key. */
+  public final DistinctKeyCurve networkKeys;
+
+  public final double keyBytes;
+
+  /** What a switch's keys cannot outnumber: its address pairs or its flows. */
+  private final double[] distinctAt;
+
+  /** How many times more flows its records have than as many of all records would; at least 1. */
+  private final double brevity;
+
+  FilteredTraffic(TrafficSnapshot survey, Measurement measurement, Map<String, PrefixList> lists) {
+    this.survey = survey;
+    boolean distinct = measurement.measure().isDistinct();
+    Filter filter = measurement.filter();
+    boolean unfiltered = filter.onAnyDevice().equals(Filter.ALL);
+    TrafficSample sample = distinct ? survey.flowSample : survey.recordSample;
+    double[] population = distinct ? survey.flows : survey.records;
+    int[] rows = sample.select(filter, lists);
+    this.rows = rows.length;
+    seen = (rows.length > 0 || unfiltered) && survey.switchesIn(filter) > 0;
+    draws =
+        survey.onlyAt(
+            filter, unfiltered ? population : FilterSelectivity.of(sample, rows, population));
+    error = unfiltered ? 0 : relativeError(draws, population, sample.rowsAt);
+    brevity =
+        distinct || unfiltered
+            ? 1
+            : brevity(survey, survey.flowSample.select(filter, lists).length, rows.length);
+    double v6Share = v6Share(sample, rows);
+    KeyFields key = new KeyFields(measurement.key(), lists, 1);
+    keys = new DistinctKeyCurve(sample, rows, key, v6Share);
+    networkKeys =
+        measurement.key().contains(KeyPart.whole(Field.DEVICE))
+            ? new DistinctKeyCurve(
+                sample,
+                rows,
+                new KeyFields(measurement.key(), lists, survey.switchesIn(filter)),
+                v6Share)
+            : keys;
+    keyBytes = key.bytes(v6Share);
+    distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
+    if (distinct) {
+      whole = null;
+      weights = null;
+      KeyFields pair =
+          new KeyFields(
+              Stream.concat(measurement.key().stream(), measurement.measure().items().stream())
+                  .toList(),
+              lists,
+              1);
+      mass = pairs(pair, measurement.filter(), new DistinctKeyCurve(sample, rows, pair, v6Share));
+    } else {
+      boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+      weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
+      whole = inBytes ? survey.bytes : survey.packets;
+      mass = unfiltered ? survey.onlyAt(filter, whole) : volumes(survey, rows, inBytes);
+    }
+    double sum = 0;
+    double wholeSum = 0;
+    double most = 0;
+    double wholeMost = 0;
+    double flowSum = 0;
+    for (int at = 0; at < mass.length; at++) {
+      sum += mass[at];
+      wholeSum += distinct ? 0 : whole[at];
+      most = Math.max(most, mass[at]);
+      wholeMost = Math.max(wholeMost, distinct || mass[at] == 0 ? 0 : whole[at]);
+      flowSum += draws[at] * survey.flows[at] / Math.max(1, population[at]);
+    }
+    total = sum;
+    wholeTotal = wholeSum;
+    busiest = most;
+    wholeBusiest = wholeMost;
+    flows = flowSum;
+  }
+
+  /**
+   * A flow's records repeat its key, which a few rows a switch cannot show. The floor is for
+   * filters that pick short flows out of long ones.
+   */
+  public double keysARecord(int at) {
+    return Math.min(1, Math.max(0.2, brevity * distinctAt[at] / Math.max(1, survey.records[at])));
+  }
+
+  /**
+   * So many times the estimate, or the estimate with its error if that is more. For a sum that
+   * error is a few large flows that the sample missed, which may all be at one switch.
+   */
+  public Envelope envelope(double growth) {
+    double most = growth * total;
+    double mostAtOne = growth * busiest;
+    if (error > 0 && whole == null) {
+      most = Math.max(most, withCountingError(total * (1 + PAIR_ERRORS * error)));
+      mostAtOne = Math.max(mostAtOne, withCountingError(busiest * (1 + PAIR_ERRORS * error)));
+    } else if (error > 0) {
+      double missed = Math.max(MIN_MISSED, SUM_ERRORS * error) * total;
+      most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
+      mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
+    }
+    return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
+        .withSpread(busiest > 0 ? total / busiest : 1);
+  }
+
+  /** A filter that picks one-packet flows has more of the sampled flows than of the records. */
+  private static double brevity(TrafficSnapshot survey, int flowRows, int recordRows) {
+    double ofFlows = (flowRows - 2 * Math.sqrt(flowRows)) / Math.max(1, survey.flowSample.size);
+    return Math.max(1, ofFlows * survey.recordSample.size / (recordRows + 1));
+  }
+
+  /** A row stands for many records at a busy switch, and for few at a light one. */
+  private static double relativeError(double[] draws, double[] population, int[] rowsAt) {
+    double sum = 0;
+    double variance = 0;
+    for (int at = 0; at < draws.length; at++) {
+      sum += draws[at];
+      variance += rowsAt[at] == 0 ? 0 : draws[at] * population[at] / rowsAt[at];
+    }
+    return sum > 0 ? Math.sqrt(variance) / sum : 0;
+  }
+
+  /** The highest of thousands of Poisson counts with this mean is seldom more. */
+  private static double withCountingError(double mean) {
+    return mean + PAIR_ERRORS * Math.sqrt(mean);
+  }
+
+  /** How far this traffic could grow, keeping its shape, and stay inside the envelope. */
+  public double growthWithin(Envelope envelope) {
+    return total > 0 ? Math.min(envelope.total() / total, envelope.busiestSwitch() / busiest) : 1;
+  }
+
+  private double[] pairs(KeyFields pair, Filter filter, DistinctKeyCurve diversity) {
+    boolean addressesOnly = pair.isAddressesOnly();
+    // A pair's flows differ in ports and in flags, which are taken to count alike.
+    double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
+    double[] pairs = new double[draws.length];
+    for (int at = 0; at < pairs.length; at++) {
+      double most = addressesOnly ? survey.addressPairs[at] : survey.flows[at];
+      double estimate = diversity.keysIn(draws[at]) * survey.pairCorrection[at];
+      double flowsAPair = survey.flows[at] / Math.max(1, survey.addressPairs[at]);
+      double repeats = Math.pow(Math.max(1, Math.min(MAX_FLOWS_A_PAIR, flowsAPair)), alike);
+      pairs[at] = Math.min(most, Math.min(draws[at] / repeats, estimate));
+    }
+    return pairs;
+  }
+
+  private double[] volumes(TrafficSnapshot survey, int[] rows, boolean inBytes) {
+    double meanOfAll =
+        (inBytes ? survey.allBytes : survey.allPackets) / Math.max(1, survey.allRecords);
+    double mean = meanWeight(survey.recordSample, rows, inBytes, meanOfAll);
+    double[] volumes = new double[draws.length];
+    Arrays.setAll(volumes, at -> Math.min(whole[at], draws[at] * mean));
+    return volumes;
+  }
+
+  /**
+   * Record sizes have a heavy tail, so a sample's mean is usually too low and now and then far too
+   * high. One standard error covers the first case, and the switch's exact total caps the second.
+   */
+  private static double meanWeight(
+      TrafficSample sample, int[] rows, boolean inBytes, double meanOfAll) {
+    double sum = meanOfAll;
+    double squares = meanOfAll * meanOfAll;
+    for (int row : rows) {
+      double weight = inBytes ? sample.bytes[row] : sample.packets[row];
+      sum += weight;
+      squares += weight * weight;
+    }
+    return (sum + Math.sqrt(squares)) / (rows.length + 1);
+  }
+
+  private static double v6Share(TrafficSample sample, int[] rows) {
+    int stride = 1 + rows.length / 4096;
+    // One made-up row, a quarter IPv6, decides when there are no others.
+    double v6 = 0.25;
+    double looked = 1;
+    for (int i = 0; i < rows.length; i += stride, looked++) {
+      v6 += Header.isV6(sample.header[rows[i]]) ? 1 : 0;
+    }
+    return v6 / looked;
+  }
+}

@@ -1,0 +1,96 @@
+package org.highwater.admission.traffic;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
+import org.highwater.core.list.LabelTable;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
+import org.highwater.wire.frame.KeyLayout;
+
+/** The fields that a key, or a pair of key and item, is made of. */
+public final class KeyFields {
+  private final List<KeyPart> parts;
+  private final KeyLayout layout;
+
+  private final Map<KeyPart, LabelTable> tables = new LinkedHashMap<>();
+  private final boolean byInterface;
+  private final boolean byDevice;
+
+  /** How many values the parts beyond the header can have together. */
+  private double wideDomain = 1;
+
+  /** As one switch sees it, and taking no account of labels. */
+  public KeyFields(List<KeyPart> parts) {
+    this(parts, Map.of(), 1);
+  }
+
+  /**
+   * @param lists by name
+   * @param switches 1 for the keys at one switch, where the device is always the same
+   */
+  KeyFields(List<KeyPart> parts, Map<String, PrefixList> lists, int switches) {
+    byInterface = parts.contains(KeyPart.whole(Field.IN_IF));
+    byDevice = switches > 1 && parts.contains(KeyPart.whole(Field.DEVICE));
+    wideDomain *= (byInterface ? 0x1p32 : 1) * (byDevice ? switches : 1);
+    for (KeyPart part : parts) {
+      PrefixList list = lists.get(part.list());
+      if (list != null) {
+        tables.put(part, list.table());
+        wideDomain *= Math.max(1, list.labelCount());
+      }
+    }
+    this.parts = parts;
+    layout = new KeyLayout(parts);
+  }
+
+  /** Equal for records with the same key, and otherwise all but never. */
+  long fingerprint(TrafficSample sample, int row) {
+    long hash = sample.header[row] & layout.headerMask;
+    if (layout.isWide()) {
+      hash =
+          absorb(
+              absorb(hash, byInterface ? sample.inIf[row] : 0),
+              byDevice ? sample.switchOf[row] : 0);
+      for (var table : tables.entrySet()) {
+        hash = absorb(hash, sample.label(row, table.getKey().field(), table.getValue()));
+      }
+    }
+    long srcLow = sample.low(row, TrafficSample.SOURCE);
+    long dstLow = sample.low(row, TrafficSample.DESTINATION);
+    if (!Header.isV6(sample.header[row] & layout.headerMask)) {
+      return absorb(hash, (srcLow << 32 | dstLow) & layout.v4Mask);
+    }
+    hash = absorb(hash, sample.high(row, TrafficSample.SOURCE) & layout.srcHighMask);
+    hash = absorb(hash, srcLow & layout.srcLowMask);
+    hash = absorb(hash, sample.high(row, TrafficSample.DESTINATION) & layout.dstHighMask);
+    return absorb(hash, dstLow & layout.dstLowMask);
+  }
+
+  private static long absorb(long hash, long word) {
+    return Hashing.mix(hash ^ 0xa0761d6478bd642fL, word ^ 0xe7037ed1a0b428dbL);
+  }
+
+  /** On the wire, on average. */
+  public double bytes(double v6Share) {
+    return (1 - v6Share) * layout.bytes(false) + v6Share * layout.bytes(true);
+  }
+
+  /** How many values there can be at most. */
+  double domain(double v6Share) {
+    boolean hasAddress = (layout.headerMask & Header.V6) != 0;
+    int fixedBits = Long.bitCount(layout.headerMask & ~Header.V6);
+    int v6Bits = parts.stream().mapToInt(KeyPart::v6Length).sum();
+    double v4 = Math.scalb(1.0, fixedBits + Long.bitCount(layout.v4Mask));
+    return wideDomain * (hasAddress && v6Share > 0 ? v4 + Math.scalb(1.0, fixedBits + v6Bits) : v4);
+  }
+
+  /** Whether a switch has at most one such key for each pair of addresses. */
+  boolean isAddressesOnly() {
+    return parts.stream()
+        .allMatch(part -> part.field().isAddress() || part.field() == Field.DEVICE);
+  }
+}

@@ -1,0 +1,163 @@
+package org.highwater.admission.traffic;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Budgets;
+
+/**
+ * Limits what the word of any one switch can do to admission. A query must fit at every switch, so
+ * one false census could otherwise have all queries refused.
+ *
+ * <p>A switch is <em>out of line</em> if one of its figures is large in itself and over four times
+ * that of any other switch. Its censuses are then winsorised: each figure counts as at most four
+ * times the next largest. Two switches that agree are believed, and so is the only switch of a
+ * fleet, and any that the configuration trusts. An honest switch that is far busier than all others
+ * looks the same as a liar, so the switch is named to the operators.
+ */
+public final class OutlierLimit {
+  private static final int MAX_TIMES_THE_NEXT = 4;
+
+  /** Figures of a census that raise the cost of queries, and what any switch may claim of each. */
+  private enum Figure {
+    RECORDS("records", TrafficStats::records, 2_000_000),
+    /** A link of 100 Gbit/s can carry so many packets and bytes in an epoch. */
+    PACKETS("packets", TrafficStats::packets, 750_000_000),
+    BYTES("bytes", TrafficStats::bytes, 62_500_000_000L),
+    FLOWS("flows", TrafficStats::flows, 1_000_000),
+    ADDRESS_PAIRS("address pairs", TrafficStats::addressPairs, 1_000_000),
+    /** A switch that is behind makes more reports than its uplink can carry. */
+    REPORT_BYTES("bytes of reports", TrafficStats::reportBytes, 2 * Budgets.REPORT_BYTES_PER_EPOCH);
+
+    final String unit;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final ToLongFunction<TrafficStats> claimed;
+
+    final long ordinary;
+
+    Figure(String unit, ToLongFunction<TrafficStats> claimed, long ordinary) {
+      this.unit = unit;
+      this.claimed = claimed;
+      this.ordinary = ordinary;
+    }
+  }
+
+  private final Map<Figure, Long> limits = new EnumMap<>(Figure.class);
+  private final Map<Integer, String> outOfLine = new TreeMap<>();
+  private final List<TrafficStats> believed = new ArrayList<>();
+
+  public OutlierLimit(List<TrafficStats> censuses, DeviceSet enrolled, DeviceSet trusted) {
+    for (Figure figure : Figure.values()) {
+      limits.put(figure, limit(figure, censuses));
+    }
+    Predicate<TrafficStats> isTrusted =
+        census -> enrolled.size() == 1 || trusted.contains(census.device());
+    censuses.stream().filter(isTrusted.negate()).forEach(this::judge);
+    for (TrafficStats census : censuses) {
+      believed.add(isTrusted.test(census) ? census : limited(census, enrolled.size()));
+    }
+  }
+
+  public List<TrafficStats> believed() {
+    return believed;
+  }
+
+  /** For each switch that was not believed, a sentence that says why. */
+  public Map<Integer, String> outOfLine() {
+    return outOfLine;
+  }
+
+  private static long limit(Figure figure, List<TrafficStats> censuses) {
+    int leader = -1;
+    long largest = 0;
+    long largestOfOthers = 0;
+    for (TrafficStats census : censuses) {
+      long claim = figure.claimed.applyAsLong(census);
+      if (census.device() != leader) {
+        largestOfOthers = Math.max(largestOfOthers, Math.min(claim, largest));
+      }
+      if (claim > largest) {
+        largest = claim;
+        leader = census.device();
+      }
+    }
+    return (long) (MAX_TIMES_THE_NEXT * (double) largestOfOthers);
+  }
+
+  private TrafficStats limited(TrafficStats census, int switches) {
+    long records = believe(Figure.RECORDS, census);
+    long packets = believe(Figure.PACKETS, census);
+    long bytes = believe(Figure.BYTES, census);
+    // Rows of all switches are pooled, so a switch must not supply more than its part of them.
+    int rows = Budgets.censusRows(Long.MAX_VALUE, switches);
+    return new TrafficStats(
+        census.device(),
+        census.epoch(),
+        census.planVersion(),
+        records,
+        packets,
+        bytes,
+        within(first(rows, census.sample()), packets, bytes),
+        first(rows, census.flowSample()),
+        believe(Figure.FLOWS, census),
+        believe(Figure.ADDRESS_PAIRS, census),
+        census.countersPeak(),
+        census.countersNeeded(),
+        (int) believe(Figure.REPORT_BYTES, census),
+        census.sampledPairs(),
+        census.throttled(),
+        census.input(),
+        census.helpers(),
+        census.forecast());
+  }
+
+  private long believe(Figure figure, TrafficStats census) {
+    long claim = figure.claimed.applyAsLong(census);
+    return outOfLine.containsKey(census.device()) ? Math.min(claim, limits.get(figure)) : claim;
+  }
+
+  private void judge(TrafficStats census) {
+    for (Figure figure : Figure.values()) {
+      long claim = figure.claimed.applyAsLong(census);
+      if (claim > Math.max(figure.ordinary, limits.get(figure))) {
+        outOfLine.computeIfAbsent(
+            census.device(),
+            device ->
+                String.format(
+                    Locale.ROOT,
+                    "Switch %d claims %,d %s an epoch, far more than any other, and admission counts %,d."
+                        + " If the claim is true, add the switch to admission.trusted_switches."
+                        + " If not, revoke its certificate.",
+                    device,
+                    claim,
+                    figure.unit,
+                    limits.get(figure)));
+      }
+    }
+  }
+
+  private static List<SampledRecord> first(int rows, List<SampledRecord> sample) {
+    return sample.size() <= rows ? sample : sample.subList(0, rows);
+  }
+
+  /** A sample cannot hold more traffic than the switch that it was drawn from. */
+  private static List<SampledRecord> within(List<SampledRecord> sample, long packets, long bytes) {
+    for (int row = 0; row < sample.size(); row++) {
+      packets -= sample.get(row).packets();
+      bytes -= sample.get(row).bytes();
+      if (packets < 0 || bytes < 0) {
+        return sample.subList(0, row);
+      }
+    }
+    return sample;
+  }
+}

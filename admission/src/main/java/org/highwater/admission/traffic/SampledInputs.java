@@ -1,0 +1,181 @@
+package org.highwater.admission.traffic;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.admission.Shortage;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.bound.SampledSumBound;
+import org.highwater.core.bound.SampledVolume;
+import org.highwater.core.bound.SampledVolume.Stratum;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+
+/**
+ * The switches that see only a router's packet samples, and what that does to a query. The routers'
+ * sampling takes its error first, and the switches count within what it leaves of the epsilon.
+ */
+public final class SampledInputs {
+  /** The parts of a query's epsilon that switches can be left, from the cheapest down. */
+  private static final double[] PARTS = {0.9, 0.7, 0.5, 0.35, 0.25, 0.15, 0.1, 0.05};
+
+  /** The chosen part keeps the predicted epsilon within this part of the asked one. */
+  private static final double PLANNED_PART = 0.95;
+
+  /** A share loses accuracy as traffic falls. It is planned for this part of the recent traffic. */
+  private static final double SHARE_TRAFFIC = 0.75;
+
+  /** Room is left for this many times the recent losses, and for two lost datagrams besides. */
+  private static final double LOSS_HEADROOM = 1.5;
+
+  private static final int SPARE_SAMPLES = 36;
+
+  /** By device: its rate now, and the worst that it has lately lost and seen. */
+  private final Map<Integer, InputSampling> byDevice = new TreeMap<>();
+
+  /**
+   * @param bySwitch each switch's censuses, newest first
+   */
+  SampledInputs(List<List<TrafficStats>> bySwitch) {
+    for (List<TrafficStats> all : bySwitch) {
+      List<InputSampling> recent = all.stream().map(one -> one.input().sampling()).toList();
+      if (!recent.isEmpty() && recent.get(0).isSampled()) {
+        long lost = recent.stream().mapToLong(InputSampling::lostPackets).max().orElse(0);
+        byDevice.put(
+            all.get(0).device(),
+            new InputSampling(
+                recent.get(0).rate(),
+                recent.get(0).largestPacketBytes(),
+                recent.stream().mapToLong(InputSampling::jumboBytes).max().orElse(0),
+                (long) (LOSS_HEADROOM * lost)));
+      }
+    }
+  }
+
+  /** Those whose traffic can pass the filter. */
+  public DeviceSet within(Filter filter) {
+    BitSet ids = new BitSet();
+    byDevice.keySet().stream().filter(filter::includesDevice).forEach(ids::set);
+    return DeviceSet.copyOf(ids);
+  }
+
+  /** The same envelope, with as much of the query's epsilon left to the switches as can be. */
+  public Envelope leaveRoom(Query query, FilteredTraffic matching, Envelope envelope) {
+    if (query.measure().isDistinct() || !affects(query)) {
+      return envelope;
+    }
+    int at = 0;
+    while (at < PARTS.length - 1
+        && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]))
+            > PLANNED_PART * query.epsilon()) {
+      at++;
+    }
+    return envelope.withEpsilonPart(PARTS[at]);
+  }
+
+  /**
+   * Why samples cannot give what the query asks; null if they can.
+   *
+   * @param usable the part of its epsilon that may be taken
+   */
+  public Shortage shortage(
+      Query query, FilteredTraffic matching, Envelope envelope, double usable) {
+    if (!affects(query)) {
+      return null;
+    }
+    if (query.measure().isDistinct()) {
+      String sentence = who(query) + ", which gives no bound on a distinct count.";
+      return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
+    }
+    double best = predicted(query, matching, envelope.withEpsilonPart(PARTS[PARTS.length - 1]));
+    if (best <= usable * query.epsilon()) {
+      return null;
+    }
+    String sentence =
+        best < 1
+            ? String.format(
+                Locale.ROOT,
+                "%s, which allows an epsilon of %.2g for this threshold, not %.2g.",
+                who(query),
+                best,
+                query.epsilon())
+            : who(query) + ", which is too few to tell keys at this threshold.";
+    return new Shortage(Budget.ACCURACY, query.epsilon(), Math.min(best, 1), sentence);
+  }
+
+  /** A share of the total has every switch in its threshold, whatever its filter. */
+  private boolean affects(Query query) {
+    return query.threshold().basis() == Threshold.Basis.TOTAL
+        ? !byDevice.isEmpty()
+        : byDevice.keySet().stream().anyMatch(query.filter()::includesDevice);
+  }
+
+  private String who(Query query) {
+    DeviceSet inside = within(query.filter());
+    DeviceSet named = inside.isEmpty() ? within(Filter.ALL) : inside;
+    Map.Entry<Integer, InputSampling> coarsest =
+        byDevice.entrySet().stream()
+            .filter(entry -> named.contains(entry.getKey()))
+            .max(Comparator.comparingInt(entry -> entry.getValue().rate()))
+            .orElseThrow();
+    return String.format(
+        Locale.ROOT,
+        "Switch %d%s sees only 1 packet in %,d",
+        coarsest.getKey(),
+        named.size() > 1 ? ", one of " + named.size() + " with sampled input," : "",
+        coarsest.getValue().rate());
+  }
+
+  /** The epsilon of an answer in which the switches have spent all that they are allowed. */
+  private double predicted(Query query, FilteredTraffic matching, Envelope envelope) {
+    double growth = query.threshold().isShare() ? SHARE_TRAFFIC : matching.survey.growth;
+    SampledVolume matched = volume(query, query.filter(), matching.survey, matching.mass, growth);
+    SampledVolume whole = volume(query, Filter.ALL, matching.survey, matching.whole, growth);
+    ErrorBudgetAllocator allowance = new ErrorBudgetAllocator(query, envelope);
+    double threshold = allowance.thresholdAtLeast(matched.estimate(), whole.estimate());
+    SampledSumBound bound =
+        new SampledSumBound(query, allowance.mostNoise(threshold), matched, whole);
+    return bound.epsilonAt(bound.cutoff());
+  }
+
+  private SampledVolume volume(
+      Query query, Filter filter, TrafficSnapshot survey, double[] mass, double growth) {
+    InputSampling all = InputSampling.NONE;
+    int[] rates = new int[Stratum.LIMIT];
+    for (Map.Entry<Integer, InputSampling> each : byDevice.entrySet()) {
+      if (filter.includesDevice(each.getKey())) {
+        int rate = each.getValue().rate();
+        all = all.plus(each.getValue());
+        rates[Stratum.numberOf(rate)] = Math.max(rates[Stratum.numberOf(rate)], rate);
+      }
+    }
+    double[] masses = new double[Stratum.LIMIT];
+    for (int at = 0; at < mass.length; at++) {
+      int device = survey.device(at);
+      int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
+      masses[Stratum.numberOf(rate)] += growth * mass[at];
+    }
+    List<Stratum> strata = new ArrayList<>();
+    for (int number = 1; number < Stratum.LIMIT; number++) {
+      if (rates[number] > 0) {
+        strata.add(new Stratum(rates[number], masses[number]));
+      }
+    }
+    long moreJumboBytes = (long) (Math.max(0, growth - 1) * all.jumboBytes());
+    InputSampling spare =
+        new InputSampling(1, 0, moreJumboBytes, (long) SPARE_SAMPLES * all.rate());
+    return new SampledVolume(
+        query.measure().kind() == Measure.Kind.BYTES, masses[0], strata, all.plus(spare));
+  }
+}

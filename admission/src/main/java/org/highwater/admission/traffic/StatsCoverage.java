@@ -1,0 +1,111 @@
+package org.highwater.admission.traffic;
+
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Decides whether the censuses that this coordinator holds are a whole picture of the network: one
+ * with a fresh census from every connected switch. A switch that has gone silent stays in it with
+ * its last ones, since its traffic is likely to return.
+ */
+public final class StatsCoverage {
+  /** A whole picture is trusted for so long, through a pause or a cut. */
+  public static final int TRUSTED_MS = 15_000;
+
+  /** After a start or a long silence, switches that are alive have connected by then. */
+  public static final int CONNECTING_MS = 1_000;
+
+  /** A connected switch that has sent no census in an epoch and a bit is behind, or broken. */
+  public static final int PATIENCE_MS = 6_500;
+
+  private static final int SILENT_EPOCHS = 60;
+
+  /** A few switches that join or lag do not hold up admission for all the others. */
+  private static final double NEGLIGIBLE_PART = 0.1;
+
+  private final Map<Integer, Long> awaitedSinceMs = new HashMap<>();
+  private boolean listening;
+  private long listeningSinceMs;
+  private long inTouchMs;
+  private boolean wasWhole;
+
+  /**
+   * Call it several times a second.
+   *
+   * @param nowMs monotonic
+   * @return the censuses to survey, or nothing while they are not whole
+   */
+  public Optional<List<TrafficStats>> look(Fleet fleet, long nowMs) {
+    List<Fleet.Peer> peers = fleet.peers();
+    if (2 * peers.stream().filter(Fleet.Peer::reachable).count() < Math.max(1, peers.size())) {
+      return Optional.empty();
+    }
+    if (!listening || nowMs - inTouchMs > TRUSTED_MS) {
+      listening = true;
+      listeningSinceMs = nowMs;
+      awaitedSinceMs.clear();
+      wasWhole = false;
+    }
+    inTouchMs = nowMs;
+    long epoch = Epochs.at(fleet.clusterTimeMs());
+    List<TrafficStats> held = fleet.censuses();
+    BitSet fresh = new BitSet();
+    held.stream().filter(one -> one.isFreshIn(epoch)).forEach(one -> fresh.set(one.device()));
+    List<TrafficStats> surveyed = surveyed(held, fresh, epoch);
+    BitSet known = (BitSet) fresh.clone();
+    if (wasWhole) {
+      // This coordinator has been listening, so an old census is the switch's own doing.
+      surveyed.forEach(one -> known.set(one.device()));
+    }
+    wasWhole = isWhole(fleet.devices(), known, nowMs);
+    return wasWhole ? Optional.of(surveyed) : Optional.empty();
+  }
+
+  /** Whether the picture is known to be partial, as opposed to merely out of touch for now. */
+  public boolean lacksSwitches() {
+    return !wasWhole;
+  }
+
+  private boolean isWhole(List<Fleet.Device> devices, BitSet known, long nowMs) {
+    // A wait is remembered for minutes, or a switch could renew it for ever by coming back.
+    awaitedSinceMs
+        .entrySet()
+        .removeIf(
+            wait ->
+                known.get(wait.getKey())
+                    && nowMs - wait.getValue() > SILENT_EPOCHS * Epochs.LENGTH_MS);
+    int connected = 0;
+    int awaited = 0;
+    boolean anyAbsent = false;
+    for (Fleet.Device device : devices) {
+      connected += device.connected() ? 1 : 0;
+      if (!known.get(device.id())) {
+        anyAbsent |= !device.connected();
+        if (device.connected()) {
+          long sinceMs = awaitedSinceMs.computeIfAbsent(device.id(), id -> nowMs);
+          awaited += nowMs - sinceMs < PATIENCE_MS ? 1 : 0;
+        }
+      }
+    }
+    return awaited <= (wasWhole ? NEGLIGIBLE_PART * connected : 0)
+        && !(anyAbsent && nowMs - listeningSinceMs < CONNECTING_MS);
+  }
+
+  private static List<TrafficStats> surveyed(List<TrafficStats> held, BitSet fresh, long epoch) {
+    boolean idle =
+        !fresh.isEmpty()
+            && held.stream().noneMatch(one -> one.isFreshIn(epoch) && one.records() > 0);
+    return held.stream()
+        .filter(
+            one ->
+                one.isFreshIn(epoch)
+                    || (!idle && !fresh.get(one.device()) && one.epoch() >= epoch - SILENT_EPOCHS))
+        .toList();
+  }
+}

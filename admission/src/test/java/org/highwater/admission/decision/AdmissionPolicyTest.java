@@ -1,0 +1,394 @@
+package org.highwater.admission.decision;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.AdmissionSettings.ExpectedLoad;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.junit.jupiter.api.Test;
+
+class AdmissionPolicyTest {
+  private static final String SPREADERS =
+      "'key':['src_ip'],'measure':{'distinct':['dst_ip']},'threshold':{'absolute':2000}";
+
+  private final TestNetwork network = new TestNetwork();
+
+  private static Query query(String fields) {
+    return QueryJson.parse(("{" + fields + "}").replace('\'', '"').getBytes(UTF_8));
+  }
+
+  private static Query spreaders(double epsilon) {
+    return query(SPREADERS + ",'epsilon':" + epsilon);
+  }
+
+  /** A measurement of its own for each {@code n}, which matches nearly all traffic. */
+  private static Query greedy(int n) {
+    return query(SPREADERS + ",'epsilon':0.5,'filter':{'src_port':[[" + n + ",65535]]}");
+  }
+
+  private static Query heavy(String filter, double share) {
+    return query(
+        "'key':['dst_ip'],'measure':'bytes','epsilon':0.1,'filter':{%s},".formatted(filter)
+            + "'threshold':{'share':%s,'of':'matched'}".formatted(share));
+  }
+
+  private int fill(IntFunction<Query> queries) {
+    int admitted = 0;
+    while (admitted < 1_000 && network.submit(queries.apply(admitted))) {
+      admitted++;
+    }
+    return admitted;
+  }
+
+  @Test
+  void theEnvelopeIsTheMatchingTrafficWithHeadroom() {
+    network.carry(100_000);
+    double bytes = 100_000.0 * TestNetwork.RECORD_BYTES;
+    assertThat(network.assess(heavy("", 0.01)).envelope())
+        .usingRecursiveComparison()
+        .ignoringFields("reserved")
+        .isEqualTo(new Envelope(2 * bytes * TestNetwork.SWITCHES, 2 * bytes));
+    Envelope tenth = network.assess(heavy("'dst_port':[53]", 0.01)).envelope();
+    assertThat(tenth.total() / bytes / TestNetwork.SWITCHES).isBetween(0.2, 0.25);
+    Envelope oneSwitch = network.assess(heavy("'src_ip':['3.0.0.0/8']", 0.01)).envelope();
+    assertThat(oneSwitch.total() / bytes).isBetween(1.99, 2.2);
+    assertThat(oneSwitch.busiestSwitch() / bytes).isBetween(1.99, 2.0);
+  }
+
+  @Test
+  void devicesInterfacesAndListsNarrowTheEnvelope() {
+    network.carry(100_000);
+    network.putList(
+        "half", Map.of(new Prefix(false, 0, 0, 2), "a", new Prefix(false, 0, 1L << 30, 2), "b"));
+    double all = network.assess(heavy("", 0.01)).envelope().total();
+    Map.of(
+            "'device':[3,[8,10]]",
+            0.25,
+            "'in_if':[1]",
+            0.25,
+            "'dst_ip':['@half']",
+            0.5,
+            "'dst_ip@half':['b']",
+            0.25,
+            "'device':[3],'dst_ip':['@half']",
+            1.0 / 32)
+        .forEach(
+            (filter, part) ->
+                assertThat(network.assess(heavy(filter, 0.01)).envelope().total() / all)
+                    .as(filter)
+                    .isBetween(0.95 * part, 1.3 * part));
+    assertThat(network.assess(heavy("'device':[99]", 0.01))).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void aKeyOfLabelsCostsByTheLabelsAndItsLookUpIsPaidForOnce() {
+    network.carry(1_000_000);
+    network.putList(
+        "half", Map.of(new Prefix(false, 0, 0, 2), "a", new Prefix(false, 0, 1L << 30, 2), "b"));
+    String rest = "'threshold':{'share':1e-6},'epsilon':0.1";
+    Query bytes = query("'key':['dst_ip@half'],'measure':'bytes'," + rest);
+    Query packets = query("'key':['dst_ip@half'],'measure':'packets'," + rest);
+    assertThat(network.submit(query("'key':['dst_ip'],'measure':'bytes'," + rest))).isFalse();
+    long first = network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()];
+    assertThat(network.submit(bytes)).isTrue();
+    assertThat(first - network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()])
+        .isBetween(24_000L, 26_000L);
+    Query everyPair = query("'key':['device','dst_ip@half'],'measure':'bytes'," + rest);
+    assertThat(network.assess(everyPair).cost().toArray()[Budget.ANSWER_KEYS.ordinal()])
+        .isBetween(30L, 34L);
+  }
+
+  @Test
+  void aListMayNotChangeSoThatItsQueriesNoLongerFit() {
+    network.carry(1_000_000);
+    network.putList("all", Map.of(new Prefix(false, 0, 0, 0), "everyone"));
+    assertThat(
+            network.submit(
+                query(
+                    "'key':['dst_ip@all'],'measure':'bytes','threshold':{'share':1e-6},'epsilon':0.1")))
+        .isTrue();
+    assertThat(network.assessor.objectionToList("all", everyPrefixOf(8), network.catalog()))
+        .isEmpty();
+    assertThat(network.assessor.objectionToList("all", everyPrefixOf(16), network.catalog()))
+        .get()
+        .asString()
+        .contains("Cancel or loosen");
+  }
+
+  /** Each with a label of its own. */
+  private static PrefixList everyPrefixOf(int length) {
+    return PrefixList.of(
+        LongStream.range(0, 1L << length)
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    n -> new Prefix(false, 0, n << 32 - length, length), Object::toString)));
+  }
+
+  @Test
+  void anIdleNetworkAdmitsWhateverItsPlanCanHold() {
+    IntStream.range(0, 2_000)
+        .forEach(n -> assertThat(network.submit(heavy("'src_port':[" + n + "]", 1e-5))).isTrue());
+    Verdict verdict = network.assess(spreaders(0.01));
+    assertThat(verdict).isInstanceOf(Verdict.Admitted.class);
+    assertThat(verdict.envelope().busiestSwitch()).isPositive();
+  }
+
+  @Test
+  void theFirstQueriesOnAnIdleNetworkGetEnvelopesWorthHaving() {
+    assertThat(network.assess(heavy("", 0.01)).envelope().busiestSwitch()).isGreaterThan(6e10);
+    assertThat(network.assess(spreaders(0.25)).envelope().busiestSwitch()).isGreaterThan(2 * 2_000);
+  }
+
+  @Test
+  void anExpectedLoadRefusesBeforeThereIsTraffic() {
+    ExpectedLoad fullLinks = new ExpectedLoad(1.6e12, 1e11);
+    TestNetwork expecting = new TestNetwork(new AdmissionSettings(2, fullLinks, 40_000_000));
+    assertThat(expecting.submit(heavy("", 0.01))).isTrue();
+    assertThat(expecting.submit(spreaders(0.1))).isFalse();
+  }
+
+  @Test
+  void theSwitchesThemselvesTakeSomeOfTheCoordinatorsTime() {
+    TestNetwork slow =
+        new TestNetwork(new AdmissionSettings(2, ExpectedLoad.NONE, 20_000)).carry(100_000);
+    Verdict.Refused refused = (Verdict.Refused) slow.assess(spreaders(0.5));
+    assertThat(refused.budget()).isEqualTo(Budget.MERGE);
+    assertThat((long) refused.available())
+        .as("all but the reserve")
+        .isEqualTo((5 * 20_000 - 5_000 * TestNetwork.SWITCHES) * 96 / 100);
+  }
+
+  @Test
+  void bothOffersAreAdmittedEvenAfterAnotherEpoch() {
+    network.carry(400_000);
+    Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.05));
+    assertThat(refused.budget()).isIn(Budget.UPLINK, Budget.COUNTERS);
+    assertThat(refused.needed()).isGreaterThan(refused.available());
+    assertThat(refused.detail()).contains("(switch ", "It would fit with an epsilon of");
+    network.carry(420_000);
+    Query looser = spreaders(refused.offeredEpsilon().orElseThrow());
+    Query higher = spreaders(0.05).withThreshold(refused.offeredThreshold().orElseThrow());
+    assertThat(network.assess(looser)).isInstanceOf(Verdict.Admitted.class);
+    assertThat(network.assess(higher)).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void cancelledCapacityComesBack() {
+    network.carry(50_000);
+    int admitted = fill(AdmissionPolicyTest::greedy);
+    assertThat(admitted).isBetween(5, 50);
+    network.cancelAll();
+    assertThat(fill(AdmissionPolicyTest::greedy)).isEqualTo(admitted);
+  }
+
+  @Test
+  void aQuietEpochFreesNoReservation() {
+    network.carry(50_000);
+    int admitted = fill(AdmissionPolicyTest::greedy);
+    long reserved = network.use(Budget.UPLINK).reserved();
+    network.carry(device -> network.census(device, 10_000, (int) reserved / 10, 1));
+    assertThat(network.use(Budget.UPLINK).reserved()).isGreaterThan(reserved * 9 / 10);
+    assertThat(network.submit(spreaders(0.05))).as("beside %d", admitted).isFalse();
+  }
+
+  @Test
+  void aSumIsReservedWhereSingleRecordsOutweighItsLocalThreshold() {
+    network.carry(20_000);
+    // The local threshold is one packet at about 20,000 packets a switch, and two at the envelope.
+    String pairs = "'key':['src_ip','dst_ip'],'measure':'packets','epsilon':0.15";
+    Cost cost = network.assess(query(pairs + ",'threshold':{'absolute':150}")).cost();
+    assertThat(cost.counters()).isBetween(19_000L, 24_000L);
+    assertThat(cost.uplinkBytes()).isGreaterThan(19_000L * 8);
+  }
+
+  @Test
+  void alsoWhereTheyOutweighItAtTheEnvelope() {
+    network.carry(10_000);
+    // Records have 1,000 bytes, and the local threshold is about 700 at the envelope.
+    String pairs = "'key':['src_ip','dst_ip'],'measure':'bytes','epsilon':0.15";
+    Cost cost = network.assess(query(pairs + ",'threshold':{'absolute':60000}")).cost();
+    assertThat(cost.uplinkBytes()).isGreaterThan(19_000L * 8);
+  }
+
+  @Test
+  void aSumThatReportsLittleTodayKeepsItsReservation() {
+    network.carry(50_000);
+    String pairs = "'key':['src_ip','dst_ip'],'measure':'packets','epsilon':0.15";
+    assertThat(network.submit(query(pairs + ",'threshold':{'absolute':400}"))).isTrue();
+    long reserved = network.use(Budget.UPLINK).reserved();
+    network.carry(device -> network.census(device, 50_000, 10, 1));
+    assertThat(network.use(Budget.UPLINK).reserved()).isGreaterThan(reserved * 95 / 100);
+  }
+
+  @Test
+  void aStormLeavesRoomForCheapQueriesButNotForAllOfThem() {
+    network.carry(50_000);
+    fill(AdmissionPolicyTest::greedy);
+    network.carry(500_000);
+    assertThat(network.use(Budget.UPLINK).reserved())
+        .isGreaterThan(network.use(Budget.UPLINK).limit());
+    assertThat(network.submit(greedy(900))).isFalse();
+    assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.05))).isBetween(20, 999);
+  }
+
+  @Test
+  void anEnvelopeGrowsWithItsTrafficWhileThereIsPlentyOfRoom() {
+    network.carry(10_000).submit(spreaders(0.25));
+    Envelope first = network.envelope();
+    network.answer(first.total() / 2, first.busiestSwitch() / 2);
+    assertThat(network.raise()).isFalse();
+
+    network.carry(30_000).answer(30_000 * TestNetwork.SWITCHES, 30_000);
+    assertThat(network.raise()).isTrue();
+    assertThat(network.envelope().busiestSwitch()).isEqualTo(60_000);
+
+    network.carry(1_000_000).answer(1_000_000 * TestNetwork.SWITCHES, 1_000_000);
+    assertThat(network.raise()).isFalse();
+  }
+
+  @Test
+  void noEnvelopeGrowsWhileAnUplinkIsFull() {
+    network.carry(10_000).submit(heavy("", 0.01));
+    Envelope first = network.envelope();
+    network.answer(first.total() / 2, first.busiestSwitch() / 2);
+    assertThat(network.raise()).isFalse();
+
+    network.carry(device -> network.census(device, 30_000, device == 0 ? 1_000_000 : 0, 1));
+    network.answer(1.5 * first.total(), 1.5 * first.busiestSwitch());
+    assertThat(network.raise()).isFalse();
+
+    network.carry(30_000).answer(1.5 * first.total(), 1.5 * first.busiestSwitch());
+    assertThat(network.raise()).isTrue();
+  }
+
+  @Test
+  void whatOneSwitchDeclaresCannotRaiseAnEnvelopeFar() {
+    network.carry(10_000).submit(heavy("", 0.01));
+    Envelope first = network.envelope();
+    network.answer(1e18, 1e18);
+    network.raise();
+    assertThat(network.envelope().total()).isLessThanOrEqualTo(2 * first.total());
+  }
+
+  @Test
+  void aBookingFromBeforeARaiseDoesNotHold() {
+    network.carry(10_000).submit(spreaders(0.25));
+    Verdict.Admitted early = (Verdict.Admitted) network.assess(greedy(1));
+    network.carry(30_000).answer(30_000 * TestNetwork.SWITCHES, 30_000);
+    assertThat(network.raise()).isTrue();
+    assertThat(network.apply(greedy(1), early)).isFalse();
+    assertThat(network.submit(greedy(1))).isTrue();
+  }
+
+  @Test
+  void aSharedMeasurementIsChargedOnce() {
+    network.carry(50_000);
+    assertThat(network.submit(spreaders(0.25))).isTrue();
+    Cost looser = network.assess(spreaders(0.5)).cost();
+    assertThat(List.of(looser.counters(), looser.uplinkBytes())).containsOnly(0L);
+  }
+
+  @Test
+  void aMeasurementThatIsOverrunTakesNoMoreQueries() {
+    network.carry(5_000);
+    assertThat(network.submit(spreaders(0.1))).isTrue();
+    network.carry(2_000_000);
+    Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.15));
+    assertThat(refused.budget()).isEqualTo(Budget.UPLINK);
+  }
+
+  @Test
+  void trafficCostsOnlyWhereItEnters() {
+    network.carry(1_000_000);
+    IntFunction<IntFunction<Query>> at =
+        device ->
+            n ->
+                heavy(
+                    "'src_ip':['%d.0.0.0/8'],'src_port':[[%d,65535]]".formatted(device, n), 0.001);
+    int first = fill(at.apply(0));
+    assertThat(first).isBetween(2, 200);
+    assertThat(fill(at.apply(1))).isGreaterThan(first * 2 / 3);
+  }
+
+  @Test
+  void useThatTheModelMissedIsReservedToo() {
+    network.carry(device -> network.census(device, 50_000, device == 5 ? 528_000 : 0, 1));
+    Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.25));
+    assertThat(refused.detail()).contains("(switch 5)");
+  }
+
+  @Test
+  void butNotWhatOneSwitchSentInASingleEpoch() {
+    List<TrafficStats> recent = new ArrayList<>();
+    for (int bytesOfFifth : new int[] {0, 520_000}) {
+      network.carry(
+          device -> {
+            recent.add(network.census(device, 50_000, device == 5 ? bytesOfFifth : 0, 1));
+            return recent.get(recent.size() - 1);
+          });
+    }
+    network.assessor.study(recent, network.catalog());
+
+    assertThat(network.assess(spreaders(0.25))).isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void concurrentAssessmentsCannotOverbook() {
+    network.carry(50_000);
+    List<Verdict> verdicts =
+        IntStream.range(0, 100).mapToObj(n -> network.assess(greedy(n))).toList();
+    long saved =
+        IntStream.range(0, 100)
+            .filter(n -> network.apply(greedy(n), (Verdict.Admitted) verdicts.get(n)))
+            .count();
+    assertThat(network.use(Budget.UPLINK).reserved())
+        .isLessThanOrEqualTo(network.use(Budget.UPLINK).limit());
+    network.cancelAll();
+    assertThat(saved).isGreaterThanOrEqualTo(fill(AdmissionPolicyTest::greedy) - 1);
+  }
+
+  @Test
+  void whatSamplesCannotGiveIsOfferedWithoutTheirSwitch() {
+    network.carry(device -> network.census(device, 1_000, 0, device == 2 ? 4096 : 1));
+    String sum = "'key':['dst_ip'],'measure':'bytes','epsilon':0.2,'threshold':{'absolute':%s}";
+    for (Query query : List.of(spreaders(0.5), heavy("", 0.1), query(sum.formatted(1e8)))) {
+      Verdict.Refused refused = (Verdict.Refused) network.assess(query);
+      assertThat(refused.detail()).startsWith("Switch 2 sees only 1 packet in 4,096");
+      assertThat(refused.offeredEpsilon()).isEmpty();
+      Query offered = refused.offeredWithoutDevices().orElseThrow();
+      assertThat(offered.filter().includesDevice(2)).isFalse();
+      assertThat(network.assess(offered).envelope().leavesRoomForSampling()).isFalse();
+      assertThat(network.submit(offered)).isTrue();
+    }
+    Query large = query(sum.formatted(6e9));
+    assertThat(network.assess(large).envelope().epsilonPart()).isBetween(0.05, 0.5);
+    assertThat(network.submit(large)).isTrue();
+  }
+
+  @Test
+  void anAnswerThatCouldNotBeListedIsRefused() {
+    network.carry(2_000);
+    String every = "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':100},'epsilon':0.2";
+    Verdict.Refused refused = (Verdict.Refused) network.assess(query(every));
+    assertThat(refused.budget()).isEqualTo(Budget.ANSWER_KEYS);
+    assertThat(network.submit(query(every).withThreshold(refused.offeredThreshold().orElseThrow())))
+        .isTrue();
+  }
+}

@@ -1,0 +1,187 @@
+package org.highwater.admission.decision;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.flow.SampledRecord;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+
+/** A plan and its switches' censuses, as a test wants them. Switch n's sources are in n.0.0.0/8. */
+final class TestNetwork {
+  static final int SWITCHES = 16;
+  static final int RECORD_BYTES = 1_000;
+
+  final AdmissionPolicy assessor;
+
+  private final List<PlannedQuery> queries = new ArrayList<>();
+  private final List<ListVersion> lists = new ArrayList<>();
+  private final Map<Long, Cost> booked = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long version = 1;
+  private long epoch = 100;
+
+  TestNetwork() {
+    this(AdmissionSettings.withHeadroom(2));
+  }
+
+  TestNetwork(AdmissionSettings settings) {
+    assessor = new AdmissionPolicy(settings);
+    assessor.study(List.of(), catalog());
+  }
+
+  Catalog catalog() {
+    Plan bare = new Plan(version, 1, 0, 0, SWITCHES, queries);
+    Plan plan = new Plan(version, 1, 0, bare.secrets(), SWITCHES, queries, lists);
+    return new Catalog(plan, DeviceSet.parse("0-" + (SWITCHES - 1)), List.of(), Set.of());
+  }
+
+  /** An epoch in which every switch has this many records, each a flow of its own. */
+  TestNetwork carry(long records) {
+    return carry(device -> census(device, records, 0, 1));
+  }
+
+  TestNetwork carry(IntFunction<TrafficStats> census) {
+    epoch++;
+    List<TrafficStats> all = new ArrayList<>();
+    for (int device = 0; device < SWITCHES; device++) {
+      all.add(census.apply(device));
+    }
+    assessor.study(all, catalog());
+    return this;
+  }
+
+  TrafficStats census(int device, long records, int reportBytes, int samplingRate) {
+    List<SampledRecord> sample = new ArrayList<>();
+    for (int row = 0; row < Math.min(512, records); row++) {
+      long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? 53 : 443, 17, 0);
+      long src = (long) device << 24 | random.nextInt(1 << 24);
+      sample.add(
+          new SampledRecord(
+              0, src, 0, random.nextLong(1L << 32), header, 1, RECORD_BYTES, row % 4));
+    }
+    return new TrafficStats(
+        device,
+        epoch,
+        version,
+        records,
+        records,
+        records * RECORD_BYTES,
+        sample,
+        sample,
+        records,
+        records,
+        0,
+        0,
+        reportBytes,
+        0,
+        0,
+        new TrafficStats.Input(
+            new InputSampling(samplingRate, InputSampling.JUMBO_PACKET_BYTES, 0, 0), 0, 0, 0),
+        0,
+        false);
+  }
+
+  void putList(String name, Map<Prefix, String> entries) {
+    lists.add(
+        new ListVersion(++version, name, 1, 0, PlannedQuery.STANDING, 0, PrefixList.of(entries)));
+  }
+
+  Verdict assess(Query query) {
+    return assessor.assess(query, catalog());
+  }
+
+  boolean submit(Query query) {
+    return assess(query) instanceof Verdict.Admitted admitted && apply(query, admitted);
+  }
+
+  /** What the ledger does. */
+  boolean apply(Query query, Verdict.Admitted admitted) {
+    Plan plan = catalog().plan();
+    if (!admitted.booking().holds(plan, booked::get)) {
+      return false;
+    }
+    long number = ++version;
+    booked.put(number, admitted.cost());
+    queries.add(
+        new PlannedQuery(
+            number,
+            query,
+            Planner.measurementFor(query, number, plan),
+            admitted.envelope(),
+            epoch + 1,
+            PlannedQuery.STANDING,
+            version,
+            version));
+    return true;
+  }
+
+  /** Of the first query. */
+  Envelope envelope() {
+    return queries.get(0).envelope();
+  }
+
+  /** Publishes an answer to the first query, with this matching traffic. */
+  void answer(double total, double busiest) {
+    String json =
+        """
+        {"query": "%s", "epoch": %d, "revision": 0, "status": "ok", "published_at_ms": 0,
+         "contributors": "0", "missing": "", "threshold": 1, "epsilon": 0, "delta": 0, "keys": [],
+         "traffic": {"total": %d, "busiest_switch": %d}}"""
+            .formatted(QueryIds.of(queries.get(0).number()), epoch, (long) total, (long) busiest);
+    assessor.hear(AnswerJson.parse(json.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Whether the first query's envelope was raised. */
+  boolean raise() {
+    Optional<EnvelopeIncrease> raise = assessor.raise(catalog());
+    PlannedQuery first = queries.get(0);
+    raise.ifPresent(
+        found ->
+            queries.set(0, first.withEnvelope(found.envelopes().get(first.number()), ++version)));
+    return raise.isPresent();
+  }
+
+  void cancelAll() {
+    version++;
+    queries.replaceAll(
+        was ->
+            new PlannedQuery(
+                was.number(),
+                was.query(),
+                was.measurement(),
+                was.envelope(),
+                was.firstEpoch(),
+                epoch,
+                was.addedVersion(),
+                version));
+  }
+
+  Capacity.Use use(Budget budget) {
+    return assessor.capacity(catalog()).budgets().get(budget.ordinal());
+  }
+}

@@ -1,0 +1,159 @@
+package org.highwater.admission.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.Census;
+import org.junit.jupiter.api.Test;
+
+class StatsCoverageTest implements Fleet {
+  private static final int SWITCHES = 20;
+
+  private final StatsCoverage coverage = new StatsCoverage();
+  private final List<TrafficStats> censuses = new ArrayList<>();
+  private int connected = SWITCHES;
+  private boolean cutOff;
+  private long nowMs = 1_800_000_000_000L;
+
+  @Test
+  void aCoordinatorThatHasJustStartedWaitsForEveryConnectedSwitch() {
+    assertThat(after(0)).isEmpty();
+    hear(0, SWITCHES - 1, 100);
+    assertThat(after(2_000)).isEmpty();
+    hear(SWITCHES - 1, SWITCHES, 100);
+    assertThat(after(0).orElseThrow()).hasSize(SWITCHES);
+  }
+
+  @Test
+  void anIdleNetworkIsKnownAtOnce() {
+    hear(0, SWITCHES, 0);
+    assertThat(after(0)).isPresent();
+  }
+
+  @Test
+  void deadSwitchesCostOnlyTheTimeToConnect() {
+    connected = 5;
+    hear(0, 5, 100);
+    assertThat(after(0)).isEmpty();
+    assertThat(after(StatsCoverage.CONNECTING_MS)).isPresent();
+  }
+
+  @Test
+  void aSwitchThatSendsNoCensusIsGivenUpOn() {
+    hear(1, SWITCHES, 100);
+    assertThat(after(0)).isEmpty();
+    assertThat(after(StatsCoverage.PATIENCE_MS)).isPresent();
+  }
+
+  @Test
+  void aSwitchCannotRenewTheWaitByComingBack() {
+    connected = 2;
+    hear(0, 1, 100);
+    assertThat(after(StatsCoverage.PATIENCE_MS)).isPresent();
+    connected = 1;
+    after(200);
+    connected = 2;
+    assertThat(after(100)).isPresent();
+  }
+
+  @Test
+  void oneNewcomerHoldsNobodyUpButAFleetOfThemDoes() {
+    connected = 10;
+    hear(0, 10, 100);
+    assertThat(after(2_000)).isPresent();
+    connected = 11;
+    assertThat(after(100)).isPresent();
+    connected = SWITCHES;
+    assertThat(after(100)).isEmpty();
+    assertThat(coverage.lacksSwitches()).isTrue();
+  }
+
+  @Test
+  void aSilentSwitchIsFilledInFromItsLastCensusForAWhile() {
+    hear(0, SWITCHES, 100);
+    connected = 1;
+    after(60_000);
+    hear(0, 1, 100);
+    assertThat(after(0).orElseThrow()).hasSize(SWITCHES);
+    after(600_000);
+    hear(0, 1, 100);
+    assertThat(after(0).orElseThrow()).hasSize(1);
+  }
+
+  @Test
+  void silentSwitchesDoNotKeepAnIdleNetworkBusy() {
+    hear(0, SWITCHES, 100);
+    connected = 1;
+    after(60_000);
+    hear(0, 1, 0);
+    assertThat(after(0).orElseThrow()).allMatch(census -> census.records() == 0);
+  }
+
+  @Test
+  void aCutLeavesTheLastPictureStanding() {
+    hear(0, SWITCHES, 100);
+    after(0);
+    cutOff = true;
+    assertThat(after(5_000)).isEmpty();
+    assertThat(coverage.lacksSwitches()).isFalse();
+  }
+
+  @Test
+  void afterALongPauseAFewCensusesAreNotTheNetwork() {
+    hear(0, SWITCHES, 100);
+    after(0);
+    nowMs += 600_000;
+    connected = 0;
+    assertThat(after(0)).isEmpty();
+    connected = SWITCHES;
+    hear(0, 3, 100);
+    assertThat(after(2_000)).isEmpty();
+    hear(3, SWITCHES, 100);
+    assertThat(after(0).orElseThrow()).hasSize(SWITCHES);
+  }
+
+  private Optional<List<TrafficStats>> after(long ms) {
+    for (long until = nowMs + ms; nowMs < until; nowMs += 100) {
+      coverage.look(this, nowMs);
+    }
+    return coverage.look(this, nowMs);
+  }
+
+  private void hear(int from, int to, long records) {
+    for (int id = from; id < to; id++) {
+      Census.Builder census = Census.newBuilder().setDevice(id).setRecords(records);
+      censuses.add(TrafficStatsCodec.decode(census.setEpoch(Epochs.at(nowMs) - 1).build()));
+    }
+  }
+
+  @Override
+  public List<Device> devices() {
+    return IntStream.range(0, SWITCHES)
+        .mapToObj(id -> new Device(id, id < connected, null, 0, 0, 0, 0, null, Map.of(), "", 0))
+        .toList();
+  }
+
+  @Override
+  public List<Peer> peers() {
+    return List.of(
+        new Peer("a", true, 0, 0), new Peer("b", !cutOff, 0, 0), new Peer("c", false, 0, 0));
+  }
+
+  @Override
+  public List<TrafficStats> censuses() {
+    return censuses;
+  }
+
+  @Override
+  public long clusterTimeMs() {
+    return nowMs;
+  }
+}

@@ -1,0 +1,300 @@
+package org.highwater.agent;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.highwater.agent.sample.BatchSampler;
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.sample.SamplingRules;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.InputQuality;
+import org.highwater.traffic.RecordSource;
+
+/**
+ * The helper threads of a switch on a fast link. Each counts what waits for its own sums, and
+ * otherwise reads a batch ahead of the switch and {@linkplain BatchSampler selects} from it. The
+ * switch's thread selects too when it would have to wait. So the threads share the work whatever it
+ * is: mostly counting early in an epoch, and selecting once the gates have risen. Batches stay in
+ * order, and nothing is counted before the switch has measured it, which is never before its time.
+ *
+ * <p>Whoever holds the lock may use the source. Everything else is for the switch's thread.
+ */
+final class HelperThreads {
+  /** A third of a millisecond of a full link. */
+  private static final int SLOTS = 16;
+
+  /** Of those, so many are behind the switch, where helpers may still be counting them. */
+  private static final int SLOTS_BEHIND = 8;
+
+  /**
+   * So few slots empty faster than a thread wakes, so a helper waits this long before it sleeps.
+   */
+  private static final long PATIENCE_NS = 200_000;
+
+  /** One batch on its way. */
+  static final class Slot {
+    final RecordBatch batch = new RecordBatch();
+
+    /** Null in the slot that the switch reads into by itself. */
+    final SampledBatch selection;
+
+    private Throwable failure;
+    private volatile boolean ready;
+
+    private Slot(SampledBatch selection) {
+      this.selection = selection;
+    }
+  }
+
+  /** What one thread needs to fill slots. */
+  private final class Filler {
+    /**
+     * Writing to memory that other cores have read can take longer than decoding. So the source
+     * writes here, and the slot is written once the lock has been given up.
+     */
+    private final RecordBatch batch = new RecordBatch();
+
+    private final BatchSampler selector;
+
+    Filler(SplittableRandom random) {
+      selector = new BatchSampler(random);
+    }
+
+    /** False if there is no room or nothing to read, or another thread is reading. */
+    boolean fill() {
+      Slot slot = tryToRead(batch);
+      if (slot == null) {
+        return false;
+      }
+      try {
+        selector.select(batch, 0, batch.size, criteria.get(), slot.selection);
+      } catch (RuntimeException | Error e) {
+        slot.failure = e;
+      }
+      slot.batch.copyFrom(batch);
+      slot.ready = true;
+      return true;
+    }
+  }
+
+  private final RecordSource source;
+  private final ReentrantLock lock = new ReentrantLock();
+  private final List<Thread> helpers = new ArrayList<>();
+  private final Slot[] ring = new Slot[SLOTS];
+
+  private final Slot own = new Slot(null);
+  private Supplier<SamplingRules> criteria;
+  private Consumer<RecordBatch> finishCounting;
+  private Filler ownFiller;
+
+  /** Some helper has gone to sleep, or is about to. */
+  private volatile boolean anyAsleep;
+
+  /** Slots that helpers have read into, and that the switch is done with. */
+  private volatile long filled;
+
+  private volatile long freed;
+  private long taken;
+
+  /**
+   * The source gave nothing, and only the switch may ask again. Otherwise records could be in a
+   * helper's hands while the source says that none is to come.
+   */
+  private volatile boolean dry = true;
+
+  private volatile boolean closed;
+
+  HelperThreads(RecordSource source) {
+    this.source = source;
+  }
+
+  /** The batch that the switch reads into when it is not helped. */
+  Slot first() {
+    return own;
+  }
+
+  boolean isHelped() {
+    return !helpers.isEmpty();
+  }
+
+  /**
+   * @param count has the helper with this number count, and says whether it found anything to
+   * @param finish returns when helpers no longer count from a batch
+   * @param random secret
+   */
+  void startHelpers(
+      int threads,
+      Supplier<SamplingRules> latestCriteria,
+      IntPredicate count,
+      Consumer<RecordBatch> finish,
+      SplittableRandom random) {
+    criteria = latestCriteria;
+    finishCounting = finish;
+    ownFiller = new Filler(random.split());
+    Arrays.setAll(ring, unused -> new Slot(new SampledBatch()));
+    for (int i = 0; i < threads; i++) {
+      int number = i;
+      Filler filler = new Filler(random.split());
+      Thread helper = new Thread(() -> help(number, count, filler), "helper-" + i);
+      helper.setDaemon(true);
+      helpers.add(helper);
+      helper.start();
+    }
+  }
+
+  private void help(int number, IntPredicate count, Filler filler) {
+    long workedNs = System.nanoTime();
+    while (!closed) {
+      if (count.test(number) || filler.fill()) {
+        workedNs = System.nanoTime();
+      } else if (System.nanoTime() - workedNs < PATIENCE_NS) {
+        Thread.yield();
+      } else {
+        anyAsleep = true;
+        LockSupport.park(this);
+        workedNs = System.nanoTime();
+      }
+    }
+  }
+
+  /** Returns the slot that the records are for, or null if none were read. */
+  private Slot tryToRead(RecordBatch batch) {
+    if (!mayFill() || !lock.tryLock()) {
+      return null;
+    }
+    try {
+      if (!mayFill()) {
+        return null;
+      }
+      Slot slot = ring[(int) (filled % SLOTS)];
+      slot.ready = false;
+      try {
+        source.read(batch);
+      } catch (RuntimeException | Error e) {
+        batch.size = 0;
+        slot.failure = e;
+      }
+      dry = batch.size == 0;
+      if (dry && slot.failure == null) {
+        return null;
+      }
+      filled = filled + 1;
+      return slot;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean mayFill() {
+    return !dry && !closed && filled - freed < SLOTS;
+  }
+
+  /** The next batch, which is empty if there is none now. The one before is given up. */
+  Slot next() {
+    wakeHelpers();
+    while (freed + SLOTS_BEHIND < taken) {
+      finishCounting.accept(ring[(int) (freed % SLOTS)].batch);
+      freed = freed + 1;
+    }
+    Slot slot = ring[(int) (taken % SLOTS)];
+    while (taken == filled || !slot.ready) {
+      if (taken == filled && (dry || !isHelped()) && readAlone()) {
+        return own;
+      } else if (!isHelped() || !ownFiller.fill()) {
+        Thread.yield();
+      }
+    }
+    taken++;
+    if (slot.failure instanceof Error error) {
+      throw error;
+    } else if (slot.failure instanceof RuntimeException exception) {
+      throw exception;
+    }
+    return slot;
+  }
+
+  /** False if a helper has filled a slot meanwhile, which must come first. */
+  private boolean readAlone() {
+    lock();
+    try {
+      if (taken < filled) {
+        return false;
+      }
+      source.read(own.batch);
+      dry = own.batch.size == 0;
+      return true;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void wakeHelpers() {
+    if (anyAsleep && !dry) {
+      anyAsleep = false;
+      helpers.forEach(LockSupport::unpark);
+    }
+  }
+
+  /** It is held for one read, which is less time than it takes to sleep and wake. */
+  private void lock() {
+    while (!lock.tryLock()) {
+      Thread.yield();
+    }
+  }
+
+  private <T> T locked(Supplier<T> use) {
+    lock();
+    try {
+      return use.get();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Only right after {@link #next} gave nothing, when no helper reads. */
+  long completeUntilMs(long nowMs) {
+    return source.completeUntilMs(nowMs);
+  }
+
+  void skipTo(long unixMs) {
+    locked(
+        () -> {
+          source.skipTo(unixMs);
+          return null;
+        });
+  }
+
+  InputQuality fidelity(long epoch) {
+    return locked(() -> source.fidelity(epoch));
+  }
+
+  String problem() {
+    return locked(source::problem);
+  }
+
+  RecordSource.Holding holding() {
+    return source.holding();
+  }
+
+  Map<String, Long> counters() {
+    return locked(source::counters);
+  }
+
+  /** Ends the helpers, and closes the source. */
+  void close() {
+    closed = true;
+    helpers.forEach(LockSupport::unpark);
+    locked(
+        () -> {
+          source.close();
+          return null;
+        });
+  }
+}

@@ -1,0 +1,96 @@
+package org.highwater.agent;
+
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.SwitchStatus;
+
+/**
+ * The plan that a switch holds, and whether it is fit to begin an epoch with. An epoch cannot be
+ * measured twice, so a query that is missing at its start is missing for good. A switch therefore
+ * waits a little for a coordinator to vouch for the plan, which is normally done a second ahead.
+ */
+final class PlanCache {
+  /** Time to reconnect after an outage, and still to catch up before the close. */
+  static final int PATIENCE_MS = 2_500;
+
+  /** After a longer gap between polls, what coordinators have said may still be unread. */
+  private static final int STALL_MS = 600;
+
+  private final PlanCompiler compiler;
+  private final Clock clock;
+  private final boolean live;
+  private final PrefixListCache lists;
+  private Plan plan = Plan.NONE;
+  private long wholeThroughEpoch;
+  private long compiledEpoch;
+  private long polledMs;
+  private long wokeMs;
+
+  /**
+   * @param live whether records are lost unless they are read as they come
+   */
+  PlanCache(PlanCompiler compiler, Clock clock, boolean live) {
+    this.compiler = compiler;
+    this.clock = clock;
+    this.live = live;
+    lists = new PrefixListCache(compiler);
+    polledMs = clock.monotonicMs();
+    wokeMs = polledMs;
+  }
+
+  /** {@link Plan#NONE} until one arrives. */
+  Plan get() {
+    return plan;
+  }
+
+  CompiledPlan compile(long epoch, int device) {
+    compiledEpoch = epoch;
+    lists.follow(plan, epoch);
+    return compiler.compile(plan, epoch, device, lists::contentOf);
+  }
+
+  /** Adds a request for the prefix lists that it lacks. */
+  SwitchStatus.Builder askForLists(SwitchStatus.Builder status) {
+    lists.askFor(status);
+    return status;
+  }
+
+  /** Whether it has every prefix list that the epoch's queries use. */
+  boolean hasListsFor(long epoch) {
+    return plan.listsUsedIn(epoch).stream().allMatch(list -> lists.contentOf(list) != null);
+  }
+
+  void hear(Downstream news) {
+    if (news.hasPlan()) {
+      plan = compiler.apply(plan, news.getPlan());
+      lists.follow(plan, compiledEpoch);
+    }
+    news.getListsList().forEach(lists::take);
+    // A coordinator whose clock is far ahead must not end all waiting.
+    long vouched = Math.min(news.getPlanWholeThroughEpoch(), Epochs.at(clock.unixMs()) + 2);
+    wholeThroughEpoch = Math.max(wholeThroughEpoch, vouched);
+  }
+
+  void notePoll() {
+    long now = clock.monotonicMs();
+    wokeMs = now - polledMs > STALL_MS ? now : wokeMs;
+    polledMs = now;
+  }
+
+  boolean isWholeFor(long epoch) {
+    return epoch <= wholeThroughEpoch;
+  }
+
+  /** Whether this epoch, which has begun, should be left alone for now. */
+  boolean isWorthWaitingFor(long epoch) {
+    long lateMs = clock.unixMs() - Epochs.startMs(epoch);
+    if ((isWholeFor(epoch) && hasListsFor(epoch)) || (live && lateMs < Epochs.LENGTH_MS)) {
+      return false;
+    }
+    return Math.min(lateMs, clock.monotonicMs() - wokeMs) < PATIENCE_MS;
+  }
+}

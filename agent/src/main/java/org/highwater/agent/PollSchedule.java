@@ -1,0 +1,80 @@
+package org.highwater.agent;
+
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
+
+/** How often a switch turns to its source: seldom, which is cheaper, but never so as to be late. */
+final class PollSchedule {
+  static final int SLOWEST_POLL_MS = 200;
+  static final int FASTEST_POLL_MS = 10;
+  static final int LONGEST_REST_MS = 900;
+
+  /** The next epoch waits between these times, which leaves the processor to the close. */
+  private static final int EARLIEST_OPEN_MS = 60;
+
+  private static final int LATEST_OPEN_MS = 260;
+
+  /** It lets no more records than this pile up meanwhile. */
+  private static final int RECORDS_BEFORE_OPEN = 60_000;
+
+  private static final int RECORDS_A_REST = 3_000;
+
+  /** Spreads the fleet's periodic work over time. */
+  final int jitterMs;
+
+  private final boolean live;
+  private long recordsLastEpoch;
+
+  /**
+   * @param live whether records are lost unless they are read soon
+   */
+  PollSchedule(int jitterMs, boolean live) {
+    this.live = live;
+    this.jitterMs = jitterMs;
+  }
+
+  void sealed(long records) {
+    recordsLastEpoch = records;
+  }
+
+  long recordsLastEpoch() {
+    return recordsLastEpoch;
+  }
+
+  boolean isBusy(long records) {
+    return Math.max(recordsLastEpoch, records) >= TrafficStats.BUSY_RECORDS;
+  }
+
+  long opensAfterMs() {
+    long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
+    long latestMs = (live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS) + (isBusy(0) ? 0 : jitterMs);
+    return Math.max(EARLIEST_OPEN_MS, Math.min(latestMs, pileUpMs));
+  }
+
+  /**
+   * How long a light switch leaves its source alone; 0 for not at all. A few hundred records do not
+   * repay bringing its tables into the cache, where many switches share a core.
+   */
+  long restMs(long records, int elapsedMs) {
+    long restMs = RECORDS_A_REST * (elapsedMs + 1L) / Math.max(1, records);
+    return restMs <= SLOWEST_POLL_MS || isBusy(records) || recordsLastEpoch == 0
+        ? 0
+        : Math.min(restMs, LONGEST_REST_MS);
+  }
+
+  /** Reads in large steps, but leaves little for after the close. */
+  long pauseMs(long records, long untilCloseMs) {
+    if (untilCloseMs <= 0) {
+      return FASTEST_POLL_MS;
+    }
+    long step = toPoll(25_000_000 / Math.max(1, Math.max(recordsLastEpoch, records)));
+    long lastReadMs = 20 + jitterMs / 4;
+    return untilCloseMs <= lastReadMs + FASTEST_POLL_MS
+        ? Math.min(step, untilCloseMs)
+        : Math.min(step, untilCloseMs - lastReadMs);
+  }
+
+  static long toPoll(long pauseMs) {
+    return Math.max(FASTEST_POLL_MS, Math.min(SLOWEST_POLL_MS, pauseMs));
+  }
+}

@@ -1,0 +1,78 @@
+package org.highwater.agent;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.agent.plan.ListBuffer;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.wire.message.ListChunk;
+import org.highwater.wire.message.SwitchStatus;
+
+/**
+ * The contents of the prefix lists that a switch's plan names. The switch asks for what it lacks in
+ * each status message, so a transfer goes on where it stopped, from any coordinator.
+ */
+final class PrefixListCache {
+  private static final class Transfer {
+    final ListBuffer buffer;
+    int received;
+
+    Transfer(ListBuffer buffer) {
+      this.buffer = buffer;
+    }
+
+    boolean isComplete() {
+      return received == buffer.size();
+    }
+  }
+
+  private final PlanCompiler compiler;
+
+  /** By id, which is the order in which they are needed. */
+  private final Map<Long, Transfer> transfers = new TreeMap<>();
+
+  PrefixListCache(PlanCompiler compiler) {
+    this.compiler = compiler;
+  }
+
+  /** Keeps, or starts on, exactly the plan's lists that hold for this epoch or a later one. */
+  void follow(Plan plan, long epoch) {
+    List<ListVersion> wanted =
+        plan.lists().stream().filter(list -> list.lastEpoch() >= epoch).toList();
+    transfers.keySet().retainAll(wanted.stream().map(ListVersion::id).toList());
+    for (ListVersion list : wanted) {
+      transfers.computeIfAbsent(list.id(), id -> new Transfer(compiler.bufferFor(list)));
+    }
+  }
+
+  void askFor(SwitchStatus.Builder status) {
+    transfers.forEach(
+        (id, transfer) -> {
+          if (!transfer.isComplete()) {
+            status.addListsWanted(ListChunk.newBuilder().setId(id).setOffset(transfer.received));
+          }
+        });
+  }
+
+  /** A chunk may repeat bytes. One that would leave a gap is ignored, and is asked for again. */
+  void take(ListChunk chunk) {
+    Transfer transfer = transfers.get(chunk.getId());
+    long end = (long) chunk.getOffset() + chunk.getData().size();
+    if (transfer != null
+        && chunk.getOffset() >= 0
+        && chunk.getOffset() <= transfer.received
+        && end <= transfer.buffer.size()) {
+      transfer.buffer.write(chunk.getOffset(), chunk.getData());
+      transfer.received = Math.max(transfer.received, (int) end);
+    }
+  }
+
+  /** Null unless all of it has arrived. */
+  PrefixList contentOf(ListVersion list) {
+    Transfer transfer = transfers.get(list.id());
+    return transfer != null && transfer.isComplete() ? transfer.buffer.list() : null;
+  }
+}

@@ -1,0 +1,96 @@
+package org.highwater.agent;
+
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.stats.StartupSample;
+import org.highwater.core.flow.RecordBatch;
+
+/** A switch's place in its source: hands out records in time order, and never beyond a limit. */
+final class SourceCursor {
+  /** After this many records a read returns, so that catching up does not starve the sockets. */
+  private static final int RECORDS_PER_READ = 32_768;
+
+  /** Takes rows {@code [from, to)}. */
+  interface Sink {
+    void take(RecordBatch batch, int from, int to);
+  }
+
+  private final HelperThreads source;
+  private final Sink timely;
+  private final Sink stale;
+  private HelperThreads.Slot slot;
+  private RecordBatch batch;
+  private int row;
+  private long readUntilMs;
+
+  /**
+   * @param stale takes the records from before the epoch that is being read
+   */
+  SourceCursor(HelperThreads source, Sink timely, Sink stale) {
+    this.source = source;
+    this.timely = timely;
+    this.stale = stale;
+    slot = source.first();
+    batch = slot.batch;
+  }
+
+  /** Every record stamped before this has been handed out. */
+  long readUntilMs() {
+    return readUntilMs;
+  }
+
+  /** What a helper selected from the batch in hand, if anything. */
+  SampledBatch selection() {
+    return slot.selection;
+  }
+
+  void startAt(long unixMs) {
+    readUntilMs = unixMs;
+  }
+
+  /** Lets the records from before the start be looked at. */
+  void showTo(StartupSample glance, long nowMs) {
+    row = glance.read(batch, row, nowMs);
+  }
+
+  /** Whether records come as they happen, and none is waiting. */
+  boolean isWaitingForLive(long nowMs) {
+    return batch.size == 0 && source.completeUntilMs(nowMs) != Long.MAX_VALUE;
+  }
+
+  /** Hands out the records stamped before the limit; false if there are more of them. */
+  boolean read(long startMs, long limitMs, long nowMs) {
+    for (int budget = RECORDS_PER_READ; budget > 0; ) {
+      if (row == batch.size) {
+        slot = source.next();
+        batch = slot.batch;
+        row = 0;
+        if (batch.size == 0) {
+          advanceTo(Math.min(limitMs, source.completeUntilMs(nowMs)));
+          return true;
+        }
+      }
+      int from = row;
+      while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {
+        row++;
+      }
+      if (row > from) {
+        advanceTo(batch.timeMs[row - 1]);
+        timely.take(batch, from, row);
+      } else if (batch.timeMs[row] >= limitMs) {
+        advanceTo(limitMs);
+        return true;
+      } else {
+        while (row < batch.size && batch.timeMs[row] < startMs) {
+          row++;
+        }
+        stale.take(batch, from, row);
+      }
+      budget -= row - from;
+    }
+    return false;
+  }
+
+  private void advanceTo(long unixMs) {
+    readUntilMs = Math.max(readUntilMs, unixMs);
+  }
+}

@@ -1,0 +1,98 @@
+package org.highwater.agent;
+
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.highwater.agent.stats.StartupSample;
+import org.highwater.agent.stats.TrafficForecast;
+import org.highwater.agent.uplink.Uplink;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.RecordSource;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.Upstream;
+
+/** Tells coordinators of a switch's traffic: a census of each epoch, and forecasts before one. */
+final class TrafficStatsReporter {
+  private final TrafficForecast forecast = new TrafficForecast();
+  private final RecordSource source;
+  private final Uplink uplink;
+  private final SplittableRandom random;
+  private final long startedMs;
+  private final int delayMs;
+  private int helpers;
+  private int countersPeak;
+  private Census.Builder dueCensus;
+  private Census.Builder dueForecast;
+  private StartupSample glance;
+
+  /**
+   * @param delayMs how long after the close a census waits, to stay out of the answers' way
+   */
+  TrafficStatsReporter(
+      RecordSource source, Uplink uplink, SplittableRandom random, long startedMs, int delayMs) {
+    this.source = source;
+    this.uplink = uplink;
+    this.random = random;
+    this.startedMs = startedMs;
+    this.delayMs = delayMs;
+  }
+
+  void tellHelpers(int count) {
+    helpers = count;
+  }
+
+  boolean hasSealedAny() {
+    return countersPeak > 0;
+  }
+
+  /** Looks at the traffic while the switch waits for its first whole epoch. */
+  void glanceAhead(long nextEpoch, SourceCursor feed, int switches, long nowMs) {
+    if (nextEpoch == Epochs.at(startedMs) + 1) {
+      if (glance == null) {
+        glance = new StartupSample(source, startedMs, switches, forecast, random);
+      }
+      feed.showTo(glance, nowMs);
+      keep(glance.forecast());
+    }
+  }
+
+  void open(long epoch) {
+    glance = null;
+    forecast.open(epoch, hasSealedAny());
+  }
+
+  void sawRecord(long unixMs) {
+    forecast.sawRecord(unixMs);
+  }
+
+  void measuredUntil(long unixMs, Supplier<Census.Builder> soFar) {
+    keep(forecast.due(unixMs, soFar));
+  }
+
+  private void keep(Census.Builder newer) {
+    dueForecast = newer == null ? dueForecast : newer;
+  }
+
+  void sealed(Census.Builder census) {
+    countersPeak = Math.max(countersPeak, census.getCountersPeak());
+    dueCensus = census.setCountersPeakEver(countersPeak);
+  }
+
+  /**
+   * @param addCounters adds the switch's running counts, as they are when the census leaves
+   */
+  void sendDue(long nowMs, Consumer<Census.Builder> addCounters) {
+    if (dueCensus != null && nowMs > Epochs.closeMs(dueCensus.getEpoch()) + delayMs) {
+      addCounters.accept(dueCensus);
+      dueCensus = offer(dueCensus) ? null : dueCensus;
+    }
+    if (dueForecast != null && offer(TrafficStatsCodec.put(source.recentSampling(), dueForecast))) {
+      dueForecast = null;
+    }
+  }
+
+  private boolean offer(Census.Builder census) {
+    return uplink.offer(Upstream.newBuilder().setCensus(census.setHelpers(helpers)).build());
+  }
+}

@@ -1,0 +1,112 @@
+package org.highwater.agent.count.sum;
+
+import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.core.bound.TransferRates;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * This switch's side of {@link TransferRates}: whether it lends or borrows, and how much so far.
+ */
+final class BudgetTransfer {
+  /** A forecast from less of the epoch than this would be mostly noise. */
+  private static final int MIN_ELAPSED_MS = 50;
+
+  private final TrafficTotals own;
+  private TransferRates terms = TransferRates.NONE;
+  private long shortBytes;
+  private boolean light;
+  private boolean swept;
+  private boolean wasShort;
+  private boolean isShort;
+  private long forecastBytes;
+
+  /** Its bytes up to {@link #settledBytes}, each times the factor that held when it came. */
+  private double weightedBytes;
+
+  private long settledBytes;
+
+  BudgetTransfer(TrafficTotals own) {
+    this.own = own;
+  }
+
+  /** Call before the totals are reset. */
+  void open() {
+    light = own.records < TransferRates.LIGHT_RECORDS;
+    wasShort = isShort;
+    isShort = false;
+    swept = false;
+    forecastBytes = 0;
+    weightedBytes = 0;
+    settledBytes = 0;
+  }
+
+  /** A switch that was light until now may not be able to wait until it next tells. */
+  void noteSweep(int elapsedMs) {
+    settle();
+    light &= own.records * scaleAt(elapsedMs) < TransferRates.LIGHT_RECORDS;
+    swept = true;
+  }
+
+  void noteShortOfCounters() {
+    settle();
+    isShort = true;
+  }
+
+  void hear(Tuning tuning) {
+    settle();
+    // Coordinators that have restarted know only part of what was told. This switch knows its own.
+    shortBytes = Math.max(borrows() ? forecastBytes : 0, tuning.getShortBytes());
+    terms = TransferRates.between(tuning.getLightBytes(), tuning.getBusyBytes(), shortBytes);
+  }
+
+  /** Adds its forecast for the epoch, and whether it lends or borrows. */
+  void tell(int elapsedMs, Progress.Builder progress) {
+    settle();
+    double scale = scaleAt(elapsedMs);
+    light = own.records * scale < TransferRates.LIGHT_RECORDS;
+    forecastBytes = (long) (own.bytes * scale);
+    Progress.Load busy = borrows() ? Progress.Load.SHORT_OF_COUNTERS : Progress.Load.BUSY;
+    progress.setForecastBytes(forecastBytes).setLoad(light ? Progress.Load.LIGHT : busy);
+  }
+
+  /**
+   * What its credit is multiplied by. Once it has spent some on a sweep, that is the mean over its
+   * traffic so far, since credit that fell back would stall the sweeps.
+   */
+  double factor() {
+    if (light && !swept) {
+      return terms.lenderKeeps();
+    }
+    settle();
+    return own.bytes > 0 ? weightedBytes / own.bytes : 1;
+  }
+
+  /**
+   * The same for an absolute threshold. Its credit follows the matching traffic, of which lenders
+   * may have none. So a borrower takes no more than if every switch lent, and the borrowers shared
+   * that out by their whole traffic, which adds up to one wherever the matching traffic enters.
+   *
+   * @param part of the credit, that this switch has earned before any loan
+   */
+  double factorFor(double part) {
+    double keeps = terms.lenderKeeps();
+    double dealt = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
+    return part > 0 ? Math.min(factor(), Math.max(1, keeps + dealt / part)) : 1;
+  }
+
+  private static double scaleAt(int elapsedMs) {
+    return (double) Epochs.LENGTH_MS / Math.max(MIN_ELAPSED_MS, elapsedMs);
+  }
+
+  boolean borrows() {
+    return !light && (isShort || wasShort);
+  }
+
+  private void settle() {
+    double factor = light ? terms.lenderKeeps() : borrows() ? terms.borrowerGets() : 1;
+    weightedBytes += (own.bytes - settledBytes) * factor;
+    settledBytes = own.bytes;
+  }
+}

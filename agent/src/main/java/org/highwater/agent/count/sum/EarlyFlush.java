@@ -1,0 +1,71 @@
+package org.highwater.agent.count.sum;
+
+import java.util.SplittableRandom;
+import org.highwater.agent.count.account.ReportWriter;
+
+/**
+ * Decides when, and for which sums, a switch reports most of an epoch in advance of the close.
+ *
+ * <p>Left to the close, a large fleet's sums are one burst that every answer waits for. A count
+ * that is sampled or rounded at random can be sent in two parts for about a third more reports,
+ * since variances add as squares, and the last part is then small. One that is rounded down gains
+ * nothing.
+ */
+final class EarlyFlush {
+  /** Each switch picks a time in between, which spreads the fleet's work. */
+  private static final int EARLIEST_MS = 3_850;
+
+  private static final int LATEST_MS = 4_550;
+
+  /** One that has sent so much goes first, so that the close has the sliding second to itself. */
+  private static final int FULL_UPLINK_BYTES = 250_000;
+
+  /** Coordinators take in about this much in a tenth of a second. A smaller burst does no harm. */
+  private static final long HARMLESS_BYTES = 50_000_000;
+
+  /** A second block would cost more than it spares the close. */
+  private static final int MIN_ENTRIES = 32;
+
+  private final ErrorBudget credit;
+  private final SumReports reports;
+  private final ReportWriter reporter;
+  private final SplittableRandom random;
+  private int dueMs;
+
+  EarlyFlush(
+      ErrorBudget credit, SumReports reports, ReportWriter reporter, SplittableRandom random) {
+    this.credit = credit;
+    this.reports = reports;
+    this.reporter = reporter;
+    this.random = random;
+  }
+
+  void open() {
+    dueMs = random.nextInt(EARLIEST_MS, LATEST_MS);
+  }
+
+  /** In the epoch; beyond its end once it has been made. */
+  int dueMs() {
+    return reporter.epochBytes() > FULL_UPLINK_BYTES && dueMs < LATEST_MS ? EARLIEST_MS : dueMs;
+  }
+
+  /**
+   * Reports what is worth it. That about halves those sums' closing reports, so it pays if at least
+   * half of it has left by the close, beside the uplink's usual load.
+   */
+  void make(int[] held, int switches) {
+    dueMs = Integer.MAX_VALUE;
+    long[] quanta = new long[held.length];
+    for (int slot = 0; slot < held.length; slot++) {
+      if (held[slot] >= MIN_ENTRIES) {
+        long quantum = credit.earlyQuantum(slot);
+        quanta[slot] = quantum < 0 || credit.floor(slot) > 0 ? quantum : 0;
+      }
+    }
+    long bytes = reports.roughBytes(quanta);
+    long stillToCome = reporter.epochBytes() * reporter.remainingMs() / reporter.elapsedMs();
+    if (bytes * switches > HARMLESS_BYTES && bytes / 2 + stillToCome < reporter.roomUntilClose()) {
+      reports.reportEarly(quanta, held);
+    }
+  }
+}

@@ -1,0 +1,309 @@
+package org.highwater.agent.count.sum;
+
+import org.highwater.agent.count.account.EnvelopeMonitor;
+import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.codec.VolumeList;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+
+/**
+ * What a switch knows of the whole network's traffic in this epoch: its own, and what coordinators
+ * have told it. It tells them its own in return. This decides cost only, never truth.
+ */
+public final class NetworkVolumeEstimate {
+  /** Headroom on the coordinators' guess at a whole epoch's matching traffic. */
+  private static final double GUESS_HEADROOM = 1.3;
+
+  /** The guess is rounded up, and may be this much too high. */
+  private static final double GUESS_ERROR = 1.2;
+
+  /**
+   * Until then traffic that nobody has reckoned with earns by this switch's part of the last
+   * epoch's whole. Even if that has grown tenfold, it adds up to no more than the epoch's credit.
+   */
+  private static final int UNHEARD_MS = 500;
+
+  /** Progress has gone round the coordinators and come back within this. */
+  private static final int ROUND_TRIP_MS = 250;
+
+  /** The part of the last epoch's traffic that a switch in a hurry counts on. */
+  private static final int PRESUMED_ONE_IN = 5;
+
+  /** With more records an epoch, a switch needs the gates that the others' traffic allows. */
+  private static final int FAST_RECORDS = 2_000_000;
+
+  /** A few large records can make a pace this much too high. */
+  private static final double PACE_ERROR = 1.15;
+
+  /**
+   * Of a query that was admitted without room for this switch's sampled input, it spends this part
+   * of its credit. The router's sampling may need the rest.
+   */
+  private static final double SAMPLED_INPUT_PART = 0.1;
+
+  /**
+   * The guess has only part of a flood that enters at one switch, and the others then take up to 1
+   * / (2 × {@link #GUESS_HEADROOM}) of the credit. This much is left for the flooded switch.
+   */
+  private static final double FLOODED_PART = 1 - 1 / (2 * GUESS_HEADROOM);
+
+  final BudgetTransfer loan;
+  final EnvelopeMonitor watch;
+
+  private final TrafficTotals own;
+  private CompiledPlan program;
+  private long epoch;
+  private int switches;
+  private long recordsBefore;
+
+  private long bytesAtLeast;
+  private long packetsAtLeast;
+  private byte[] atLeastCodes = {};
+
+  /**
+   * What it knew at the end of the last epoch. While it stays in a hurry, the most that it knew.
+   */
+  private long bytesBefore;
+
+  private long packetsBefore;
+  private byte[] codesBefore = {};
+  private boolean presuming;
+
+  private byte[] guessCodes = {};
+  private byte[] lastEpochCodes = {};
+
+  private long toldBytes;
+  private long toldPackets;
+  private long[] told = {};
+  private int elapsedMs;
+  private int firstToldMs;
+
+  /** How far the epoch had come by the last tuning. */
+  private int heardMs;
+
+  private boolean heardBack;
+  private int inputRate = 1;
+
+  public NetworkVolumeEstimate(TrafficTotals own) {
+    this.own = own;
+    loan = new BudgetTransfer(own);
+    watch =
+        new EnvelopeMonitor(
+            this::envelopeUsed, slot -> own.matched(program.sums[slot]), PACE_ERROR);
+  }
+
+  /** Call before the totals are reset, as it keeps their size from the last epoch. */
+  public void open(long newEpoch, CompiledPlan next, int[] previousSlot, int enrolled) {
+    int slots = next.sums.length;
+    byte[] guesses = new byte[slots];
+    lastEpochCodes = new byte[slots];
+    byte[] known = new byte[slots];
+    for (int slot = 0; slot < slots; slot++) {
+      int before = previousSlot[slot];
+      if (before >= 0) {
+        guesses[slot] = guessCodes[before];
+        int earlier = presuming ? codesBefore[before] & 0xff : 0;
+        known[slot] = (byte) Math.max(earlier, atLeastCodes[before] & 0xff);
+        lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(program.sums[before]));
+      }
+    }
+    codesBefore = known;
+    bytesBefore = Math.max(presuming ? bytesBefore : 0, bytesAtLeast);
+    packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
+    recordsBefore = own.records;
+    presuming = false;
+    loan.open();
+    watch.open(previousSlot);
+    guessCodes = guesses;
+    atLeastCodes = new byte[slots];
+    told = new long[slots];
+    program = next;
+    epoch = newEpoch;
+    switches = enrolled;
+    bytesAtLeast = 0;
+    packetsAtLeast = 0;
+    toldBytes = 0;
+    toldPackets = 0;
+    elapsedMs = 0;
+    firstToldMs = Epochs.LENGTH_MS;
+    heardBack = false;
+    heardMs = Epochs.LENGTH_MS;
+  }
+
+  /**
+   * Left with open gates, a switch that is behind does several times the work, and falls further
+   * behind. If the traffic has fallen to less than is presumed, answers are degraded, and say so.
+   */
+  public void presumeLastEpoch() {
+    presuming = true;
+    bytesAtLeast = bytesBefore / PRESUMED_ONE_IN;
+    packetsAtLeast = packetsBefore / PRESUMED_ONE_IN;
+    for (int slot = 0; slot < atLeastCodes.length; slot++) {
+      atLeastCodes[slot] = (byte) LogScale.floor(value(codesBefore[slot]) / PRESUMED_ONE_IN);
+    }
+  }
+
+  /** Says that the switch sees 1 packet in so many, which is known only as an epoch ends. */
+  public void setInputRate(int rate) {
+    inputRate = rate;
+  }
+
+  int inputRate() {
+    return inputRate;
+  }
+
+  int switches() {
+    return switches;
+  }
+
+  public void observe(int nowElapsedMs) {
+    elapsedMs = nowElapsedMs;
+  }
+
+  public void hear(Tuning tuning) {
+    loan.hear(tuning);
+    heardBack |= tuning.getElapsedMs() >= firstToldMs + ROUND_TRIP_MS;
+    heardMs = tuning.getElapsedMs();
+    bytesAtLeast = Math.max(bytesAtLeast, tuning.getBytesAtLeast());
+    packetsAtLeast = Math.max(packetsAtLeast, tuning.getPacketsAtLeast());
+    VolumeList.read(
+        tuning.getMeasurements(),
+        (id, atLeast, guess) -> {
+          int slot = program.sumSlotOf(id);
+          if (slot >= 0) {
+            atLeastCodes[slot] = (byte) Math.max(atLeast, atLeastCodes[slot] & 0xff);
+            guessCodes[slot] = (byte) guess;
+          }
+        });
+  }
+
+  /** The traffic not yet told, where it would make a difference. Null if there is none. */
+  public Progress.Builder tell(int elapsedMs) {
+    if (own.packets == toldPackets && own.bytes == toldBytes) {
+      return null;
+    }
+    VolumeList list = new VolumeList();
+    for (int slot = 0; slot < told.length; slot++) {
+      SumSlot sum = program.sums[slot];
+      long matched = sum.followsMatched() ? own.matched(sum) : 0;
+      long news = matched - told[slot];
+      long negligible = Math.max(matched / 8, value(atLeastCodes[slot]) / (8L * switches + 8));
+      if (news > negligible) {
+        int code = LogScale.floor(news);
+        told[slot] += LogScale.value(code);
+        list.add(sum.id(), code, 0);
+      }
+    }
+    Progress.Builder progress =
+        Progress.newBuilder()
+            .setEpoch(epoch)
+            .setBytes(own.bytes - toldBytes)
+            .setPackets(own.packets - toldPackets)
+            .setMeasurements(list.build());
+    loan.tell(elapsedMs, progress);
+    toldBytes = own.bytes;
+    toldPackets = own.packets;
+    firstToldMs = Math.min(firstToldMs, elapsedMs);
+    return progress;
+  }
+
+  /** See {@link EnvelopeMonitor#part}. */
+  double envelopePart(int slot) {
+    return Math.max(watch.part(slot, elapsedMs), networkEnvelopePart(slot));
+  }
+
+  /** The same rule for the network's traffic: it is beyond by now, or was and has not eased. */
+  private double networkEnvelopePart(int slot) {
+    SumSlot sum = program.sums[slot];
+    double widest = 1;
+    for (ErrorBudgetAllocator allowance : sum.allowances()) {
+      widest = Math.max(widest, allowance.envelope().total());
+    }
+    long soFar = value(atLeastCodes[slot]);
+    long before = value(codesBefore[slot]);
+    if (sum.filter() == program.unfiltered) {
+      soFar = sum.countsBytes() ? bytesAtLeast : packetsAtLeast;
+      before = sum.countsBytes() ? bytesBefore : packetsBefore;
+    }
+    double pace = soFar * Epochs.forecastFactor(heardMs);
+    return Math.max(soFar, presuming ? 0 : Math.min(before, pace)) / widest;
+  }
+
+  /** Of the widest envelope among its queries, since all share its fate. */
+  private double envelopeUsed(int slot) {
+    double widest = 1;
+    for (ErrorBudgetAllocator allowance : program.sums[slot].allowances()) {
+      widest = Math.max(widest, allowance.envelope().busiestSwitch());
+    }
+    return own.matched(program.sums[slot]) / widest;
+  }
+
+  /** The error that this switch may add to the measurement, for its strictest query. */
+  double credit(int slot) {
+    SumSlot sum = program.sums[slot];
+    double matched = own.matched(sum);
+    // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
+    double reckoned = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
+    double unreckoned = (matched - reckoned) * switches;
+    if (elapsedMs < UNHEARD_MS && bytesBefore > 0) {
+      unreckoned = Math.min(unreckoned, matched * bytesBefore / Math.max(1, own.bytes));
+    }
+    double guess = value(guessCodes[slot]);
+    double least = Double.POSITIVE_INFINITY;
+    for (ErrorBudgetAllocator allowance : sum.allowances()) {
+      // Caution about traffic beyond the envelope is a luxury for a switch that is short.
+      boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope().total();
+      double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, unreckoned);
+      if (matched > allowance.envelope().total()) {
+        expected = Math.max(expected, matched / FLOODED_PART);
+      }
+      double earned = allowance.credit(matched, own.whole(sum), expected, switches);
+      if (allowance.takesLoans() && !allowance.standsAlone(switches)) {
+        double part = matched / Math.max(allowance.envelope().total(), expected);
+        earned *= allowance.isAbsolute() ? loan.factorFor(part) : loan.factor();
+      }
+      if (inputRate > 1 && !allowance.envelope().leavesRoomForSampling()) {
+        earned *= SAMPLED_INPUT_PART;
+      }
+      least = Math.min(least, earned);
+    }
+    return least;
+  }
+
+  double variancePrice(int slot) {
+    double most = 0;
+    for (ErrorBudgetAllocator allowance : program.sums[slot].allowances()) {
+      double threshold = allowance.surviving(thresholdAtLeast(slot, allowance, false), switches);
+      most = Math.max(most, allowance.variancePrice(threshold));
+    }
+    return most;
+  }
+
+  double gate(int slot) {
+    boolean isFast = Math.max(recordsBefore, own.records) > FAST_RECORDS;
+    double least = Double.POSITIVE_INFINITY;
+    for (ErrorBudgetAllocator allowance : program.sums[slot].allowances()) {
+      least = Math.min(least, allowance.gate(thresholdAtLeast(slot, allowance, isFast)));
+    }
+    return least;
+  }
+
+  private double thresholdAtLeast(int slot, ErrorBudgetAllocator allowance, boolean needsOthers) {
+    SumSlot sum = program.sums[slot];
+    if (allowance.standsAlone(switches) && !needsOthers) {
+      return allowance.thresholdAtLeast(own.matched(sum), own.whole(sum));
+    }
+    return allowance.thresholdAtLeast(
+        allowance.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
+        Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
+  }
+
+  private static long value(byte code) {
+    return LogScale.value(code & 0xff);
+  }
+}

@@ -1,0 +1,123 @@
+package org.highwater.agent.count.sum;
+
+import java.util.Arrays;
+import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.plan.Reservation;
+
+/**
+ * Makes room in tables that are too full even after sifting. It tries what costs least first:
+ *
+ * <ol>
+ *   <li>it reports measurements early, while the uplink keeps up with that;
+ *   <li>it coarsens those that are beyond their envelope;
+ *   <li>it reports early as far as the switch's own limit allows, since late is better than coarse;
+ *   <li>it coarsens any, as the switch would otherwise miss the answer, and first those that have
+ *       overrun their reservation.
+ * </ol>
+ */
+final class TableFullPolicy {
+  /** Keeps measurements with a handful of entries from being reported early for no gain. */
+  private static final int PRIOR_REMOVED = 200;
+
+  private final ErrorBudget credit;
+  private final Evictor sifter;
+  private final SumReports reports;
+  private final ReportWriter reporter;
+
+  private SumSlot[] slots;
+  private int[] held;
+
+  TableFullPolicy(ErrorBudget credit, Evictor sifter, SumReports reports, ReportWriter reporter) {
+    this.credit = credit;
+    this.sifter = sifter;
+    this.reports = reports;
+    this.reporter = reporter;
+  }
+
+  /**
+   * @param entries by slot, which this keeps up to date
+   */
+  void open(SumSlot[] next, int[] entries) {
+    slots = next;
+    held = entries;
+  }
+
+  /**
+   * @param target the most counters that may stay in use
+   * @param removed by slot, the entries that sifting has removed in this epoch
+   */
+  void relieve(int target, int[] removed) {
+    if (sifter.counters() <= target) {
+      return;
+    }
+    long kept = reports.closingBytes(held, false) + reporter.pairBytesToCome();
+    reportEarly(target, reporter.room() - kept, reporter.idleRoom(), removed);
+    coarsen(target, true);
+    reportEarly(target, reporter.ownRoom() - kept, Long.MAX_VALUE, removed);
+    coarsen(target, false);
+  }
+
+  /**
+   * Doubles the credit of those furthest over their reservation, which frees up to half of each.
+   */
+  private void coarsen(int target, boolean onlyBeyondEnvelope) {
+    while (sifter.counters() > target) {
+      int[] each = new int[slots.length];
+      Arrays.setAll(each, slot -> held[slot] + sifter.sieveCounters(slot));
+      long wanted = sifter.counters() - target;
+      if (onlyBeyondEnvelope) {
+        wanted = Math.min(wanted, credit.spareThoseInside(each, target));
+        if (wanted <= 0) {
+          return;
+        }
+      }
+      while (wanted > 0) {
+        int slot = credit.nextToCoarsen(each, Reservation::counters);
+        credit.coarsen(slot);
+        int freed = 1 + each[slot] / 2;
+        wanted -= freed;
+        each[slot] -= freed;
+      }
+      sifter.sift(held, true);
+    }
+  }
+
+  /**
+   * @param roomBytes the most that it may report
+   * @param enoughBytes it begins no further measurement after so many
+   */
+  private void reportEarly(int target, long roomBytes, long enoughBytes, int[] removed) {
+    int wanted = sifter.counters() - target;
+    long[] quanta = new long[slots.length];
+    long bytes = 0;
+    for (int slot;
+        wanted > 0 && bytes < enoughBytes && (slot = slowestToRefill(quanta, removed)) >= 0; ) {
+      long more = (long) held[slot] * (slots[slot].key().bytes(false) + 1);
+      if (bytes + more > roomBytes) {
+        // The others would spend their credit and the last room, for the few counters they hold.
+        break;
+      }
+      quanta[slot] = credit.earlyQuantum(slot);
+      bytes += more;
+      wanted -= held[slot];
+    }
+    if (bytes > 0) {
+      reports.reportEarly(quanta, held);
+    }
+  }
+
+  /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
+  private int slowestToRefill(long[] chosen, int[] removed) {
+    int best = -1;
+    double most = 0;
+    for (int slot = 0; slot < held.length; slot++) {
+      double staying = held[slot] / ((double) removed[slot] + held[slot] + PRIOR_REMOVED);
+      if (staying > most && chosen[slot] == 0) {
+        most = staying;
+        best = slot;
+      }
+    }
+    return best;
+  }
+}

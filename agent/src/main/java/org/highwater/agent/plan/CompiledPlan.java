@@ -1,0 +1,296 @@
+package org.highwater.agent.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.highwater.agent.classify.Classifier;
+import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SingletonSuppression;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Threshold;
+import org.highwater.wire.frame.KeyLayout;
+
+/**
+ * The plan compiled for one epoch: each filter once, each measurement once. Immutable, so switches
+ * in one process share it. A <em>slot</em> is a measurement's index among those of its kind, by
+ * rising id.
+ */
+public final class CompiledPlan {
+  public final Classifier classifier;
+  public final int filters;
+
+  /** The filter that passes everything. It comes last, and is not in the classifier. */
+  public final int unfiltered;
+
+  public final SumSlot[] sums;
+  public final PairSlot[] pairs;
+
+  /** Whether any of those {@linkplain PairSlot#withholds withholds}. */
+  public final boolean withholds;
+
+  /** For sum {@code s}: its key's mask over a header at {@code 2s}, and for IPv4 at 2s + 1. */
+  public final long[] sumKeyMasks;
+
+  /** The classifier's classes, and last that of all records. */
+  public final int classes;
+
+  public final int[][] classesOfFilter;
+
+  /** By unit, bytes first: the slots of the sums without a filter. */
+  public final int[][] unfilteredSums;
+
+  /**
+   * The <em>plain</em> sums: those with no filter, and a key that is not wide. They are counted
+   * apart from the rest. The strictest, whose gate will be the lowest, comes first.
+   */
+  public final int[] plainSums;
+
+  /**
+   * For class {@code c}: the slots that count its bytes at {@code 2c}, its packets at 2c + 1. Plain
+   * sums are left out.
+   */
+  public final int[][] sumsOfClass;
+
+  /** The same lists, flat. */
+  public final SlotLists sumLists;
+
+  public final SlotLists pairLists;
+  public final PairFieldSets shapes;
+
+  /**
+   * By slot: the parts of a sum's key, and of a distinct count's key and item, beyond the header.
+   */
+  public final ExtendedKeyFields[] sumKeyParts;
+
+  public final ExtendedKeyFields[] pairKeyParts;
+  public final ExtendedKeyFields[] pairItemParts;
+
+  /** By slot: 1 if the sum's key is wide, or else 0. */
+  public final byte[] sumIsWide;
+
+  public final boolean hasWideSums;
+
+  /**
+   * By class, the distinct counts whose pair is wide; null if there is none. They are in neither
+   * {@link #pairLists} nor {@link #shapes}.
+   */
+  public final int[][] widePairsOfClass;
+
+  /** Whether any sum filters or groups by the input interface. */
+  public final boolean sumsReadInterface;
+
+  /** The ids of the versions of prefix lists that it was compiled with, rising. */
+  public final List<Long> listIds;
+
+  /** The sums' ids, then the distinct counts'. */
+  private final long[] ids;
+
+  /** For queries that use no prefix list. */
+  public CompiledPlan(
+      List<PlannedQuery> queries, ToIntFunction<PlannedQuery> levelOf, int switches) {
+    this(queries, levelOf, switches, List.of());
+  }
+
+  /**
+   * @param versions of all the prefix lists that the queries use, with their contents
+   * @param queries whose filters include the switches that will run it
+   * @param levelOf the sampling level that a distinct query needs
+   * @param switches how many are enrolled
+   */
+  public CompiledPlan(
+      List<PlannedQuery> queries,
+      ToIntFunction<PlannedQuery> levelOf,
+      int switches,
+      List<ListVersion> versions) {
+    listIds = versions.stream().map(ListVersion::id).toList();
+    Map<String, PrefixList> lists =
+        versions.stream().collect(Collectors.toMap(ListVersion::name, ListVersion::content));
+    List<Filter> distinctFilters =
+        queries.stream()
+            .map(planned -> planned.measurement().filter().onAnyDevice())
+            .filter(filter -> !filter.equals(Filter.ALL))
+            .distinct()
+            .toList();
+    Map<Filter, Integer> indexOf = new HashMap<>();
+    distinctFilters.forEach(filter -> indexOf.put(filter, indexOf.size()));
+    classifier = new Classifier(distinctFilters, lists);
+    unfiltered = distinctFilters.size();
+    indexOf.put(Filter.ALL, unfiltered);
+    filters = unfiltered + 1;
+
+    Map<Long, List<PlannedQuery>> served = new TreeMap<>();
+    for (PlannedQuery planned : queries) {
+      served.computeIfAbsent(planned.measurement().id(), id -> new ArrayList<>()).add(planned);
+    }
+    List<SumSlot> sumSlots = new ArrayList<>();
+    List<PairSlot> pairSlots = new ArrayList<>();
+    int[][] sumsOfFilter = new int[2 * filters][0];
+    int[][] pairsOfFilter = new int[filters][0];
+    int[][] widePairsOfFilter = new int[filters][0];
+    for (List<PlannedQuery> sharing : served.values()) {
+      Measurement measurement = sharing.get(0).measurement();
+      int filter = indexOf.get(measurement.filter().onAnyDevice());
+      if (measurement.measure().isDistinct()) {
+        int level = sharing.stream().mapToInt(levelOf).min().orElseThrow();
+        append(
+            pairPartsOf(measurement).allMatch(KeyPart::isInHeader)
+                ? pairsOfFilter
+                : widePairsOfFilter,
+            filter,
+            pairSlots.size());
+        pairSlots.add(pairSlot(measurement, filter, level, switches, sharing));
+      } else {
+        SumSlot slot = sumSlot(measurement, filter, sharing);
+        append(sumsOfFilter, 2 * filter + (slot.countsBytes() ? 0 : 1), sumSlots.size());
+        sumSlots.add(slot);
+      }
+    }
+    sums = sumSlots.toArray(SumSlot[]::new);
+    pairs = pairSlots.toArray(PairSlot[]::new);
+    withholds = pairSlots.stream().anyMatch(PairSlot::withholds);
+    List<Measurement> all =
+        served.values().stream().map(sharing -> sharing.get(0).measurement()).toList();
+    List<Measurement> ofSums = all.stream().filter(each -> !each.measure().isDistinct()).toList();
+    List<Measurement> ofPairs = all.stream().filter(each -> each.measure().isDistinct()).toList();
+    sumKeyParts = wideParts(ofSums, Measurement::key, lists);
+    pairKeyParts = wideParts(ofPairs, Measurement::key, lists);
+    pairItemParts = wideParts(ofPairs, each -> each.measure().items(), lists);
+    sumIsWide = new byte[sums.length];
+    for (int slot = 0; slot < sums.length; slot++) {
+      sumIsWide[slot] = (byte) (sums[slot].key().isWide() ? 1 : 0);
+    }
+    hasWideSums = Arrays.stream(sums).anyMatch(sum -> sum.key().isWide());
+    sumsReadInterface = ofSums.stream().anyMatch(CompiledPlan::readsInterface);
+    sumKeyMasks =
+        Arrays.stream(sums)
+            .flatMapToLong(sum -> LongStream.of(sum.key().headerMask, sum.key().v4Mask))
+            .toArray();
+    unfilteredSums = Arrays.copyOfRange(sumsOfFilter, 2 * unfiltered, 2 * filters);
+    plainSums =
+        Arrays.stream(unfilteredSums)
+            .flatMapToInt(Arrays::stream)
+            .filter(slot -> sumIsWide[slot] == 0)
+            .boxed()
+            .sorted(Comparator.comparingDouble(slot -> sums[slot].typicalGate()))
+            .mapToInt(slot -> slot)
+            .toArray();
+    for (int list = 2 * unfiltered; list < 2 * filters; list++) {
+      sumsOfFilter[list] =
+          Arrays.stream(sumsOfFilter[list]).filter(slot -> sumIsWide[slot] != 0).toArray();
+    }
+    classes = classifier.classes() + 1;
+    classesOfFilter = new int[filters][0];
+    sumsOfClass = new int[2 * classes][];
+    int[][] pairsOfClass = new int[classes][];
+    widePairsOfClass =
+        Arrays.stream(pairs).anyMatch(slot -> slot.pair().isWide()) ? new int[classes][] : null;
+    for (int at = 0; at < classes; at++) {
+      int[] own = at + 1 < classes ? classifier.filtersOf(at).toArray() : new int[] {unfiltered};
+      for (int filter : own) {
+        append(classesOfFilter, filter, at);
+      }
+      sumsOfClass[2 * at] = join(own, filter -> sumsOfFilter[2 * filter]);
+      sumsOfClass[2 * at + 1] = join(own, filter -> sumsOfFilter[2 * filter + 1]);
+      pairsOfClass[at] = join(own, filter -> pairsOfFilter[filter]);
+      if (widePairsOfClass != null) {
+        widePairsOfClass[at] = join(own, filter -> widePairsOfFilter[filter]);
+      }
+    }
+    sumLists = SlotLists.of(sumsOfClass);
+    pairLists = SlotLists.of(pairsOfClass);
+    shapes = new PairFieldSets(pairs, pairsOfFilter[unfiltered], pairsOfClass);
+    ids = new long[sums.length + pairs.length];
+    Arrays.setAll(ids, i -> i < sums.length ? sums[i].id() : pairs[i - sums.length].id());
+  }
+
+  /** Negative if the program has no such sum. */
+  public int sumSlotOf(long id) {
+    return Arrays.binarySearch(ids, 0, sums.length, id);
+  }
+
+  /** Negative if the program has no such distinct count. */
+  public int pairSlotOf(long id) {
+    return Arrays.binarySearch(ids, sums.length, ids.length, id) - sums.length;
+  }
+
+  private static SumSlot sumSlot(Measurement measurement, int filter, List<PlannedQuery> sharing) {
+    return new SumSlot(
+        measurement.id(),
+        filter,
+        measurement.measure().kind() == Measure.Kind.BYTES,
+        new KeyLayout(measurement.key()),
+        sharing.stream()
+            .map(planned -> new ErrorBudgetAllocator(planned.query(), planned.envelope()))
+            .toArray(ErrorBudgetAllocator[]::new),
+        sharing.stream()
+            .anyMatch(planned -> planned.query().threshold().basis() != Threshold.Basis.TOTAL));
+  }
+
+  private static PairSlot pairSlot(
+      Measurement measurement, int filter, int level, int switches, List<PlannedQuery> sharing) {
+    return new PairSlot(
+        measurement.id(),
+        filter,
+        new KeyLayout(measurement.key()),
+        new KeyLayout(pairPartsOf(measurement).toList()),
+        PairSampling.of(measurement),
+        level,
+        measurement.lossyFilter()
+            && SingletonSuppression.slack(
+                    sharing.stream().map(PlannedQuery::query).toList(), switches)
+                > 0,
+        sharing.stream()
+            .mapToDouble(planned -> planned.envelope().busiestSwitch())
+            .max()
+            .orElseThrow(),
+        sharing.stream()
+            .mapToLong(planned -> planned.envelope().reserved().uplinkBytes())
+            .max()
+            .orElseThrow());
+  }
+
+  private static Stream<KeyPart> pairPartsOf(Measurement measurement) {
+    return Stream.concat(measurement.key().stream(), measurement.measure().items().stream());
+  }
+
+  private static ExtendedKeyFields[] wideParts(
+      List<Measurement> measurements,
+      Function<Measurement, List<KeyPart>> partsOf,
+      Map<String, PrefixList> lists) {
+    return measurements.stream()
+        .map(each -> ExtendedKeyFields.of(partsOf.apply(each), lists))
+        .toArray(ExtendedKeyFields[]::new);
+  }
+
+  private static boolean readsInterface(Measurement measurement) {
+    return !measurement.filter().inIf().isEmpty()
+        || measurement.key().contains(KeyPart.whole(Field.IN_IF));
+  }
+
+  private static int[] join(int[] filters, IntFunction<int[]> slotsOf) {
+    return Arrays.stream(filters).flatMap(filter -> Arrays.stream(slotsOf.apply(filter))).toArray();
+  }
+
+  private static void append(int[][] lists, int list, int value) {
+    lists[list] = Arrays.copyOf(lists[list], lists[list].length + 1);
+    lists[list][lists[list].length - 1] = value;
+  }
+}

@@ -1,0 +1,73 @@
+package org.highwater.agent.sample;
+
+import java.util.SplittableRandom;
+import org.highwater.agent.classify.Classifier;
+import org.highwater.core.flow.RecordBatch;
+
+/**
+ * The part of a record's way that needs no counter: its classes, the gates that it passes, and its
+ * pairs that are sampled. Each thread that selects has its own.
+ */
+public final class BatchSampler {
+  private final Classifier.Scratch scratch = new Classifier.Scratch();
+  private final Classifier.Sink matches = this::matched;
+  private final Classifier.Sink deferredMatches;
+  private final ThresholdSampler sums;
+  private final PairHashSampler pairs = new PairHashSampler();
+  private SampledBatch selection;
+
+  /**
+   * @param random secret, and used by no other thread
+   */
+  public BatchSampler(SplittableRandom random) {
+    sums = new ThresholdSampler(random);
+    deferredMatches = sums::offer;
+  }
+
+  /**
+   * @param criteria null to select nothing
+   */
+  public void select(
+      RecordBatch batch, int from, int to, SamplingRules criteria, SampledBatch into) {
+    selection = into;
+    into.clear(criteria);
+    if (criteria == null) {
+      return;
+    }
+    if (criteria.deferred != PreAggregatedSums.ALL) {
+      sums.begin(batch, from, to, into);
+    }
+    if (!criteria.deferred.unfiltered) {
+      sums.offerAll(from, to);
+    }
+    pairs.begin(batch, from, to, into);
+    criteria.program.classifier.classify(batch, from, to, scratch, matches);
+    sums.finish();
+    pairs.finish();
+    if (criteria.program.widePairsOfClass != null) {
+      ExtendedPairHashSampler.pick(batch, from, to, into);
+    }
+  }
+
+  /** From flows that have waited, and only for these sums. */
+  public void selectDeferred(
+      RecordBatch flows, SamplingRules criteria, PreAggregatedSums which, SampledBatch into) {
+    into.clear(criteria);
+    sums.begin(flows, 0, flows.size, into);
+    if (which.unfiltered) {
+      sums.offerAll(0, flows.size);
+    }
+    if (which.filtered) {
+      criteria.program.classifier.classify(flows, 0, flows.size, scratch, deferredMatches);
+    }
+    sums.finish();
+  }
+
+  private void matched(int[] hits, int count) {
+    selection.addHits(hits, count);
+    if (!selection.criteria.deferred.filtered) {
+      sums.offer(hits, count);
+    }
+    pairs.offer(hits, count);
+  }
+}

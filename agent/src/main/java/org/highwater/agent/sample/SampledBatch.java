@@ -1,0 +1,58 @@
+package org.highwater.agent.sample;
+
+import java.util.Arrays;
+
+/**
+ * What a {@link BatchSampler} found in one batch. The lists grow as far as the plan requires, and
+ * hold nothing once the batch is measured.
+ */
+public final class SampledBatch {
+  /** A sum's item is {@code slot << SLOT_SHIFT | row << 1 | unit}; the unit of packets is 1. */
+  public static final int SLOT_SHIFT = 9;
+
+  /** Null if nothing was selected. */
+  public SamplingRules criteria;
+
+  /** {@code class << 8 | row}. */
+  public int[] hits = {};
+
+  public int hitCount;
+
+  /** The items that passed their gates. */
+  public int[] sums = {};
+
+  public int sumCount;
+
+  /** {@code slot << 8 | row}, for the pairs whose hash is below the planned cut. */
+  public int[] pairs = {};
+
+  public long[] hashes = {};
+  public int pairCount;
+
+  void clear(SamplingRules next) {
+    criteria = next;
+    hitCount = 0;
+    sumCount = 0;
+    pairCount = 0;
+  }
+
+  void addHits(int[] more, int count) {
+    hits = withRoom(hits, hitCount + count);
+    System.arraycopy(more, 0, hits, hitCount, count);
+    hitCount += count;
+  }
+
+  int[] sumsWithRoom(int more) {
+    sums = withRoom(sums, sumCount + more);
+    return sums;
+  }
+
+  void makeRoomForPairs(int more) {
+    pairs = withRoom(pairs, pairCount + more);
+    hashes = hashes.length < pairs.length ? Arrays.copyOf(hashes, pairs.length) : hashes;
+  }
+
+  private static int[] withRoom(int[] list, int size) {
+    return size <= list.length ? list : Arrays.copyOf(list, size + size / 4);
+  }
+}

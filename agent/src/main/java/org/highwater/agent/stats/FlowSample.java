@@ -1,0 +1,118 @@
+package org.highwater.agent.stats;
+
+import com.dynatrace.hash4j.distinctcount.UltraLogLog;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.Census;
+
+/**
+ * A uniform sample of an epoch's <em>different</em> flows, and how many flows and address pairs
+ * there were, for admission. A distinct count costs by these, and no small sample of records can
+ * tell one million pairs in sixty million packets from sixty million.
+ */
+public final class FlowSample {
+  /** 1,024 one-byte registers: a standard error of 2.4%. */
+  private static final int PRECISION = 10;
+
+  private static final int SKETCH_COUNTERS = (1 << PRECISION) / Long.BYTES;
+
+  /** The sketches see only some of the pairs: at least so many, if the traffic stays as it was. */
+  private static final int ENOUGH_PAIRS = 6_000;
+
+  private static final int MAX_THINNING = 32;
+  private static final int WORDS = TrafficStatsCodec.FLOW_WORDS;
+
+  private final SplittableRandom random;
+  private final UltraLogLog flows = UltraLogLog.create(PRECISION);
+  private final UltraLogLog pairs = UltraLogLog.create(PRECISION);
+  private final byte[] rows = new byte[RecordBatch.CAPACITY];
+  private long seedA;
+  private long seedB;
+  private long thinMask;
+
+  /** Flows are hashed to places, and each place keeps the one with the least hash. */
+  private long[] least = {};
+
+  private long[] words = {};
+  private int[] interfaces = {};
+
+  public FlowSample(SplittableRandom random) {
+    this.random = random;
+  }
+
+  public void open(int capacity) {
+    thinMask = Long.highestOneBit(Math.min(MAX_THINNING, estimate(pairs) / ENOUGH_PAIRS) | 1) - 1;
+    flows.reset();
+    pairs.reset();
+    seedA = random.nextLong();
+    seedB = random.nextLong();
+    least = new long[capacity];
+    words = new long[capacity * WORDS];
+    interfaces = new int[capacity];
+    Arrays.fill(least, Long.MAX_VALUE);
+  }
+
+  /** A flow key with its hash is one counter. */
+  public int counters() {
+    return least.length + 2 * SKETCH_COUNTERS;
+  }
+
+  public void offer(RecordBatch batch, int from, int to) {
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      long src = batch.srcLow[row] + batch.srcHigh[row];
+      long dst = batch.dstLow[row] + batch.dstHigh[row];
+      rows[count] = (byte) row;
+      count += (int) ((Hashing.fold(src ^ seedB, dst ^ seedA) >>> 32 & thinMask) - 1 >>> 63);
+    }
+    for (int i = 0; i < count; i++) {
+      take(batch, rows[i] & 0xff);
+    }
+  }
+
+  private void take(RecordBatch batch, int row) {
+    long src = batch.srcLow[row] + batch.srcHigh[row] * seedB;
+    long dst = batch.dstLow[row] + batch.dstHigh[row] * seedA;
+    long pair = Hashing.mix(src ^ seedA, dst ^ seedB);
+    long flow = Hashing.mix(pair ^ seedB, batch.header[row] ^ seedA);
+    pairs.add(pair);
+    flows.add(flow);
+    int place = Hashing.index(flow, least.length);
+    long rank = flow & 0xffff_ffffL;
+    if (rank < least[place]) {
+      least[place] = rank;
+      int at = place * WORDS;
+      words[at] = batch.srcHigh[row];
+      words[at + 1] = batch.srcLow[row];
+      words[at + 2] = batch.dstHigh[row];
+      words[at + 3] = batch.dstLow[row];
+      words[at + 4] = batch.header[row];
+      interfaces[place] = batch.inIf[row];
+    }
+  }
+
+  /** About how many address pairs the epoch has had. */
+  public long pairs() {
+    return estimate(pairs);
+  }
+
+  public void addTo(Census.Builder census) {
+    census.setFlows(estimate(flows)).setAddressPairs(estimate(pairs));
+    boolean anyInterface = Arrays.stream(interfaces).anyMatch(index -> index != 0);
+    for (int place = 0; place < least.length; place++) {
+      if (anyInterface && least[place] != Long.MAX_VALUE) {
+        census.addFlowSampleInIf(interfaces[place]);
+      }
+      for (int word = 0; word < WORDS && least[place] != Long.MAX_VALUE; word++) {
+        census.addFlowSample(words[place * WORDS + word]);
+      }
+    }
+  }
+
+  private long estimate(UltraLogLog sketch) {
+    return Math.round(sketch.getDistinctCountEstimate()) * (thinMask + 1);
+  }
+}

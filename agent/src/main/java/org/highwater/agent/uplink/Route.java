@@ -1,0 +1,103 @@
+package org.highwater.agent.uplink;
+
+import org.highwater.core.plan.Budgets;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
+
+/** A switch's connection to one coordinator, and what it last heard from there. */
+final class Route {
+  static final long NOT_PROBED = Long.MIN_VALUE;
+
+  /** Past this, a new connection will heal sooner than TCP's backed-off retransmissions. */
+  private static final int GIVE_UP_MS = 5_000;
+
+  /** A handshake can take this long when thousands of switches arrive at once. */
+  private static final int FIRST_WORD_MS = 35_000;
+
+  final String address;
+  Connection connection;
+  boolean open;
+  boolean heard;
+  boolean serving;
+  long dialedMs;
+  long heardMs;
+
+  /** Since then it has been serving, and the switch has not had to leave it. */
+  long soundSinceMs;
+
+  long statusSentMs;
+
+  /** When the probe left that it has not answered yet. */
+  long probedMs = NOT_PROBED;
+
+  long neededMs;
+  long retryAtMs = Long.MIN_VALUE;
+  int failures;
+
+  /** Frames on this connection. */
+  long framesSent;
+
+  Route(String address) {
+    this.address = address;
+  }
+
+  /** One that does not serve says so as soon as it does again, so it need not be asked. */
+  boolean mayBeProbed() {
+    return serving && probedMs == NOT_PROBED;
+  }
+
+  /** Whether it has been probed, and may yet answer in time. */
+  boolean isAnswering(long withinMs, long nowMs) {
+    return serving && probedMs != NOT_PROBED && nowMs - probedMs < withinMs;
+  }
+
+  /** A standby speaks once a second. */
+  boolean isWorking(long nowMs) {
+    return serving && nowMs - heardMs < GIVE_UP_MS / 2;
+  }
+
+  /**
+   * Bytes that are stuck in a silent home's socket must not leave later, on top of the resends. A
+   * few are made room for, which saves the fleet a handshake each whenever a coordinator stumbles.
+   */
+  void abandon(int stuckBytes, Pacer pacer, long nowMs) {
+    if (stuckBytes > Budgets.UNACKNOWLEDGED_BYTES / 2) {
+      hangUp();
+      // Or the next dial would pass for a standby, and no other would be sought.
+      failures++;
+    } else if (stuckBytes > 0) {
+      pacer.withhold(stuckBytes, nowMs, nowMs + GIVE_UP_MS);
+    }
+    soundSinceMs = nowMs;
+  }
+
+  void hear(Downstream news, long nowMs) {
+    soundSinceMs = serving ? soundSinceMs : nowMs;
+    serving = news.getServing();
+    heard = true;
+    heardMs = nowMs;
+    failures = 0;
+  }
+
+  /** A first attempt that may well succeed, so that there is no need to try another yet. */
+  boolean isPromising(long nowMs) {
+    return connection != null && !heard && failures == 0 && nowMs - dialedMs < GIVE_UP_MS;
+  }
+
+  boolean isHopeless(long nowMs) {
+    return connection != null
+        && (heard ? nowMs - heardMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
+  }
+
+  void hangUp() {
+    if (connection != null) {
+      connection.close();
+    }
+    connection = null;
+    open = false;
+    heard = false;
+    serving = false;
+    probedMs = NOT_PROBED;
+    framesSent = 0;
+  }
+}

@@ -1,0 +1,57 @@
+package org.highwater.agent.uplink;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.highwater.core.catalog.Placement;
+import org.highwater.wire.link.Connection;
+
+/** A switch's routes to the coordinators, in the order in which it prefers them. */
+final class Routes implements Iterable<Route> {
+  private final int id;
+  private final List<String> configured;
+  private List<Route> routes = List.of();
+
+  Routes(int id, List<String> configured) {
+    this.id = id;
+    this.configured = configured;
+    setCoordinators(configured);
+  }
+
+  void setCoordinators(List<String> addresses) {
+    List<String> sorted = List.copyOf(new TreeSet<>(addresses));
+    List<String> order = new ArrayList<>(sorted);
+    order.sort(
+        Comparator.comparingInt(at -> Placement.rank(id, sorted.indexOf(at), sorted.size())));
+    // Configured addresses stay as a last resort, in case those that it was told are unreachable.
+    configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);
+    Map<String, Route> known = new HashMap<>();
+    routes.forEach(route -> known.put(route.address, route));
+    routes =
+        order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
+    known.values().forEach(Route::hangUp);
+  }
+
+  boolean prefers(Route route, Route other) {
+    return routes.indexOf(route) < routes.indexOf(other);
+  }
+
+  /** Null if the connection has been given up. */
+  Route of(Connection connection) {
+    for (Route route : routes) {
+      if (route.connection == connection) {
+        return route;
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public Iterator<Route> iterator() {
+    return routes.iterator();
+  }
+}

@@ -1,0 +1,181 @@
+package org.highwater.agent.uplink;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.core.plan.Budgets;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.HeldFrames;
+
+/**
+ * A switch's frames, kept until an answer that contains them is committed. Measuring never reads
+ * it. When it is full, frames that the home has acknowledged go first, and then the oldest epoch.
+ */
+final class SendBuffer {
+  /** Leaves room for the frame and the blocks that are still being built. */
+  private static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000;
+
+  private static final int MAX_EPOCHS = 720;
+
+  /** One epoch's frames, by sequence number. */
+  static final class Held {
+    final long epoch;
+
+    /** Null where one was discarded for lack of room. */
+    final List<byte[]> frames = new ArrayList<>();
+
+    /** Those that the present home has been sent, or had already, or that were discarded. */
+    final BitSet sent = new BitSet();
+
+    /** Those of them that it is known to have. */
+    final BitSet acknowledged = new BitSet();
+
+    private int bytes;
+    private boolean sealed;
+
+    Held(long epoch) {
+      this.epoch = epoch;
+    }
+
+    /** The first that has yet to be sent; the number of frames if there is none. */
+    int nextUnsent() {
+      return Math.min(frames.size(), sent.nextClearBit(0));
+    }
+
+    /** Those that a new home need not be sent. */
+    private BitSet unneededBy(Downstream probeAnswer) {
+      BitSet unneeded = new BitSet();
+      for (HeldFrames held : probeAnswer.getHeldList()) {
+        if (held.getEpoch() == epoch) {
+          unneeded =
+              BitSet.valueOf(held.getSequences().asReadOnlyByteBuffer()).get(0, frames.size());
+        }
+      }
+      for (int i = 0; i < frames.size(); i++) {
+        unneeded.set(i, unneeded.get(i) || frames.get(i) == null);
+      }
+      return unneeded;
+    }
+  }
+
+  private final NavigableMap<Long, Held> epochs = new TreeMap<>();
+  private final EventCounters events;
+  private long droppedEpoch = Long.MIN_VALUE;
+  private int bytes;
+
+  SendBuffer(EventCounters events) {
+    this.events = events;
+  }
+
+  void add(long epoch, byte[] frame, boolean sealed) {
+    while (bytes + frame.length > CAPACITY || epochs.size() > MAX_EPOCHS) {
+      if (epochs.size() > MAX_EPOCHS || !discardAcknowledgedFrame()) {
+        dropOldest();
+      }
+    }
+    if (epoch != droppedEpoch) {
+      Held held = epochs.computeIfAbsent(epoch, Held::new);
+      held.frames.add(frame);
+      held.bytes += frame.length;
+      held.sealed = sealed;
+      bytes += frame.length;
+    }
+  }
+
+  private boolean discardAcknowledgedFrame() {
+    for (Held held : epochs.values()) {
+      for (int i = held.acknowledged.nextSetBit(0);
+          i >= 0;
+          i = held.acknowledged.nextSetBit(i + 1)) {
+        if (held.frames.get(i) != null) {
+          int freed = held.frames.set(i, null).length;
+          held.bytes -= freed;
+          bytes -= freed;
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void dropOldest() {
+    Held victim = epochs.pollFirstEntry().getValue();
+    bytes -= victim.bytes;
+    droppedEpoch = victim.epoch;
+    boolean delivered = victim.acknowledged.cardinality() == victim.frames.size();
+    events.count("epochs_dropped_from_send_buffer", delivered ? 0 : 1);
+  }
+
+  /** An epoch with a frame to send: first those that can still be on time. Null if none has. */
+  Held next(long firstTimelyEpoch, boolean timelyOnly) {
+    Held timely = firstUnsent(epochs.tailMap(firstTimelyEpoch, true));
+    return timely != null || timelyOnly ? timely : firstUnsent(epochs);
+  }
+
+  private static Held firstUnsent(Map<Long, Held> some) {
+    for (Held held : some.values()) {
+      if (held.nextUnsent() < held.frames.size()) {
+        return held;
+      }
+    }
+    return null;
+  }
+
+  long unsentBytes(long firstEpoch) {
+    long sum = 0;
+    for (Held held : epochs.tailMap(firstEpoch, true).values()) {
+      for (int i = held.nextUnsent(); i < held.frames.size(); i = held.sent.nextClearBit(i + 1)) {
+        sum += held.frames.get(i).length;
+      }
+    }
+    return sum;
+  }
+
+  /** Starts again with a new home, which is to be sent exactly what it lacks. */
+  void restart(Downstream probeAnswer) {
+    settle(probeAnswer);
+    for (Held held : epochs.values()) {
+      BitSet unneeded = held.unneededBy(probeAnswer);
+      held.sent.andNot(unneeded);
+      events.count("frames_resent", held.sent.cardinality());
+      held.sent.clear();
+      held.sent.or(unneeded);
+      held.acknowledged.clear();
+      held.acknowledged.or(unneeded);
+    }
+  }
+
+  /** Whether that coordinator has every frame that has been sent, of the epochs that it needs. */
+  boolean isAllHeldBy(Downstream probeAnswer) {
+    for (Held held : epochs.values()) {
+      BitSet lacking = (BitSet) held.sent.clone();
+      lacking.andNot(held.unneededBy(probeAnswer));
+      if (!lacking.isEmpty() && !isSettled(held, probeAnswer)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Lets go of the epochs that a coordinator says are settled. */
+  void settle(Downstream news) {
+    for (Iterator<Held> all = epochs.values().iterator(); all.hasNext(); ) {
+      Held held = all.next();
+      if (isSettled(held, news)) {
+        bytes -= held.bytes;
+        all.remove();
+      }
+    }
+  }
+
+  private static boolean isSettled(Held held, Downstream news) {
+    long offset = held.epoch - news.getWindowStart();
+    return held.sealed
+        && news.getWindowStart() > 0
+        && (offset < 0 || (offset < Long.SIZE && (news.getSettled() >>> offset & 1) != 0));
+  }
+}

@@ -1,0 +1,276 @@
+package org.highwater.agent.uplink;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
+
+/**
+ * Gets a switch's frames to the coordinators. It stays connected to each of the switch's holders,
+ * and sends to one of them, its home.
+ *
+ * <p>A switch does not judge its home's speed. It leaves when a coordinator says that the home is
+ * out of the view, when the connection closes, or when the home has made no progress for as long as
+ * a silent peer is given. It then probes its first standby, which answers with the frames that it
+ * holds. If the home has not recovered by then, the standby becomes the home, and is sent exactly
+ * the rest.
+ */
+public final class Uplink implements Connection.Listener {
+  private static final int HOME_STATUS_MS = 400;
+  private static final int STANDBY_STATUS_MS = 1_500;
+
+  /** A connection is kept this long after it was last needed, as a handshake is expensive. */
+  private static final int KEEP_SPARE_MS = 30_000;
+
+  /** What the uplink needs from the rest of the switch. */
+  public interface Owner {
+    SwitchStatus.Builder status();
+
+    /** From any coordinator: even one without a majority may know a newer plan. */
+    void hear(Downstream news);
+  }
+
+  private final Connection.Dialer dialer;
+  private final Clock clock;
+  private final SplittableRandom random;
+  private final Owner owner;
+  private final EventCounters events;
+  private final Pacer pacer = new Pacer();
+  private final Sender sender;
+  private final Routes routes;
+  private final long startedMs;
+
+  private TimeBudget budget = TimeBudget.DEFAULT;
+  private int holders = 2;
+  private Route home;
+  private long polledMs;
+
+  public Uplink(
+      int id,
+      List<String> coordinators,
+      Connection.Dialer dialer,
+      Clock clock,
+      SplittableRandom random,
+      Owner owner,
+      EventCounters events) {
+    this.dialer = dialer;
+    this.clock = clock;
+    this.random = random;
+    this.owner = owner;
+    this.events = events;
+    sender = new Sender(clock, pacer, events);
+    routes = new Routes(id, coordinators);
+    startedMs = clock.monotonicMs();
+    polledMs = startedMs;
+  }
+
+  public void enqueue(long epoch, byte[] frame, boolean sealed) {
+    sender.enqueue(epoch, frame, sealed);
+    sendFrames(clock.monotonicMs());
+  }
+
+  /** Bytes that could still be on time and are waiting for the pacer. */
+  public long timelyBytes() {
+    return sender.timelyBytes();
+  }
+
+  public long lateBytes() {
+    return sender.lateBytes();
+  }
+
+  /** Sends a message that may be lost, if there is a home and room. */
+  public boolean offer(Upstream message) {
+    byte[] bytes = Messages.control(message);
+    if (home == null || !pacer.takeForReports(Pacer.wireBytes(bytes.length), clock.monotonicMs())) {
+      return false;
+    }
+    sender.write(home, bytes);
+    return true;
+  }
+
+  /** Does what is due, and returns the most milliseconds until it should be called again. */
+  public long poll() {
+    long now = clock.monotonicMs();
+    if (now - polledMs > TimeBudget.SILENCE_MS) {
+      // This switch stood still, so the silence was not the coordinators'.
+      events.count("stalls");
+      routes.forEach(route -> route.heardMs = now);
+    }
+    polledMs = now;
+    keepConnections(now);
+    if (sendFrames(now)) {
+      return 0;
+    }
+    return now > homeDueMs() ? budget.suspicionMs() / 2 : homeDueMs() - now + 1;
+  }
+
+  /** After this moment, the home is overdue with an acknowledgement or a heartbeat. */
+  private long homeDueMs() {
+    if (home == null || !home.serving) {
+      return Long.MIN_VALUE;
+    }
+    long heartbeatDueMs = home.heardMs + TimeBudget.SWITCH_HEARTBEAT_MS;
+    return Math.min(sender.waitingSinceMs(), heartbeatDueMs) + TimeBudget.SILENCE_MS;
+  }
+
+  /** Keeps as many working connections as there are holders, and keeps trying the preferred. */
+  private void keepConnections(long now) {
+    int working = 0;
+    boolean seeking = now > homeDueMs();
+    for (Route route : routes) {
+      if (route == home || working < holders) {
+        route.neededMs = now;
+      } else if (!route.open || now - route.neededMs > KEEP_SPARE_MS) {
+        route.hangUp();
+        continue;
+      }
+      if (route.isHopeless(now)) {
+        lose(route, now);
+      }
+      if (route.connection == null
+          && now >= route.retryAtMs
+          && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
+        route.dialedMs = now;
+        route.connection = dialer.dial(route.address, this);
+      }
+      int interval = route == home ? HOME_STATUS_MS : STANDBY_STATUS_MS;
+      if (seeking && route != home && route.mayBeProbed()) {
+        sendStatus(route, true, now);
+      } else if (route.open && now - route.statusSentMs >= interval) {
+        sendStatus(route, route.mayBeProbed() && isPreferred(route, now), now);
+      }
+      // The first standby holds the most, so the next is asked only if that does not answer.
+      seeking &= route == home || !route.isAnswering(budget.suspicionMs(), now);
+      working += route.isWorking(now) || route.isPromising(now) ? 1 : 0;
+    }
+  }
+
+  /** Whether the switch should move back to it: at once while starting, and else in mid-epoch. */
+  private boolean isPreferred(Route route, long now) {
+    long sinceCloseMs = Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS);
+    boolean quiet =
+        sinceCloseMs > budget.cutoffMs()
+            && sinceCloseMs < Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS;
+    return home != null
+        && routes.prefers(route, home)
+        && (now - startedMs < TimeBudget.HOLD_DOWN_MS
+            || (quiet && now - route.soundSinceMs > TimeBudget.HOLD_DOWN_MS));
+  }
+
+  private void onProbeAnswer(Route route, Downstream news, long now) {
+    long probedMs = route.probedMs;
+    route.probedMs = Route.NOT_PROBED;
+    if (!route.serving || route == home) {
+      return;
+    }
+    // Had the home made progress since the probe left, it would be due later than that.
+    if (probedMs > homeDueMs()) {
+      if (home != null) {
+        events.count("failovers");
+        home.abandon(sender.bytesInFlight(), pacer, now);
+      }
+      moveTo(route, news, now);
+    } else if (isPreferred(route, now) && sender.isAllHeldBy(news)) {
+      moveTo(route, news, now);
+    }
+  }
+
+  private void moveTo(Route route, Downstream probeAnswer, long now) {
+    Route former = home;
+    home = route;
+    sender.restart(probeAnswer);
+    sendStatus(route, false, now);
+    if (former != null && former.open) {
+      sendStatus(former, false, now);
+    }
+  }
+
+  private void lose(Route route, long now) {
+    events.count("connections_lost", route.heard ? 1 : 0);
+    route.hangUp();
+    route.failures++;
+    int pause = Math.min(STANDBY_STATUS_MS, 100 * route.failures);
+    route.retryAtMs = now + pause / 2 + random.nextInt(pause);
+    home = route == home ? null : home;
+  }
+
+  private void sendStatus(Route route, boolean probe, long now) {
+    SwitchStatus.Builder status = owner.status().setHome(route == home).setProbe(probe);
+    status.setLateBytes(sender.uncreditedBytes());
+    byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
+    if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
+      sender.write(route, bytes);
+      route.statusSentMs = now;
+      route.probedMs = probe ? now : route.probedMs;
+    } else {
+      route.statusSentMs = now - STANDBY_STATUS_MS;
+    }
+  }
+
+  /** Says whether frames are waiting. */
+  private boolean sendFrames(long now) {
+    return home != null && home.serving && sender.sendTo(home, now);
+  }
+
+  @Override
+  public void opened(Connection connection, Identity peer) {
+    Route route = routes.of(connection);
+    if (route != null && peer.role() != Identity.Role.COORDINATOR) {
+      lose(route, clock.monotonicMs());
+    } else if (route != null) {
+      route.open = true;
+      sendStatus(route, true, clock.monotonicMs());
+    }
+  }
+
+  @Override
+  public void received(Connection connection, byte[] message) {
+    Route route = routes.of(connection);
+    if (route == null) {
+      return;
+    }
+    long now = clock.monotonicMs();
+    Downstream news = Messages.parseControl(message, Downstream.parser());
+    route.hear(news, now);
+    routes.forEach(each -> each.serving &= !news.getExcludedList().contains(each.address));
+    if (route == home) {
+      sender.hear(home, news, now);
+    }
+    if (news.getProbed()) {
+      onProbeAnswer(route, news, now);
+    }
+    if (news.getCoordinatorsCount() > 0) {
+      routes.setCoordinators(news.getCoordinatorsList());
+      holders = Math.max(2, news.getHolders());
+      budget = new TimeBudget(news.getRoundTripMs(), budget.linkBitsPerSecond());
+      home = home != null && home.open ? home : null;
+    }
+    owner.hear(news);
+    if (now > homeDueMs()) {
+      keepConnections(now);
+    }
+    sendFrames(now);
+  }
+
+  @Override
+  public void closed(Connection connection) {
+    Route route = routes.of(connection);
+    if (route != null) {
+      long now = clock.monotonicMs();
+      lose(route, now);
+      keepConnections(now);
+    }
+  }
+
+  public void close() {
+    routes.forEach(Route::hangUp);
+    home = null;
+  }
+}

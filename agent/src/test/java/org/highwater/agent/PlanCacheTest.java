@@ -1,0 +1,72 @@
+package org.highwater.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Downstream;
+import org.junit.jupiter.api.Test;
+
+class PlanCacheTest {
+  private static final long EPOCH = 1_000;
+
+  private long nowMs = Epochs.startMs(EPOCH - 2);
+  private final Clock clock = Clock.of(() -> nowMs);
+  private final PlanCache replayed = new PlanCache(new PlanCompiler(), clock, false);
+  private final PlanCache live = new PlanCache(new PlanCompiler(), clock, true);
+
+  @Test
+  void waitsUntilThePlanIsVouchedFor() {
+    pollUntil(Epochs.startMs(EPOCH));
+    vouch(EPOCH - 1);
+    assertThat(replayed.isWorthWaitingFor(EPOCH)).isTrue();
+
+    vouch(EPOCH);
+    vouch(EPOCH - 1);
+    assertThat(replayed.isWorthWaitingFor(EPOCH)).isFalse();
+  }
+
+  @Test
+  void goesOnMeasuringThroughAnOutage() {
+    pollUntil(Epochs.startMs(EPOCH) + PlanCache.PATIENCE_MS);
+
+    assertThat(replayed.isWorthWaitingFor(EPOCH)).isFalse();
+  }
+
+  @Test
+  void liveTrafficIsNotKeptWaiting() {
+    pollUntil(Epochs.startMs(EPOCH));
+
+    assertThat(live.isWorthWaitingFor(EPOCH)).isFalse();
+  }
+
+  @Test
+  void afterAPauseItWaitsOnceForAllTheEpochsThatItSleptThrough() {
+    nowMs = Epochs.startMs(EPOCH + 3);
+    pollUntil(nowMs + 100);
+    assertThat(replayed.isWorthWaitingFor(EPOCH)).isTrue();
+
+    pollUntil(nowMs + PlanCache.PATIENCE_MS);
+    assertThat(replayed.isWorthWaitingFor(EPOCH + 1)).isFalse();
+  }
+
+  @Test
+  void aCoordinatorCannotVouchForTheFarFuture() {
+    vouch(EPOCH + 1_000);
+
+    assertThat(replayed.isWholeFor(EPOCH + 1)).isFalse();
+  }
+
+  private void vouch(long epoch) {
+    replayed.hear(Downstream.newBuilder().setPlanWholeThroughEpoch(epoch).build());
+  }
+
+  private void pollUntil(long untilMs) {
+    while (nowMs < untilMs) {
+      nowMs += 100;
+      replayed.notePoll();
+      live.notePoll();
+    }
+  }
+}

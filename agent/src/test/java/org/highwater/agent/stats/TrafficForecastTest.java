@@ -1,0 +1,56 @@
+package org.highwater.agent.stats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Census;
+import org.junit.jupiter.api.Test;
+
+class TrafficForecastTest {
+  private static final long EPOCH = 100;
+
+  private final TrafficForecast forecast = new TrafficForecast();
+
+  @Test
+  void anIdleSwitchSaysSoOnce() {
+    forecast.open(EPOCH, false);
+    assertThat(forecast.due(Epochs.startMs(EPOCH), Census::newBuilder).getForecast()).isTrue();
+    assertThat(forecast.due(Epochs.closeMs(EPOCH), Census::newBuilder)).isNull();
+  }
+
+  @Test
+  void totalsGrowWithTimeAndFlowsAsTheyHaveSoFar() {
+    Census.Builder first = run(EPOCH, false, 1_000).get(0);
+    assertThat(first.getRecords()).isEqualTo(50_000);
+    assertThat(first.getFlows()).isCloseTo(flows(Epochs.LENGTH_MS), withinPercentage(2));
+  }
+
+  @Test
+  void itStopsOnceACensusHasMostOfAnEpochsTraffic() {
+    assertThat(run(EPOCH, false, 4_900)).isEmpty();
+    assertThat(run(EPOCH + 1, true, 0)).hasSize(3);
+    assertThat(run(EPOCH + 2, true, 0)).isEmpty();
+    forecast.open(EPOCH + 3, true);
+    assertThat(run(EPOCH + 4, true, 0)).isNotEmpty();
+  }
+
+  private List<Census.Builder> run(long epoch, boolean afterCensus, int trafficFromMs) {
+    forecast.open(epoch, afterCensus);
+    long firstMs = Epochs.startMs(epoch) + trafficFromMs;
+    forecast.sawRecord(firstMs);
+    List<Census.Builder> told = new ArrayList<>();
+    for (int ms = 0; trafficFromMs + ms < Epochs.LENGTH_MS; ms += 50) {
+      Census.Builder soFar = Census.newBuilder().setRecords(10L * ms).setFlows(flows(ms));
+      Optional.ofNullable(forecast.due(firstMs + ms, () -> soFar)).ifPresent(told::add);
+    }
+    return told;
+  }
+
+  private static long flows(int ms) {
+    return Math.round(10 * Math.pow(ms, 0.8));
+  }
+}

@@ -1,0 +1,38 @@
+package org.highwater.aggregation.cluster;
+
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.Messages;
+
+/**
+ * How many bytes of spare copies may be unacknowledged on one link. It shrinks as soon as the
+ * heartbeats' round trip rises, as LEDBAT does (RFC 6817), so spare copies use only the capacity
+ * that reports, merges and the log leave free. With a fixed window they filled the links' queues,
+ * and healthy coordinators took each other for faulty: see journal/store-then-ask.md.
+ */
+final class CongestionWindow {
+  private static final long MIN_BYTES = 2L * Messages.MAX_UPSTREAM_BYTES;
+
+  private long bytes = MIN_BYTES;
+  private long shortestRoundTripMs = Long.MAX_VALUE;
+  private boolean limiting;
+
+  /** Takes one heartbeat's round trip. */
+  void onRoundTrip(long roundTripMs) {
+    shortestRoundTripMs = Math.min(shortestRoundTripMs, roundTripMs);
+    if (roundTripMs - shortestRoundTripMs > TimeBudget.HEARTBEAT_MS) {
+      bytes = Math.max(MIN_BYTES, bytes * 3 / 4);
+    } else if (limiting) {
+      bytes += bytes / 2;
+    }
+    limiting = false;
+  }
+
+  /**
+   * @param maxBytes what the configured link rate allows
+   */
+  boolean hasRoom(long inFlightBytes, long maxBytes) {
+    bytes = Math.min(bytes, Math.max(MIN_BYTES, maxBytes));
+    limiting |= inFlightBytes >= bytes;
+    return inFlightBytes < bytes;
+  }
+}

@@ -1,0 +1,161 @@
+package org.highwater.aggregation.cluster;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Placement;
+import org.highwater.wire.message.LinkState;
+
+/**
+ * The coordinators that are working: those that serve switches and take part in merges. Every kind
+ * of fault has the same effect, which is that a coordinator is left out.
+ *
+ * <p>Each coordinator says which of its links are late. The view leaves out the fewest coordinators
+ * such that no late link remains: a minimum vertex cover, as in Rapid (Suresh et al., 2018) a node
+ * is blamed by several observers. It is a pure function of those statements, so coordinators that
+ * have heard the same agree without a vote. While they disagree, a merge may be repeated, but no
+ * answer can be wrong.
+ *
+ * @param members by name; empty if no majority of the voters can work together
+ * @param blamed those that are left out for their links, and not by their own request
+ * @param congested whether more links have lately been late than the tolerated failures can
+ *     explain. Lateness then says nothing about who is faulty, so only silent coordinators are left
+ *     out. This is the report path's one state of load
+ */
+public record MembershipView(List<String> members, List<String> blamed, boolean congested) {
+  public static final MembershipView NONE = new MembershipView(List.of(), List.of(), true);
+
+  public boolean contains(String name) {
+    return members.contains(name);
+  }
+
+  /**
+   * @param all sorted by name; at most 64
+   * @param states the latest of each coordinator that has been heard lately
+   * @param talking those whose state is still being renewed. The others are suspected first
+   */
+  static MembershipView of(
+      List<Member> all, Collection<LinkState> states, Collection<String> talking) {
+    List<String> names = all.stream().map(Member::name).toList();
+    Graph late = new Graph(names, states, LinkState::getLateList);
+    Graph recent = new Graph(names, states, LinkState::getRecentlyLateList);
+    long alive = talking.stream().mapToLong(name -> bitOf(names, name)).sum();
+    Comparator<Long> mostLikelyFirst =
+        Comparator.<Long>comparingInt(set -> Long.bitCount(set & alive))
+            .thenComparingInt(Long::bitCount)
+            .thenComparingInt(set -> -recent.degree(set))
+            .thenComparingInt(late::accusationsBy)
+            .thenComparing(Comparator.reverseOrder());
+    int tolerated = Placement.failuresTolerated(all);
+    boolean congested = recent.covers(tolerated).isEmpty();
+    Optional<Long> cover =
+        congested
+            ? new Graph(names, states, LinkState::getSilentList)
+                .covers(names.size() - 1).stream()
+                    .filter(set -> leavesMajority(all, set))
+                    .min(mostLikelyFirst)
+            : late.covers(tolerated).stream().min(mostLikelyFirst);
+    if (cover.isEmpty()) {
+      return NONE;
+    }
+    List<Long> asking = new ArrayList<>();
+    if (!congested) {
+      asking(names, states, LinkState::getUnfit).sorted(mostLikelyFirst).forEach(asking::add);
+      asking(names, states, LinkState::getHeldDown).sorted(mostLikelyFirst).forEach(asking::add);
+    }
+    long out = cover.get();
+    for (long one : asking) {
+      out |= Long.bitCount(out) < tolerated ? one : 0;
+    }
+    return new MembershipView(namesIn(names, ~out), namesIn(names, cover.get()), congested);
+  }
+
+  private static Stream<Long> asking(
+      List<String> names, Collection<LinkState> states, Predicate<LinkState> asks) {
+    return states.stream().filter(asks).map(state -> bitOf(names, state.getName()));
+  }
+
+  private static boolean leavesMajority(List<Member> all, long out) {
+    int margin = 0;
+    for (int i = 0; i < all.size(); i++) {
+      margin += !all.get(i).voter() ? 0 : (out >>> i & 1) == 0 ? 1 : -1;
+    }
+    return margin > 0;
+  }
+
+  private static long bitOf(List<String> names, String name) {
+    return names.contains(name) ? 1L << names.indexOf(name) : 0;
+  }
+
+  private static List<String> namesIn(List<String> names, long set) {
+    return names.stream().filter(name -> (set & bitOf(names, name)) != 0).toList();
+  }
+
+  /** Links of which either end complains. Sets of coordinators are bit masks. */
+  private static final class Graph {
+    private final long[] accused;
+    private final long[] neighbours;
+
+    Graph(
+        List<String> names, Collection<LinkState> states, Function<LinkState, List<String>> peers) {
+      accused = new long[names.size()];
+      neighbours = new long[names.size()];
+      for (LinkState state : states) {
+        int from = names.indexOf(state.getName());
+        for (String peer : peers.apply(state)) {
+          int to = names.indexOf(peer);
+          if (from >= 0 && to >= 0) {
+            accused[from] |= 1L << to;
+            neighbours[from] |= 1L << to;
+            neighbours[to] |= 1L << from;
+          }
+        }
+      }
+    }
+
+    int degree(long set) {
+      return edgesOf(neighbours, set);
+    }
+
+    /** Of two ends, the one that complains of nothing is the likelier fault. */
+    int accusationsBy(long set) {
+      return edgesOf(accused, set);
+    }
+
+    private static int edgesOf(long[] edges, long set) {
+      int count = 0;
+      for (long rest = set; rest != 0; rest &= rest - 1) {
+        count += Long.bitCount(edges[Long.numberOfTrailingZeros(rest)]);
+      }
+      return count;
+    }
+
+    /** Sets of at most this size that touch every link. All the smallest are among them. */
+    List<Long> covers(int maxSize) {
+      List<Long> found = new ArrayList<>();
+      extend(0, maxSize, found);
+      return found;
+    }
+
+    /** A cover has either a coordinator, or all of its neighbours. */
+    private void extend(long set, int maxSize, List<Long> found) {
+      if (Long.bitCount(set) > maxSize) {
+        return;
+      }
+      for (int i = 0; i < neighbours.length; i++) {
+        if ((set >>> i & 1) == 0 && (neighbours[i] & ~set) != 0) {
+          extend(set | 1L << i, maxSize, found);
+          extend(set | neighbours[i], maxSize, found);
+          return;
+        }
+      }
+      found.add(set);
+    }
+  }
+}

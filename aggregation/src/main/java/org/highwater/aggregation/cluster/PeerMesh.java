@@ -1,0 +1,478 @@
+package org.highwater.aggregation.cluster;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.aggregation.store.EpochReports;
+import org.highwater.aggregation.store.ReportStore;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Placement;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.frame.ReplicatedFrame;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.LinkState;
+import org.highwater.wire.message.MergeMessage;
+import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.PeerMessage;
+import org.highwater.wire.tls.Identity;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One coordinator's links to all the others, apart from the log's. It keeps the {@link
+ * MembershipView} and the cluster's time, and replicates frames.
+ */
+public final class PeerMesh implements Connection.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerMesh.class);
+
+  /** A coordinator that has stopped is known to be quiet a little before its links are late. */
+  private static final int TALKING_MS = TimeBudget.PAUSE_TOLERANCE_MS - TimeBudget.HEARTBEAT_MS;
+
+  /** What the rest of the report path hears from its peers. */
+  public interface Listener {
+    void onHeartbeat(String peer, PeerHeartbeat heartbeat);
+
+    void onMergeMessage(String peer, MergeMessage message);
+
+    /** Messages to or from the peer may have been lost. */
+    void onReset(String peer);
+
+    /** The peer has lost all that it held. */
+    void onRestart(String peer);
+  }
+
+  private record Heard(LinkState state, boolean direct, long atMs) {}
+
+  private final String name;
+  private final long incarnation;
+  private final TimeBudget budget;
+  private final Connection.Dialer dialer;
+  private final Clock clock;
+  private final ReportStore store;
+  private final Listener listener;
+  private final MajorityTracker majority;
+  private final Counter peersLost;
+  private final Counter stalls;
+  private final Counter exclusions;
+  private final Counter spareBytes;
+  private final Counter mergeBytes;
+  private final Map<String, Peer> peers = new TreeMap<>();
+  private final Map<Connection, Identity> inbound = new LinkedHashMap<>();
+  private final Map<String, Heard> linkStates = new HashMap<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private List<String> switchAddresses = List.of();
+  private List<String> excludedAddresses = List.of();
+  private int holders;
+  private Member self;
+  private LinkState ownLinks = LinkState.getDefaultInstance();
+  private volatile MembershipView view = MembershipView.NONE;
+  private long heldDownUntilMs = Long.MIN_VALUE;
+  private long starvedUntilMs = Long.MIN_VALUE;
+  private long behindSinceMs = Long.MAX_VALUE;
+  private long firstOpenEpoch;
+  private long tickedMs;
+
+  /**
+   * @param incarnation new for each start, and not 0
+   */
+  public PeerMesh(
+      String name,
+      long incarnation,
+      TimeBudget budget,
+      Connection.Dialer dialer,
+      Clock clock,
+      ReportStore store,
+      Listener listener,
+      MeterRegistry metrics) {
+    this.name = name;
+    this.incarnation = incarnation;
+    this.budget = budget;
+    this.dialer = dialer;
+    this.clock = clock;
+    this.store = store;
+    this.listener = listener;
+    peersLost =
+        Counter.builder("highwater.peers.lost")
+            .description("Times that another coordinator became unreachable")
+            .register(metrics);
+    stalls =
+        Counter.builder("highwater.coordinator.stalls")
+            .description("Times that this process was held up, as by a pause or a busy machine")
+            .register(metrics);
+    exclusions =
+        Counter.builder("highwater.view.exclusions")
+            .description("Times that this coordinator was left out of the view")
+            .register(metrics);
+    spareBytes =
+        Counter.builder("highwater.peer.sent.bytes")
+            .description("Spare copies of reports sent to other coordinators")
+            .register(metrics);
+    Gauge.builder("highwater.view.members", this, mesh -> mesh.view.members().size())
+        .description("Coordinators that serve switches and merge, as this one sees it")
+        .register(metrics);
+    Gauge.builder("highwater.view.congested", this, mesh -> mesh.view.congested() ? 1 : 0)
+        .description("1 while more links between coordinators are late than failures can explain")
+        .register(metrics);
+    mergeBytes =
+        Counter.builder("highwater.merge.sent.bytes")
+            .description("Declarations, sketches and counts sent to other coordinators")
+            .register(metrics);
+    tickedMs = clock.monotonicMs();
+    majority = new MajorityTracker(clock);
+  }
+
+  public void setCatalog(Catalog next) {
+    catalog = next;
+    inbound.forEach(this::closeIfUnwelcome);
+    for (Peer peer : List.copyOf(peers.values())) {
+      if (!next.members().contains(peer.member)) {
+        peers.remove(peer.member.name());
+        peer.hangUp();
+        peer.closeInbound();
+      }
+    }
+    self = null;
+    for (Member member : next.members()) {
+      if (member.name().equals(name)) {
+        self = member;
+      } else {
+        peers.computeIfAbsent(member.name(), unused -> new Peer(member, clock, this::onReset));
+      }
+    }
+    switchAddresses = next.members().stream().map(Member::switchAddress).sorted().toList();
+    holders = 1 + Placement.failuresTolerated(next.members());
+  }
+
+  private void onReset(Peer peer) {
+    long quietSinceMs = clock.monotonicMs() - TALKING_MS;
+    linkStates.computeIfPresent(
+        peer.member.name(),
+        (unused, last) ->
+            new Heard(last.state(), last.direct(), Math.min(last.atMs(), quietSinceMs)));
+    listener.onReset(peer.member.name());
+  }
+
+  /**
+   * @param firstOpen the first epoch that lacks an answer
+   * @param closing whether the epoch that closed last lacks answers, and can still be on time
+   * @param inTouch whether this node's copy of the log is current
+   * @param starved whether its workers do not start urgent tasks in time
+   */
+  public void tick(long firstOpen, boolean closing, boolean inTouch, boolean starved) {
+    long now = clock.monotonicMs();
+    firstOpenEpoch = firstOpen;
+    noticeStall(now);
+    LinkState.Builder links = LinkState.newBuilder().setName(name).setIncarnation(incarnation);
+    for (Peer peer : peers.values()) {
+      peer.keepConnected(dialer, now);
+      judge(peer, links, now);
+      // Second copies leave the links to the merge, after which most are no longer needed.
+      replicate(peer, closing ? 1 : Replication.COPIES);
+    }
+    majority.count(self, peers.values(), now);
+    starvedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : starvedUntilMs;
+    // During an election no log is current, and afterwards they do not all catch up at once.
+    boolean behindOthers = !inTouch && isAnyPeerInTouch(now);
+    behindSinceMs = behindOthers ? Math.min(behindSinceMs, now) : Long.MAX_VALUE;
+    boolean behind = behindOthers && now - behindSinceMs > budget.suspicionMs();
+    links.setInTouch(inTouch).setUnfit(behind || now < starvedUntilMs);
+    ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
+    updateView(now);
+  }
+
+  private boolean isAnyPeerInTouch(long now) {
+    return linkStates.values().stream()
+        .anyMatch(heard -> heard.state().getInTouch() && now - heard.atMs() < TALKING_MS);
+  }
+
+  private void noticeStall(long now) {
+    long gapMs = now - tickedMs;
+    if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2) {
+      stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
+      for (Peer peer : peers.values()) {
+        if (peer.quietForMs(tickedMs) <= budget.suspicionMs()) {
+          peer.excuse(now);
+        }
+      }
+    }
+    if (gapMs > TimeBudget.SILENCE_MS) {
+      majority.stoodStill(now);
+    }
+    tickedMs = now;
+  }
+
+  private void judge(Peer peer, LinkState.Builder links, long now) {
+    String other = peer.member.name();
+    if (peer.answers(now) != peer.reachable) {
+      peer.reachable = !peer.reachable;
+      peersLost.increment(peer.reachable ? 0 : 1);
+      LOG.info("{} is {}", other, peer.reachable ? "reachable" : "unreachable");
+    }
+    if (!peer.reachable) {
+      links.addSilent(other);
+    }
+    if (isLate(peer, now)) {
+      links.addLate(other);
+      peer.lastLateMs = now;
+    }
+    if (now - peer.lastLateMs < TimeBudget.HOLD_DOWN_MS) {
+      links.addRecentlyLate(other);
+    }
+  }
+
+  /**
+   * A peer that has gone quiet is late at once. One that is only slow is late when it has been far
+   * slower than the others for a while, since a burst of reports delays every link for a moment.
+   */
+  private boolean isLate(Peer peer, long now) {
+    long[] others =
+        peers.values().stream()
+            .filter(other -> other != peer && other.reachable)
+            .mapToLong(other -> other.lagMs(now))
+            .sorted()
+            .toArray();
+    long usualMs = others.length == 0 ? 0 : others[others.length / 2];
+    if (peer.lagMs(now) <= Math.max(budget.suspicionMs(), 2 * usualMs)) {
+      peer.promptMs = now;
+    }
+    return !peer.reachable
+        || peer.quietForMs(now) > budget.suspicionMs()
+        || now - peer.promptMs > TimeBudget.SILENCE_MS - budget.suspicionMs();
+  }
+
+  private void replicate(Peer peer, int copies) {
+    if (peer.isOpen() && self != null) {
+      int own = switchAddresses.indexOf(self.switchAddress());
+      int other = switchAddresses.indexOf(peer.member.switchAddress());
+      long maxBytes = budget.spareWindowBytes(peers.size());
+      spareBytes.increment(
+          peer.replication.send(
+              store, device -> copyOf(device, own, other), copies, maxBytes, peer::sendSpare));
+    }
+  }
+
+  /** Which spare copy of a switch's frames a peer is sent, by the places of their addresses. */
+  private int copyOf(int device, int own, int other) {
+    int rank = Placement.rank(device, other, switchAddresses.size());
+    int ahead = Placement.rank(device, own, switchAddresses.size()) < rank ? rank - 1 : rank;
+    return rank < holders ? Math.min(ahead, Replication.COPIES - 1) : -1;
+  }
+
+  private void updateView(long now) {
+    List<LinkState> states = new ArrayList<>(List.of(ownLinks));
+    List<String> talking = new ArrayList<>(List.of(name));
+    for (Heard heard : linkStates.values()) {
+      if (now - heard.atMs() < TimeBudget.SILENCE_MS) {
+        states.add(heard.state());
+      }
+      if (now - heard.atMs() < TALKING_MS) {
+        talking.add(heard.state().getName());
+      }
+    }
+    MembershipView next =
+        self == null ? MembershipView.NONE : MembershipView.of(catalog.members(), states, talking);
+    if (next.blamed().contains(name) && linksRecentlyLate(states) > 1) {
+      // With only one late link, the fault may as well be at its other end.
+      heldDownUntilMs = now + TimeBudget.HOLD_DOWN_MS;
+    } else if (next.contains(name)) {
+      // If it asked to stay out, it is needed all the same.
+      heldDownUntilMs = Long.MIN_VALUE;
+    }
+    if (!next.members().equals(view.members()) || next.congested() != view.congested()) {
+      exclusions.increment(view.contains(name) && !next.contains(name) ? 1 : 0);
+      LOG.info(
+          "The view is {}{}; this node's late links: {}",
+          next.members(),
+          next.congested() ? ", congested" : "",
+          ownLinks.getLateList());
+    }
+    if (!next.members().equals(view.members())) {
+      excludedAddresses =
+          catalog.members().stream()
+              .filter(member -> !next.contains(member.name()))
+              .map(Member::switchAddress)
+              .toList();
+    }
+    view = next;
+  }
+
+  private long linksRecentlyLate(List<LinkState> states) {
+    return peers.keySet().stream()
+        .filter(
+            peer ->
+                ownLinks.getRecentlyLateList().contains(peer)
+                    || states.stream()
+                        .filter(state -> state.getName().equals(peer))
+                        .anyMatch(state -> state.getRecentlyLateList().contains(name)))
+        .count();
+  }
+
+  /** Adds what the mesh itself has to say, and sends it to every peer. */
+  public void sendHeartbeats(PeerHeartbeat.Builder common) {
+    long now = clock.monotonicMs();
+    common.setIncarnation(incarnation).setUnixMs(clock.unixMs());
+    common.addLinks(ownLinks.toBuilder().setSentMs(now));
+    // Two coordinators that have lost only each other learn each other's state from a third.
+    for (Peer peer : peers.values()) {
+      Heard heard = linkStates.get(peer.member.name());
+      if (heard != null && heard.direct() && now - heard.atMs() < TimeBudget.SILENCE_MS) {
+        common.addLinks(heard.state());
+      }
+    }
+    peers.values().forEach(peer -> peer.sendHeartbeat(common, now));
+  }
+
+  /** Returns false if there is no connection to that peer. */
+  public boolean send(String to, MergeMessage message) {
+    Peer peer = peers.get(to);
+    if (peer == null || !peer.isOpen()) {
+      return false;
+    }
+    mergeBytes.increment(message.getSerializedSize());
+    peer.sendMerge(message);
+    return true;
+  }
+
+  public MembershipView view() {
+    return view;
+  }
+
+  /** Whether this node is in the view, and so serves switches and takes part in merges. */
+  public boolean isServing() {
+    return view.contains(name) && majority.isReached();
+  }
+
+  /** Whether this node is out of the view for a fault that would also make it a poor leader. */
+  public boolean isBlamed() {
+    boolean starved = clock.monotonicMs() < starvedUntilMs;
+    return view.blamed().contains(name) || (starved && !view.congested() && !view.contains(name));
+  }
+
+  /** Where switches reach those that are out of the view. A new object means a change. */
+  public List<String> excludedAddresses() {
+    return excludedAddresses;
+  }
+
+  /** Whether every holder in the view has this node's frames of the epoch. */
+  public boolean isReplicated(EpochReports reports) {
+    return peers.values().stream()
+        .allMatch(
+            peer -> !view.contains(peer.member.name()) || peer.replication.isComplete(reports));
+  }
+
+  /** How many coordinators hold each switch's frames. */
+  public int holders() {
+    return holders;
+  }
+
+  /** How long this node has reached a majority of the voters without standing still itself. */
+  public long steadyForMs() {
+    return majority.steadyForMs();
+  }
+
+  /** Safe for any thread. */
+  public long clusterTimeMs() {
+    return majority.clusterTimeMs();
+  }
+
+  public boolean reaches(String member) {
+    return member.equals(name) || (peers.containsKey(member) && peers.get(member).reachable);
+  }
+
+  /** That member's clock less the cluster's; 0 if it has never been heard. */
+  public long clockOffsetMs(String member) {
+    Peer peer = peers.get(member);
+    if (peer == null) {
+      return clock.unixMs() - clusterTimeMs();
+    }
+    return peer.offset.isKnown() ? peer.offset.get() + clock.monotonicMs() - clusterTimeMs() : 0;
+  }
+
+  @Override
+  public void opened(Connection connection, Identity identity) {
+    if (!closeIfUnwelcome(connection, identity)) {
+      inbound.put(connection, identity);
+      peers.get(identity.name()).addInbound(connection);
+    }
+  }
+
+  private boolean closeIfUnwelcome(Connection connection, Identity identity) {
+    boolean unwelcome =
+        identity.role() != Identity.Role.COORDINATOR
+            || !peers.containsKey(identity.name())
+            || catalog.revokedSerials().contains(identity.serial());
+    if (unwelcome) {
+      connection.close();
+    }
+    return unwelcome;
+  }
+
+  @Override
+  public void received(Connection connection, byte[] message) {
+    Peer peer = peerOf(connection);
+    if (peer == null) {
+      connection.close();
+    } else if (Messages.isFrame(message)) {
+      ReplicatedFrame copy = ReplicatedFrame.read(message);
+      store.add(copy.device(), copy.incarnation(), copy.frame(), false);
+      peer.spareNumber = Math.max(peer.spareNumber, copy.number());
+    } else {
+      PeerMessage parsed = Messages.parseControl(message, PeerMessage.parser());
+      if (parsed.hasMerge()) {
+        peer.mergeNumber = parsed.getNumber();
+        listener.onMergeMessage(peer.member.name(), parsed.getMerge());
+      } else {
+        onHeartbeat(peer, parsed.getHeartbeat());
+      }
+    }
+  }
+
+  private void onHeartbeat(Peer peer, PeerHeartbeat heartbeat) {
+    if (heartbeat.getLinksCount() == 0) {
+      throw new BadFrameException("a heartbeat without its sender's links");
+    }
+    long now = clock.monotonicMs();
+    if (peer.onHeartbeat(heartbeat, incarnation, now)) {
+      peer.replication.restartFrom(firstOpenEpoch);
+      listener.onRestart(peer.member.name());
+    }
+    for (LinkState state : heartbeat.getLinksList()) {
+      boolean direct = state.getName().equals(peer.member.name());
+      Heard known = linkStates.get(state.getName());
+      boolean newer =
+          known == null
+              || (known.state().getIncarnation() == state.getIncarnation()
+                  ? state.getSentMs() >= known.state().getSentMs() + (direct ? 0 : 1)
+                  : direct || now - known.atMs() > TimeBudget.SILENCE_MS);
+      if (newer && peers.containsKey(state.getName())) {
+        linkStates.put(state.getName(), new Heard(state, direct, now));
+      }
+    }
+    listener.onHeartbeat(peer.member.name(), heartbeat);
+  }
+
+  @Override
+  public void closed(Connection connection) {
+    Peer peer = peerOf(connection);
+    inbound.remove(connection);
+    if (peer != null) {
+      peer.closeInbound();
+    }
+  }
+
+  private Peer peerOf(Connection connection) {
+    Identity identity = inbound.get(connection);
+    Peer peer = identity == null ? null : peers.get(identity.name());
+    return peer != null && peer.hasInbound(connection) ? peer : null;
+  }
+}

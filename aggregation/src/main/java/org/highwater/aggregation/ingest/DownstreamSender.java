@@ -1,0 +1,161 @@
+package org.highwater.aggregation.ingest;
+
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.publish.EpochWatermark;
+import org.highwater.aggregation.store.Contribution;
+import org.highwater.aggregation.store.EpochReports;
+import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.tune.Tuner;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.HeldFrames;
+import org.highwater.wire.message.Tuning;
+
+/** What a coordinator tells its switches: plans, tuning, acknowledgements and what is settled. */
+final class DownstreamSender {
+  private static final int STANDBY_INTERVAL_MS = 1_000;
+  private static final int QUIET_TUNING_INTERVAL_MS = 700;
+  private static final int LATE_TUNING_STEP_MS = 1_000;
+
+  private final PeerMesh mesh;
+  private final ReportStore store;
+  private final EpochWatermark watermark;
+  private final Tuner tuner;
+  private final TimeBudget budget;
+  private final BackfillRateLimiter backfill;
+  private final PlanSender plan = new PlanSender();
+  private final Map<Long, ByteString> lateTunings = new HashMap<>();
+  private List<String> coordinators = List.of();
+  private ByteString tuning = ByteString.EMPTY;
+  private boolean hasLevels;
+
+  DownstreamSender(
+      PeerMesh mesh,
+      ReportStore store,
+      EpochWatermark watermark,
+      Tuner tuner,
+      TimeBudget budget,
+      long nowMs) {
+    backfill = new BackfillRateLimiter(budget, nowMs);
+    this.mesh = mesh;
+    this.store = store;
+    this.watermark = watermark;
+    this.tuner = tuner;
+    this.budget = budget;
+  }
+
+  void setCatalog(Catalog next) {
+    plan.set(next);
+    List<String> addresses = next.members().stream().map(Member::switchAddress).toList();
+    coordinators = addresses.equals(coordinators) ? coordinators : addresses;
+  }
+
+  void setTuning(Tuning next) {
+    tuning = next.toByteString();
+    hasLevels = next.getLevelsCount() > 0;
+    lateTunings.clear();
+  }
+
+  /** Tells that the plan is the log's latest. */
+  void vouchForPlan() {
+    plan.vouch(mesh.clusterTimeMs());
+  }
+
+  boolean isDue(SwitchSession session, long now) {
+    return session.status != null && (now >= session.dueMs || isOutOfTurn(session, now));
+  }
+
+  private boolean isOutOfTurn(SwitchSession session, long now) {
+    return now < session.dueMs && (plan.isUrgent(session, now) || hasNewsOfView(session));
+  }
+
+  /** A switch's home need only say whether it serves. Its standbys say when the home does not. */
+  private boolean hasNewsOfView(SwitchSession session) {
+    boolean unheard = !session.isHome() && session.toldExcluded != mesh.excludedAddresses();
+    return session.toldServing != mesh.isServing() || (unheard && session.toldServing);
+  }
+
+  void speak(SwitchSession session, long now) {
+    boolean home = session.isHome();
+    int interval = home ? TimeBudget.SWITCH_HEARTBEAT_MS : STANDBY_INTERVAL_MS;
+    // A word out of turn leaves the turn alone, or a new query would put the whole fleet in step.
+    long nextMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
+    session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
+    boolean serving = mesh.isServing();
+    Downstream.Builder news = Downstream.newBuilder();
+    plan.addTo(session, serving, now, news);
+    if (serving && session.toldCoordinators != coordinators) {
+      session.toldCoordinators = coordinators;
+      news.addAllCoordinators(coordinators).setHolders(mesh.holders());
+      news.setRoundTripMs(budget.roundTripMs());
+    }
+    if (serving && home) {
+      watermark.describe(session.device, news);
+      news.setLateCredit(backfill.grant(session.lateBytes, now));
+      session.lateBytes -= news.getLateCredit();
+      if (session.busy
+          || hasLevels
+          || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS
+          || closeIsNear()) {
+        session.tunedMs = now;
+        news.setTuning(tuningFor(session));
+      }
+    }
+    send(session, news);
+  }
+
+  /** Acknowledges the session's frames out of turn. */
+  void acknowledge(SwitchSession session) {
+    send(session, Downstream.newBuilder());
+  }
+
+  /** Tells a switch which of its frames are held here, so that it can move and send the rest. */
+  void answerProbe(SwitchSession session) {
+    Downstream.Builder news = Downstream.newBuilder().setProbed(true);
+    if (mesh.isServing()) {
+      watermark.describe(session.device, news);
+      for (EpochReports reports : store.epochs().values()) {
+        Contribution held = reports.contribution(session.device, session.status.getIncarnation());
+        if (held != null) {
+          ByteString sequences = ByteString.copyFrom(held.sequences().toByteArray());
+          news.addHeld(HeldFrames.newBuilder().setEpoch(reports.epoch()).setSequences(sequences));
+        }
+      }
+    }
+    send(session, news);
+  }
+
+  private void send(SwitchSession session, Downstream.Builder news) {
+    session.unacknowledgedBytes = 0;
+    session.toldServing = mesh.isServing();
+    session.toldExcluded = mesh.excludedAddresses();
+    news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());
+    news.setServing(session.toldServing).setAcknowledged(session.framesReceived);
+    session.connection.send(Messages.control(news.build()));
+  }
+
+  private ByteString tuningFor(SwitchSession session) {
+    long behindMs =
+        Math.min(session.status.getBehindMs() - session.clockOffsetMs, 2L * Epochs.LATE_REPORT_MS);
+    long now = mesh.clusterTimeMs();
+    if (behindMs < LATE_TUNING_STEP_MS || Epochs.at(now - behindMs) == Epochs.at(now)) {
+      return tuning;
+    }
+    long reachedMs =
+        (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
+    return lateTunings.computeIfAbsent(reachedMs, at -> tuner.lateTuning(at).toByteString());
+  }
+
+  /** The last tuning before the close sets the quanta of most reports. */
+  private boolean closeIsNear() {
+    return Math.floorMod(mesh.clusterTimeMs(), Epochs.LENGTH_MS) > Epochs.LENGTH_MS - 400;
+  }
+}

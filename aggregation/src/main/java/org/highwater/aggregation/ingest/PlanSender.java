@@ -1,0 +1,164 @@
+package org.highwater.aggregation.ingest;
+
+import com.google.protobuf.ByteString;
+import java.lang.ref.WeakReference;
+import java.math.BigInteger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.PlanUpdate;
+
+/**
+ * Brings each switch's plan and revocations up to date, and tells it for which epochs that plan is
+ * whole.
+ */
+final class PlanSender {
+  /**
+   * No query is added to an epoch that starts sooner than this. A query's notice is 2.5 s, of which
+   * its commit takes some, and a log that has lost touch takes up to a second to say so.
+   */
+  private static final int CLOSED_AHEAD_MS = 1_200;
+
+  /** Over the whole fleet. For 4,000 switches, one round takes as long as their usual turn. */
+  private static final int URGENT_WORDS_A_MS = 16;
+
+  /** Updates are cached up to this size. A switch can claim any version, and each has its own. */
+  private static final int MAX_CACHED_BYTES = 8 << 20;
+
+  private static final int CACHE_ENTRY_BYTES = 256;
+
+  /** A switch that restarts or loses a connection needs a plan again, but not more often. */
+  private static final int REPEAT_EVERY_MS = 1_000;
+
+  private static final int REPEATS_AT_ONCE = 5;
+
+  /** What one switch has been sent, over all its connections. */
+  private static final class Sent {
+    long planVersion;
+    long repeatsPaidUntilMs = Long.MIN_VALUE / 2;
+    WeakReference<SwitchSession> session = new WeakReference<>(null);
+    Set<BigInteger> revokedSerials = Set.of();
+
+    boolean isHeldBack(long heldVersion, long now) {
+      return heldVersion < planVersion && repeatsPaidUntilMs > now;
+    }
+
+    void note(long heldVersion, long version, long now) {
+      if (heldVersion < planVersion) {
+        long earliestMs = now - (long) REPEATS_AT_ONCE * REPEAT_EVERY_MS;
+        repeatsPaidUntilMs = Math.max(repeatsPaidUntilMs, earliestMs) + REPEAT_EVERY_MS;
+      }
+      planVersion = version;
+    }
+  }
+
+  /** For the current plan, by the version that a switch holds. */
+  private final Map<Long, PlanUpdate> updates = new HashMap<>();
+
+  private final Map<Integer, Sent> sentByDevice = new HashMap<>();
+  private final PrefixListSender lists = new PrefixListSender();
+  private long cachedBytes;
+  private Set<BigInteger> revokedSerials = Set.of();
+  private Plan plan = Plan.NONE;
+  private long lastAddedVersion;
+  private long wholeThroughEpoch;
+
+  void set(Catalog catalog) {
+    Plan next = catalog.plan();
+    // The same object for as long as it is equal, so that each switch's check is quick.
+    revokedSerials =
+        catalog.revokedSerials().equals(revokedSerials) ? revokedSerials : catalog.revokedSerials();
+    plan = next;
+    updates.clear();
+    cachedBytes = 0;
+    lists.set(next);
+    lastAddedVersion =
+        next.queries().stream()
+            .mapToLong(PlannedQuery::addedVersion)
+            .reduce(next.secrets().newest().version(), Math::max);
+  }
+
+  void vouch(long clusterTimeMs) {
+    wholeThroughEpoch = Epochs.at(clusterTimeMs + CLOSED_AHEAD_MS);
+  }
+
+  /**
+   * A new query or secret leaves at once, as the coordinators may fail in the next moment. In a
+   * large fleet only the first of a run does, so that admitting hundreds costs no more messages.
+   */
+  boolean isUrgent(SwitchSession session, long now) {
+    return session.isHome()
+        && hasNewQueryFor(session)
+        && now - session.newQueryMs >= plan.switches() / URGENT_WORDS_A_MS
+        && !sentTo(session).isHeldBack(session.planVersion, now);
+  }
+
+  private boolean hasNewQueryFor(SwitchSession session) {
+    return session.planBaseVersion == plan.baseVersion() && session.planVersion < lastAddedVersion;
+  }
+
+  /**
+   * Any coordinator sends changes, with or without a majority: what it has applied is committed,
+   * and it may be the only one left that knows. Only a serving home sends a whole plan.
+   */
+  void addTo(SwitchSession session, boolean serving, long now, Downstream.Builder news) {
+    long held = session.planBaseVersion == plan.baseVersion() ? session.planVersion : 0;
+    Sent sent = sentTo(session);
+    addRevocations(session, sent, news);
+    if ((held == 0 && !(serving && session.isHome())) || sent.isHeldBack(held, now)) {
+      return;
+    }
+    if (held < plan.version()) {
+      session.newQueryMs = hasNewQueryFor(session) ? now : session.newQueryMs;
+      news.setPlan(updateSince(held));
+      sent.note(held, plan.version(), now);
+      session.planVersion = plan.version();
+      session.planBaseVersion = plan.baseVersion();
+    }
+    if (session.isHome()) {
+      lists.addTo(session.status.getListsWantedList(), session.listsSent, now, news);
+    }
+    if (session.planWholeThroughEpoch < wholeThroughEpoch) {
+      session.planWholeThroughEpoch = wholeThroughEpoch;
+      news.setPlanWholeThroughEpoch(wholeThroughEpoch);
+    }
+  }
+
+  private Sent sentTo(SwitchSession session) {
+    return sentByDevice.computeIfAbsent(session.device, first -> new Sent());
+  }
+
+  private PlanUpdate updateSince(long heldVersion) {
+    PlanUpdate update = updates.get(heldVersion);
+    if (update == null) {
+      if (cachedBytes > MAX_CACHED_BYTES) {
+        updates.clear();
+        cachedBytes = 0;
+      }
+      update = PlanCodec.update(plan, plan.baseVersion(), heldVersion);
+      updates.put(heldVersion, update);
+      cachedBytes += CACHE_ENTRY_BYTES + update.getSerializedSize();
+    }
+    return update;
+  }
+
+  /** A switch refuses a coordinator whose certificate is among these. */
+  private void addRevocations(SwitchSession session, Sent sent, Downstream.Builder news) {
+    if (sent.session.get() != session) {
+      sent.session = new WeakReference<>(session);
+      sent.revokedSerials = Set.of();
+    }
+    if (sent.revokedSerials != revokedSerials) {
+      revokedSerials.stream()
+          .filter(serial -> !sent.revokedSerials.contains(serial))
+          .forEach(serial -> news.addRevokedSerials(ByteString.copyFrom(serial.toByteArray())));
+      sent.revokedSerials = revokedSerials;
+    }
+  }
+}

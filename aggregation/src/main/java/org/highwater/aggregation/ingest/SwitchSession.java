@@ -1,0 +1,50 @@
+package org.highwater.aggregation.ingest;
+
+import java.util.List;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.tls.Identity;
+
+/** One switch's connection to this coordinator. */
+final class SwitchSession {
+  final Connection connection;
+  final Identity identity;
+  final int device;
+
+  /** Null until the switch has said who it is. */
+  SwitchStatus status;
+
+  long heardMs;
+  long clockOffsetMs;
+  long dueMs;
+  long planVersion;
+  long planBaseVersion;
+  long planWholeThroughEpoch;
+  final PrefixListSender.Sent listsSent = new PrefixListSender.Sent();
+  long newQueryMs = Long.MIN_VALUE / 2;
+  List<String> toldCoordinators = List.of();
+  long tunedMs = Long.MIN_VALUE / 2;
+  long answeredMs = Long.MIN_VALUE / 2;
+  boolean busy;
+
+  boolean toldServing;
+  List<String> toldExcluded = List.of();
+
+  /** Of its late backlog, what it has not been given credit for. */
+  long lateBytes;
+
+  long framesReceived;
+  int unacknowledgedBytes;
+
+  SwitchSession(Connection connection, Identity identity, long nowMs) {
+    this.connection = connection;
+    this.identity = identity;
+    device = identity.switchId();
+    heardMs = nowMs;
+    dueMs = nowMs;
+  }
+
+  boolean isHome() {
+    return status != null && status.getHome();
+  }
+}

@@ -1,0 +1,69 @@
+package org.highwater.aggregation.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.KeyPart;
+import org.highwater.wire.frame.EpochTrailer;
+
+/**
+ * The versions of prefix lists that one query's answer for one epoch is made by. Switches report
+ * labels as numbers, which mean something only within one version.
+ */
+final class ActiveListVersions {
+  private final List<KeyPart> key;
+  private final List<String> names;
+  private final Map<String, ListVersion> versions = new TreeMap<>();
+
+  ActiveListVersions(PlannedQuery query, Plan plan, long epoch) {
+    key = query.query().key();
+    names = query.measurement().filter().listNames();
+    names.forEach(name -> plan.list(name, epoch).ifPresent(list -> versions.put(name, list)));
+  }
+
+  boolean isEmpty() {
+    return names.isEmpty();
+  }
+
+  /** Whether a switch measured by exactly these versions. If not, it can be no contributor. */
+  boolean wereUsedFor(EpochTrailer seal) {
+    return versions.size() == names.size()
+        && versions.values().stream().allMatch(list -> seal.lists().contains(list.id()));
+  }
+
+  /** As an answer states them. */
+  Map<String, Integer> numbers() {
+    Map<String, Integer> numbers = new TreeMap<>();
+    versions.forEach((name, list) -> numbers.put(name, list.number()));
+    return numbers;
+  }
+
+  /**
+   * The keys with labels in place of their numbers. One whose number is no label's is made up, and
+   * is left out.
+   */
+  List<ListedKey> labelled(List<ListedKey> keys) {
+    return isEmpty() ? keys : keys.stream().flatMap(listed -> labelled(listed).stream()).toList();
+  }
+
+  private Optional<ListedKey> labelled(ListedKey listed) {
+    List<Object> parts = new ArrayList<>(listed.key());
+    for (int i = 0; i < parts.size(); i++) {
+      if (key.get(i).isLabel()) {
+        List<String> labels = versions.get(key.get(i).list()).content().labels();
+        int number = (Integer) parts.get(i);
+        if (number < 1 || number > labels.size()) {
+          return Optional.empty();
+        }
+        parts.set(i, labels.get(number - 1));
+      }
+    }
+    return Optional.of(new ListedKey(parts, listed.estimate(), listed.lower(), listed.upper()));
+  }
+}

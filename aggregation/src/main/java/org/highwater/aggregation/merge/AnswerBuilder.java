@@ -1,0 +1,309 @@
+package org.highwater.aggregation.merge;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.StreamSupport;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.Bound;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SampledSumBound;
+import org.highwater.core.bound.SumBound;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.EpochTrailer;
+
+/** Turns what an epoch's contributors declared and reported into answers. No I/O. */
+final class AnswerBuilder {
+  private static final int PARALLEL_INTERVALS = 200;
+
+  /**
+   * One answer that is wanted.
+   *
+   * @param previous the contributors of the revision before; null for revision 0
+   */
+  record Wanted(PlannedQuery query, int revision, DeviceSet previous) {}
+
+  /**
+   * What follows from the contributors' declarations, before any key is counted.
+   *
+   * @param most no key's value is larger
+   * @param bound null if there is nothing to look for
+   */
+  record Question(
+      Wanted wanted,
+      Basis basis,
+      ErrorSummary declared,
+      Long total,
+      double threshold,
+      double most,
+      Bound bound,
+      long cutoff) {
+    boolean needsKeys() {
+      return bound != null;
+    }
+  }
+
+  /** What the counting adds to that. */
+  private record Finding(String reason, double epsilon, List<Answer.ListedKey> keys) {}
+
+  /** One set of contributors. */
+  record Basis(DeviceSet devices, long bytes, long packets, SampledContributors sampled) {
+    static Basis of(List<Contributor> contributions) {
+      BitSet devices = new BitSet();
+      long bytes = 0;
+      long packets = 0;
+      SampledContributors sampled = new SampledContributors();
+      for (Contributor each : contributions) {
+        devices.set(each.device());
+        bytes += Math.min(each.seal().bytes(), Long.MAX_VALUE - bytes);
+        packets += Math.min(each.seal().packets(), Long.MAX_VALUE - packets);
+        sampled.add(each.device(), each.seal());
+      }
+      return new Basis(DeviceSet.copyOf(devices), bytes, packets, sampled);
+    }
+  }
+
+  private final long epoch;
+  private final Catalog catalog;
+  private final LongSupplier unixMs;
+
+  AnswerBuilder(long epoch, Catalog catalog, LongSupplier unixMs) {
+    this.epoch = epoch;
+    this.catalog = catalog;
+    this.unixMs = unixMs;
+  }
+
+  /**
+   * @param keys what was observed for every key that reaches the question's cutoff
+   */
+  Answer answer(Question question, KeyTable keys) {
+    Basis basis = question.basis();
+    return answer(
+        question,
+        basis,
+        catalog.enrolled().minus(basis.devices()),
+        find(question, basis, keys),
+        traffic(question.wanted().query(), question.declared()));
+  }
+
+  /** A revision must have strictly more contributors than the one before. */
+  static boolean improves(Wanted wanted, DeviceSet devices) {
+    return wanted.previous() == null || devices.isStrictSupersetOf(wanted.previous());
+  }
+
+  /**
+   * Nearly always one group: they differ only by a switch with an old plan, another version of a
+   * prefix list, or sampled input.
+   */
+  Map<List<Contributor>, List<PlannedQuery>> byContributors(
+      List<PlannedQuery> queries, List<Contributor> complete) {
+    Map<List<Contributor>, List<PlannedQuery>> groups = new LinkedHashMap<>();
+    long oldest = complete.stream().mapToLong(each -> each.seal().planVersion()).min().orElse(0);
+    boolean plain = complete.stream().allMatch(each -> isPlain(each.seal()));
+    List<PlannedQuery> ofAll = new ArrayList<>();
+    for (PlannedQuery each : queries) {
+      ActiveListVersions lists = new ActiveListVersions(each, catalog.plan(), epoch);
+      if (plain && lists.isEmpty() && oldest >= each.addedVersion()) {
+        ofAll.add(each);
+      } else {
+        groups
+            .computeIfAbsent(
+                complete.stream()
+                    .filter(from -> measured(from, each) && lists.wereUsedFor(from.seal()))
+                    .toList(),
+                unused -> new ArrayList<>())
+            .add(each);
+      }
+    }
+    if (!ofAll.isEmpty()) {
+      groups.computeIfAbsent(complete, unused -> new ArrayList<>()).addAll(ofAll);
+    }
+    return groups;
+  }
+
+  private boolean isPlain(EpochTrailer seal) {
+    return seal.planBaseVersion() == catalog.plan().baseVersion()
+        && seal.samplingRate() == 1
+        && hasSecret(seal);
+  }
+
+  /** Pairs that were sampled by different secrets cannot be counted together. */
+  private boolean hasSecret(EpochTrailer seal) {
+    return seal.secretVersion() == catalog.plan().secrets().inForce(epoch).version();
+  }
+
+  /** A switch is no contributor to a query that it did not know, or that needs every packet. */
+  private boolean measured(Contributor from, PlannedQuery planned) {
+    EpochTrailer seal = from.seal();
+    Query query = planned.query();
+    boolean needsEveryPacket =
+        query.measure().isDistinct() && query.filter().includesDevice(from.device());
+    return seal.planBaseVersion() == catalog.plan().baseVersion()
+        && seal.planVersion() >= planned.addedVersion()
+        && (hasSecret(seal) || !query.measure().isDistinct())
+        && (seal.samplingRate() == 1 || !needsEveryPacket);
+  }
+
+  private Answer answer(
+      Question question, Basis basis, DeviceSet missing, Finding finding, Answer.Traffic traffic) {
+    Wanted wanted = question.wanted();
+    long now = Math.max(unixMs.getAsLong(), Epochs.closeMs(epoch));
+    Answer.Status status =
+        basis.devices().isEmpty()
+            ? Answer.Status.NO_DATA
+            : finding.reason() == null ? Answer.Status.OK : Answer.Status.DEGRADED;
+    ActiveListVersions lists = new ActiveListVersions(wanted.query(), catalog.plan(), epoch);
+    return new Answer(
+        wanted.query().number(),
+        epoch,
+        wanted.revision(),
+        status,
+        finding.reason(),
+        now,
+        wanted.revision() == 0 && now > Epochs.closeMs(epoch) + Epochs.DEADLINE_MS,
+        basis.devices(),
+        missing,
+        question.total(),
+        question.threshold(),
+        finding.epsilon(),
+        wanted.query().query().delta(),
+        lists.labelled(finding.keys()),
+        traffic,
+        lists.numbers(),
+        basis.sampled().behind(wanted.query().query()));
+  }
+
+  private static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
+    if (!planned.query().measure().isDistinct()) {
+      return new Answer.Traffic(declared.mass(), declared.busiestMass());
+    }
+    double sampled = PairSampling.of(planned.measurement()).reportedPart(declared.level());
+    return new Answer.Traffic(
+        Math.round(declared.mass() / sampled), Math.round(declared.busiestMass() / sampled));
+  }
+
+  static Question ask(Wanted wanted, Basis basis, ErrorSummary declared) {
+    PlannedQuery planned = wanted.query();
+    Query query = planned.query();
+    boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
+    Long total =
+        switch (query.threshold().basis()) {
+          case ABSOLUTE -> null;
+          case MATCHED -> declared.mass();
+          case TOTAL -> bytes ? basis.bytes() : basis.packets();
+        };
+    double threshold = query.threshold().value() * (total == null ? 1 : total);
+    if (!basis.sampled().behind(query).isEmpty()) {
+      SampledSumBound bound =
+          basis.sampled().bound(query, declared, bytes ? basis.bytes() : basis.packets());
+      return new Question(
+          wanted, basis, declared, total, threshold, bound.most(), bound, bound.cutoff());
+    }
+    if (threshold == 0 || (declared.mass() == 0 && declared.level() == 0)) {
+      return new Question(wanted, basis, declared, total, threshold, 0, null, 0);
+    }
+    double most = declared.mass();
+    Bound bound = boundOf(planned, declared, threshold, most);
+    most = bound instanceof DistinctBound distinct ? Math.floor(distinct.mostPairs()) : most;
+    return new Question(
+        wanted,
+        basis,
+        declared,
+        total,
+        threshold,
+        most,
+        bound,
+        ListingCutoff.best(bound, threshold).cutoff());
+  }
+
+  private static Finding find(Question question, Basis basis, KeyTable observations) {
+    Bound bound = question.bound();
+    if (bound == null) {
+      return new Finding(null, 0, List.of());
+    }
+    PlannedQuery planned = question.wanted().query();
+    double threshold = question.threshold();
+    long cutoff = question.cutoff();
+    KeyTable.Top top = observations.top(cutoff, ListingCutoff.MAX_KEYS);
+    double epsilon =
+        bound instanceof SampledSumBound sampled
+            ? sampled.epsilonAt(top.cutoff())
+            : ListingCutoff.at(bound, threshold, top.cutoff()).epsilon();
+
+    List<Answer.ListedKey> keys = new ArrayList<>(top.keys().size());
+    Map<Long, Answer.ListedKey> intervals = intervals(top, bound, question.most());
+    double widest = 0;
+    for (KeyTable.Observed observed : top.keys()) {
+      Answer.ListedKey interval = intervals.get(observed.value());
+      widest =
+          Math.max(
+              widest,
+              (interval.upper() - interval.lower()) / Math.max(threshold, interval.estimate()));
+      keys.add(
+          new Answer.ListedKey(
+              observed.key(), interval.estimate(), interval.lower(), interval.upper()));
+    }
+    keys.sort(Comparator.comparingDouble(Answer.ListedKey::estimate).reversed());
+    epsilon = Math.max(epsilon, widest / ListingCutoff.WIDTH_FACTOR * (1 + 1e-9));
+    ErrorSummary declared = question.declared();
+    if (epsilon <= planned.query().epsilon()) {
+      return new Finding(null, epsilon, keys);
+    }
+    boolean tooManyKeys = top.cutoff() > cutoff;
+    String reason =
+        bound instanceof SampledSumBound && !tooManyKeys
+            ? basis.sampled().describe(planned.query())
+            : DegradedReasons.why(planned, declared, tooManyKeys);
+    return new Finding(reason, epsilon, keys);
+  }
+
+  /**
+   * By observed value. A distinct count's take tens of microseconds each, so many are shared out.
+   */
+  private static Map<Long, Answer.ListedKey> intervals(KeyTable.Top top, Bound bound, double most) {
+    long[] values = top.keys().stream().mapToLong(KeyTable.Observed::value).distinct().toArray();
+    boolean slow = bound instanceof DistinctBound && values.length > PARALLEL_INTERVALS;
+    return StreamSupport.stream(Arrays.spliterator(values), slow)
+        .collect(Collectors.toMap(value -> value, value -> interval(value, bound, most)));
+  }
+
+  private static Answer.ListedKey interval(long observed, Bound bound, double most) {
+    double upper = Math.min(most, bound.upper(observed));
+    double lower = Math.min(upper, bound.lower(observed));
+    if (upper >= ListingCutoff.EXACT_BELOW) {
+      upper *= 1 + ListingCutoff.ROUNDING;
+      lower *= 1 - ListingCutoff.ROUNDING;
+    }
+    double estimate = Math.max(lower, Math.min(upper, bound.estimate(observed)));
+    return new Answer.ListedKey(List.of(), estimate, lower, upper);
+  }
+
+  private static Bound boundOf(
+      PlannedQuery planned, ErrorSummary declared, double threshold, double mass) {
+    Query query = planned.query();
+    if (query.measure().isDistinct()) {
+      PairSampling sampling = PairSampling.of(planned.measurement());
+      return new DistinctBound(
+          sampling,
+          declared.level(),
+          declared.startLevel(),
+          mass,
+          declared.noise().slack(),
+          query.delta());
+    }
+    return new SumBound(declared.noise(), mass, threshold, query.epsilon(), query.delta());
+  }
+}

@@ -1,0 +1,84 @@
+package org.highwater.aggregation.merge;
+
+import java.util.Locale;
+import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.bound.PairLevels;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.PlannedQuery;
+
+/** Says why an answer is degraded: what was exceeded, with the measured figure. */
+final class DegradedReasons {
+  private static final PairLevels LEVELS = new PairLevels();
+
+  private DegradedReasons() {}
+
+  static String why(PlannedQuery planned, ErrorSummary declared, boolean tooManyKeys) {
+    if (tooManyKeys) {
+      return format(
+          "more than %d keys are above the threshold, so only the largest are listed",
+          ListingCutoff.MAX_KEYS);
+    }
+    return planned.query().measure().isDistinct()
+        ? ofDistinctCount(planned, declared)
+        : ofSum(planned, declared);
+  }
+
+  private static String ofDistinctCount(PlannedQuery planned, ErrorSummary declared) {
+    PairSampling sampling = PairSampling.of(planned.measurement());
+    int needed =
+        LEVELS.thrifty(planned.query(), planned.envelope(), (int) declared.noise().slack());
+    if (declared.level() <= needed) {
+      double pairs = declared.mass() / sampling.reportedPart(declared.level());
+      return format(
+          "the envelope was exceeded: about %.0f pairs against an envelope of %.0f",
+          pairs, planned.envelope().total());
+    }
+    // The fleet follows the second highest level, so a switch that is alone at the top chose it.
+    String cause =
+        declared.coarsestDevice() >= 0
+            ? format("the uplink budget of switch %d was exceeded: it", declared.coarsestDevice())
+            : "the switches' uplinks or the coordinators' capacity were exceeded: switches";
+    return format(
+        "%s reported %.3g%% of pairs, not %.3g%%, with %d pairs reported in all",
+        cause,
+        100 * sampling.reportedPart(declared.level()),
+        100 * sampling.reportedPart(needed),
+        declared.mass());
+  }
+
+  private static String ofSum(PlannedQuery planned, ErrorSummary declared) {
+    String unit = planned.query().measure().kind().name().toLowerCase(Locale.ROOT);
+
+    String cause =
+        declared.mass() > planned.envelope().total()
+            ? "the envelope was exceeded"
+            : "a switch's budget was exceeded, or much of the traffic was at missing switches";
+    return format(
+        "%s: %d matching %s against an envelope of %.0f; local thresholds dropped up to %.0f %s of a key%s",
+        cause,
+        declared.mass(),
+        unit,
+        planned.envelope().total(),
+        declared.noise().slack(),
+        unit,
+        disproportion(declared));
+  }
+
+  /**
+   * Some switch is always the coarsest, most often the busiest. It is named only if it has most of
+   * the error, and twice the part that any switch has of the traffic.
+   */
+  private static String disproportion(ErrorSummary declared) {
+    double trafficPart = (double) declared.busiestMass() / Math.max(1, declared.mass());
+    return declared.coarsestDevice() >= 0
+            && declared.coarsestPart() > Math.max(0.5, 2 * trafficPart)
+        ? format(
+            "; switch %d declared %.0f%% of the error, with at most %.0f%% of the traffic",
+            declared.coarsestDevice(), 100 * declared.coarsestPart(), Math.ceil(100 * trafficPart))
+        : "";
+  }
+
+  private static String format(String pattern, Object... figures) {
+    return String.format(Locale.ROOT, pattern, figures);
+  }
+}

@@ -1,0 +1,143 @@
+package org.highwater.aggregation.merge;
+
+import com.google.protobuf.ByteString;
+import org.highwater.core.bound.SampledVolume.Stratum;
+import org.highwater.core.bound.SumNoise;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.frame.Summary;
+
+/** The contributors' summaries of one measurement, added up: all that its bound depends on. */
+public final class ErrorSummary {
+  private long mass;
+  private long busiestMass;
+  private double slack;
+  private double variance;
+  private int gateCode;
+  private int floorCode;
+  private int startLevel;
+  private int level;
+  private int coarsestDevice = -1;
+  private double coarsest = -1;
+
+  /** By {@link Stratum} number; null while no switch with sampled input has declared any. */
+  private long[] sampledMass;
+
+  void add(Summary summary, int device) {
+    mass += Math.min(summary.mass(), Long.MAX_VALUE - mass);
+    busiestMass = Math.max(busiestMass, summary.mass());
+    if (summary.inputRate() > 1) {
+      addSampledMass(Stratum.numberOf(summary.inputRate()), summary.mass());
+    }
+    slack += summary.slack();
+    variance += summary.variance();
+    gateCode = Math.max(gateCode, summary.gateCode());
+    floorCode = Math.max(floorCode, summary.floorCode());
+    startLevel = Math.max(startLevel, summary.startLevel());
+    blame(summary.slack() + Math.sqrt(summary.variance()), device);
+  }
+
+  void add(ErrorSummary others) {
+    mass += Math.min(others.mass, Long.MAX_VALUE - mass);
+    busiestMass = Math.max(busiestMass, others.busiestMass);
+    for (int number = 0; others.sampledMass != null && number < Stratum.LIMIT; number++) {
+      addSampledMass(number, others.sampledMass[number]);
+    }
+    slack += others.slack;
+    variance += others.variance;
+    gateCode = Math.max(gateCode, others.gateCode);
+    floorCode = Math.max(floorCode, others.floorCode);
+    startLevel = Math.max(startLevel, others.startLevel);
+    level = Math.max(level, others.level);
+    blame(others.coarsest, others.coarsestDevice);
+  }
+
+  private void addSampledMass(int stratum, long more) {
+    sampledMass = sampledMass == null ? new long[Stratum.LIMIT] : sampledMass;
+    sampledMass[stratum] += Math.min(more, Long.MAX_VALUE - sampledMass[stratum]);
+  }
+
+  /** The part of the {@link #mass} that came from the switches of this stratum. */
+  long sampledMass(int stratum) {
+    return sampledMass == null ? 0 : sampledMass[stratum];
+  }
+
+  /** As it crosses between coordinators. */
+  ByteString toBytes() {
+    ByteSink sink = new ByteSink().varint(mass).varint(busiestMass);
+    sink.fixed(Double.doubleToLongBits(slack), 8).fixed(Double.doubleToLongBits(variance), 8);
+    sink.varint(gateCode).varint(floorCode).varint(startLevel).varint(level);
+    sink.varint(coarsestDevice + 1L).fixed(Double.doubleToLongBits(coarsest), 8);
+    for (int number = 0; sampledMass != null && number < Stratum.LIMIT; number++) {
+      sink.varint(sampledMass[number]);
+    }
+    return sink.toByteString();
+  }
+
+  static ErrorSummary parse(ByteString bytes) {
+    ByteSource source = new ByteSource(bytes.toByteArray());
+    ErrorSummary read = new ErrorSummary();
+    read.mass = source.varint();
+    read.busiestMass = source.varint();
+    read.slack = Double.longBitsToDouble(source.fixed(8));
+    read.variance = Double.longBitsToDouble(source.fixed(8));
+    read.gateCode = (int) source.varint();
+    read.floorCode = (int) source.varint();
+    read.startLevel = (int) source.varint();
+    read.level = (int) source.varint();
+    read.coarsestDevice = (int) source.varint() - 1;
+    read.coarsest = Double.longBitsToDouble(source.fixed(8));
+    for (int number = 0; source.remaining() > 0; number++) {
+      read.addSampledMass(number, source.varint());
+    }
+    return read;
+  }
+
+  void raiseLevel(int to, int device) {
+    level = Math.max(level, to);
+    blame(to, device);
+  }
+
+  private void blame(double coarseness, int device) {
+    if (coarseness > coarsest) {
+      coarsest = coarseness;
+      coarsestDevice = device;
+    } else if (coarseness == coarsest && device != coarsestDevice) {
+      coarsestDevice = -1;
+    }
+  }
+
+  /** The matching bytes or packets, or for a distinct count the pairs reported. */
+  public long mass() {
+    return mass;
+  }
+
+  /** The largest part of the {@link #mass} that one switch declared. */
+  public long busiestMass() {
+    return busiestMass;
+  }
+
+  public SumNoise noise() {
+    return new SumNoise(slack, variance, LogScale.value(gateCode), LogScale.value(floorCode));
+  }
+
+  /** The highest sampling level of any block. */
+  public int level() {
+    return level;
+  }
+
+  public int startLevel() {
+    return Math.min(startLevel, level);
+  }
+
+  /** The switch that added most to the error; -1 if several added as much. */
+  public int coarsestDevice() {
+    return coarsestDevice;
+  }
+
+  /** Of a sum's declared error, the part that the coarsest switch has. */
+  double coarsestPart() {
+    return coarsest / Math.max(1, slack + Math.sqrt(variance));
+  }
+}

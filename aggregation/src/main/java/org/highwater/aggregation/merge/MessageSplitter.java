@@ -1,0 +1,20 @@
+package org.highwater.aggregation.merge;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.wire.codec.ByteSink;
+
+/** Entries written into as many sinks as it takes for each to fit a message. */
+final class MessageSplitter {
+  static final int FULL_BYTES = 1 << 20;
+
+  final List<ByteSink> sinks = new ArrayList<>();
+
+  /** Where the next entry goes, which must itself be small beside a message. */
+  ByteSink next() {
+    if (sinks.isEmpty() || sinks.get(sinks.size() - 1).size() >= FULL_BYTES) {
+      sinks.add(new ByteSink());
+    }
+    return sinks.get(sinks.size() - 1);
+  }
+}

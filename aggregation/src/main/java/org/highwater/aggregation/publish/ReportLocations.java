@@ -1,0 +1,136 @@
+package org.highwater.aggregation.publish;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.aggregation.store.EpochReports;
+import org.highwater.aggregation.store.ReportStore;
+import org.highwater.wire.message.Holding;
+
+/**
+ * Which coordinator has which switches whole, for each closed epoch. Every coordinator tells all
+ * the others when that changes, so any of them can start a merge at once.
+ */
+public final class ReportLocations {
+  private record Held(BitSet whole, BitSet own, BitSet excused) {}
+
+  private final ReportStore store;
+  private final NavigableMap<Long, Map<String, Held>> epochs = new TreeMap<>();
+
+  /** By epoch, the version of this node's holding that the peers were last sent. */
+  private final Map<Long, Integer> announced = new TreeMap<>();
+
+  public ReportLocations(ReportStore store) {
+    this.store = store;
+  }
+
+  /** What this node has not yet announced of the epochs before the current one. */
+  public List<Holding> takeChanges(long currentEpoch) {
+    List<Holding> changes = new ArrayList<>();
+    for (long epoch : List.copyOf(announced.keySet())) {
+      if (!store.epochs().containsKey(epoch)) {
+        announced.remove(epoch);
+        changes.add(Holding.newBuilder().setEpoch(epoch).build());
+      }
+    }
+    for (EpochReports held : store.epochs().headMap(currentEpoch, false).values()) {
+      Integer before = announced.put(held.epoch(), held.version());
+      if (before == null || before != held.version()) {
+        changes.add(
+            Holding.newBuilder()
+                .setEpoch(held.epoch())
+                .setWhole(bytesOf(held.whole()))
+                .setOwn(bytesOf(held.own()))
+                .setExcused(bytesOf(held.excused()))
+                .build());
+      }
+    }
+    return changes;
+  }
+
+  /** A peer may have missed some of the changes. */
+  public void announceAgain() {
+    announced.replaceAll((epoch, version) -> -1);
+  }
+
+  public void onHolding(String coordinator, Holding holding) {
+    epochs
+        .computeIfAbsent(holding.getEpoch(), epoch -> new HashMap<>())
+        .put(
+            coordinator,
+            new Held(
+                bitsOf(holding.getWhole()),
+                bitsOf(holding.getOwn()),
+                bitsOf(holding.getExcused())));
+  }
+
+  /** That coordinator has restarted, and holds nothing. */
+  public void forget(String coordinator) {
+    epochs.values().forEach(byCoordinator -> byCoordinator.remove(coordinator));
+  }
+
+  public void forgetBefore(long epoch) {
+    epochs.headMap(epoch).clear();
+  }
+
+  /** The switches that at least one of these coordinators has whole. */
+  BitSet whole(long epoch, List<String> coordinators) {
+    BitSet whole = new BitSet();
+    coordinators.forEach(each -> whole.or(heldBy(each, epoch).whole()));
+    return whole;
+  }
+
+  /** The switches that are known never to contribute to the epoch. */
+  BitSet excused(long epoch) {
+    BitSet excused = new BitSet();
+    epochs.getOrDefault(epoch, Map.of()).values().forEach(held -> excused.or(held.excused()));
+    return excused;
+  }
+
+  /**
+   * Gives each of these switches to exactly one of the coordinators that have it whole. That is its
+   * home if possible, which has decoded it, and otherwise the holder with the least to decode.
+   */
+  List<BitSet> assign(long epoch, List<String> coordinators, BitSet switches) {
+    BitSet left = (BitSet) switches.clone();
+    List<Held> all = coordinators.stream().map(each -> heldBy(each, epoch)).toList();
+    List<BitSet> shares = new ArrayList<>();
+    for (Held held : all) {
+      BitSet share = (BitSet) left.clone();
+      share.and(held.whole());
+      share.and(held.own());
+      left.andNot(share);
+      shares.add(share);
+    }
+    int[] spares = new int[all.size()];
+    for (int id = left.nextSetBit(0); id >= 0; id = left.nextSetBit(id + 1)) {
+      int best = -1;
+      for (int i = 0; i < all.size(); i++) {
+        if (all.get(i).whole().get(id) && (best < 0 || spares[i] < spares[best])) {
+          best = i;
+        }
+      }
+      shares.get(best).set(id);
+      spares[best]++;
+    }
+    return shares;
+  }
+
+  private Held heldBy(String coordinator, long epoch) {
+    Held held = epochs.getOrDefault(epoch, Map.of()).get(coordinator);
+    return held == null ? new Held(new BitSet(), new BitSet(), new BitSet()) : held;
+  }
+
+  static ByteString bytesOf(BitSet bits) {
+    return ByteString.copyFrom(bits.toByteArray());
+  }
+
+  private static BitSet bitsOf(ByteString bytes) {
+    return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
+  }
+}

@@ -1,0 +1,169 @@
+package org.highwater.aggregation.report;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.tune.Tuner;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.PeerHeartbeat;
+
+/** The whole fleet, pieced together from what each coordinator says of its own switches. */
+final class FleetRegistry implements Fleet {
+  /** A switch is still waited for this long after its home last named it: it may be moving. */
+  private static final int EXPECT_MS = 1_400;
+
+  private static final int CONNECTED_MS = 1_500;
+  private static final int ASK_EVERY_MS = 500;
+
+  private record Homes(BitSet switches, long heardMs) {}
+
+  private record Named(BitSet switches, long heardMs) {}
+
+  private final Clock clock;
+  private final LongSupplier clusterTimeMs;
+  private final Tuner tuner;
+  private final Deque<Named> named = new ArrayDeque<>();
+  private final Map<String, Homes> homes = new ConcurrentHashMap<>();
+  private final TrafficStatsHistory censuses = new TrafficStatsHistory();
+  private long askAtMs = Long.MIN_VALUE;
+  private volatile DeviceSet enrolled = DeviceSet.EMPTY;
+  private volatile List<Peer> peers = List.of();
+
+  FleetRegistry(Clock clock, LongSupplier clusterTimeMs, Tuner tuner) {
+    this.tuner = tuner;
+    this.clock = clock;
+    this.clusterTimeMs = clusterTimeMs;
+  }
+
+  void hear(String coordinator, PeerHeartbeat heartbeat) {
+    long now = clock.monotonicMs();
+    if (heartbeat.getHasSwitches()) {
+      homes.put(coordinator, new Homes(bits(heartbeat.getSwitches()), now));
+      named.add(new Named(bits(heartbeat.getKeepingUp()), now));
+      while (now - named.peek().heardMs() > EXPECT_MS) {
+        named.poll();
+      }
+    }
+    heartbeat.getCensusList().forEach(censuses::add);
+  }
+
+  /** Names the connected switches whose census this node has missed, as it does when it is down. */
+  void askForCensuses(PeerHeartbeat.Builder heartbeat) {
+    long now = clock.monotonicMs();
+    if (now < askAtMs) {
+      return;
+    }
+    BitSet wanted = new BitSet();
+    homes.keySet().forEach(name -> wanted.or(switchesAt(name)));
+    // A node that has just started does not wait to ask about the first switches that it hears of.
+    askAtMs = wanted.isEmpty() ? now : now + ASK_EVERY_MS;
+    long epoch = Epochs.at(clusterTimeMs());
+    for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
+      wanted.set(id, !censuses.of(id).isFreshIn(epoch));
+    }
+    heartbeat.setCensusWanted(ByteString.copyFrom(wanted.toByteArray()));
+  }
+
+  /** Passes on what a peer asks for, of the switches whose home is {@code self}. */
+  void retell(String self, PeerHeartbeat asking, Consumer<Census> to) {
+    BitSet wanted = bits(asking.getCensusWanted());
+    wanted.and(switchesAt(self));
+    wanted.stream().forEach(id -> censuses.retell(id, Epochs.at(clusterTimeMs()), to));
+  }
+
+  private static BitSet bits(ByteString bytes) {
+    return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
+  }
+
+  BitSet expected() {
+    BitSet expected = new BitSet();
+    named.forEach(each -> expected.or(each.switches()));
+    return expected;
+  }
+
+  void refresh(Catalog catalog, PeerMesh mesh) {
+    enrolled = catalog.enrolled();
+    censuses.keepOnly(enrolled, catalog.revokedSerials());
+    peers =
+        catalog.members().stream()
+            .map(Member::name)
+            .map(
+                name ->
+                    new Peer(
+                        name,
+                        mesh.reaches(name),
+                        mesh.clockOffsetMs(name),
+                        switchesAt(name).cardinality()))
+            .toList();
+  }
+
+  private BitSet switchesAt(String coordinator) {
+    Homes last = homes.get(coordinator);
+    return last == null || clock.monotonicMs() - last.heardMs() > CONNECTED_MS
+        ? new BitSet()
+        : last.switches();
+  }
+
+  @Override
+  public List<Device> devices() {
+    Map<Integer, String> homeOf = new HashMap<>();
+    homes.keySet().forEach(name -> switchesAt(name).stream().forEach(id -> homeOf.put(id, name)));
+    return enrolled.stream().mapToObj(id -> device(id, homeOf.get(id))).toList();
+  }
+
+  private Device device(int id, String home) {
+    TrafficStatsHistory.Heard heard = censuses.of(id);
+    return new Device(
+        id,
+        home != null,
+        home,
+        heard.last().getClockOffsetMs(),
+        heard.last().getCountersPeakEver(),
+        heard.last().getUpstreamBitsPerSecondPeak(),
+        heard.last().getUpstreamBytesTotal(),
+        heard.lastSealed(),
+        heard.last().getEventsMap(),
+        heard.last().getProblem(),
+        heard.last().getSourceDelayMs());
+  }
+
+  @Override
+  public Map<Integer, String> outOfLine() {
+    return tuner.outOfLine();
+  }
+
+  @Override
+  public void setMergeCapacity(long reports) {
+    tuner.setMergeCapacity(reports);
+  }
+
+  @Override
+  public List<Peer> peers() {
+    return peers;
+  }
+
+  @Override
+  public List<TrafficStats> censuses() {
+    return censuses.upTo(Epochs.at(clusterTimeMs()) + 1);
+  }
+
+  @Override
+  public long clusterTimeMs() {
+    return clusterTimeMs.getAsLong();
+  }
+}

@@ -1,0 +1,135 @@
+package org.highwater.aggregation.report;
+
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.Census;
+
+/**
+ * Each switch's last few censuses, however old, and its forecast until a census has overtaken that.
+ * One thread writes; any may read.
+ */
+final class TrafficStatsHistory {
+  private static final int KEPT = 3;
+  private static final int MAX_PROBLEM_CHARS = 1_000;
+  private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
+  private static final Pattern EVENT_NAME = Pattern.compile("\\w{1,64}");
+
+  /**
+   * One switch's.
+   *
+   * @param sealed in order of arrival
+   * @param last the last of them as it came; the default instance if there is none
+   * @param forecast null if there is none
+   */
+  record Heard(List<TrafficStats> sealed, Census last, Census forecast, List<TrafficStats> all) {
+    static final Heard NOTHING = of(List.of(), Census.getDefaultInstance(), null);
+
+    static Heard of(List<TrafficStats> sealed, Census last, Census forecast) {
+      List<TrafficStats> all = new ArrayList<>(sealed);
+      boolean ahead =
+          forecast != null && (sealed.isEmpty() || forecast.getEpoch() > last.getEpoch());
+      if (ahead) {
+        all.add(TrafficStatsCodec.decode(forecast));
+      }
+      return new Heard(sealed, last, ahead ? forecast : null, all);
+    }
+
+    ByteString serial() {
+      return (forecast == null ? last : forecast).getCertificateSerial();
+    }
+
+    TrafficStats lastSealed() {
+      return sealed.isEmpty() ? null : sealed.get(sealed.size() - 1);
+    }
+
+    boolean isFreshIn(long epoch) {
+      return all.stream().anyMatch(census -> census.isFreshIn(epoch));
+    }
+  }
+
+  private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
+  private Set<BigInteger> revokedSerials = Set.of();
+
+  void add(Census sent) {
+    Census census = printable(sent);
+    if (isRevoked(census.getCertificateSerial())) {
+      return;
+    }
+    Heard before = of(census.getDevice());
+    if (!before.serial().equals(census.getCertificateSerial())) {
+      // Each certificate starts afresh, so that revoking one forgets exactly what it said.
+      before = Heard.NOTHING;
+    }
+    if (census.getForecast()) {
+      bySwitch.put(census.getDevice(), Heard.of(before.sealed, before.last, census));
+    } else if (before.sealed.stream().noneMatch(one -> one.epoch() == census.getEpoch())) {
+      int size = before.sealed.size();
+      List<TrafficStats> kept =
+          new ArrayList<>(before.sealed.subList(Math.max(0, size - KEPT + 1), size));
+      kept.add(TrafficStatsCodec.decode(census));
+      bySwitch.put(census.getDevice(), Heard.of(kept, census, before.forecast));
+    }
+  }
+
+  /**
+   * A switch's words are shown to operators, so they must be short and must not steer a terminal.
+   */
+  private static Census printable(Census census) {
+    String problem = census.getProblem();
+    String shown = problem.substring(0, Math.min(problem.length(), MAX_PROBLEM_CHARS));
+    shown = CONTROL_CHARACTER.matcher(shown).replaceAll("?");
+    List<String> badNames =
+        census.getEventsMap().keySet().stream()
+            .filter(EVENT_NAME.asMatchPredicate().negate())
+            .toList();
+    if (shown.equals(problem) && badNames.isEmpty()) {
+      return census;
+    }
+    Census.Builder cleaned = census.toBuilder().setProblem(shown);
+    badNames.forEach(cleaned::removeEvents);
+    return cleaned.build();
+  }
+
+  Heard of(int device) {
+    return bySwitch.getOrDefault(device, Heard.NOTHING);
+  }
+
+  /** Passes on the newest that is fresh, for a coordinator that has missed it. */
+  void retell(int device, long epoch, Consumer<Census> to) {
+    Heard heard = of(device);
+    if (heard.isFreshIn(epoch)) {
+      to.accept(heard.forecast == null ? heard.last : heard.forecast);
+    }
+  }
+
+  /** Forgets what switches have said that are retired, or whose certificates are revoked. */
+  void keepOnly(DeviceSet enrolled, Set<BigInteger> revoked) {
+    revokedSerials = revoked;
+    bySwitch.keySet().removeIf(device -> !enrolled.contains(device));
+    bySwitch.values().removeIf(heard -> isRevoked(heard.serial()));
+  }
+
+  private boolean isRevoked(ByteString serial) {
+    return !revokedSerials.isEmpty()
+        && !serial.isEmpty()
+        && revokedSerials.contains(new BigInteger(serial.toByteArray()));
+  }
+
+  /** Without those from a clock that is far ahead. */
+  List<TrafficStats> upTo(long epoch) {
+    List<TrafficStats> all = new ArrayList<>();
+    bySwitch.values().forEach(heard -> all.addAll(heard.all));
+    all.removeIf(census -> census.epoch() > epoch);
+    return all;
+  }
+}

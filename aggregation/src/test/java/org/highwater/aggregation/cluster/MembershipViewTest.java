@@ -1,0 +1,117 @@
+package org.highwater.aggregation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.highwater.core.catalog.Member;
+import org.highwater.wire.message.LinkState;
+
+/** Coordinators are named by single letters, so a set of them is a word. */
+class MembershipViewTest {
+  @Example
+  void aCoordinatorThatFallsSilentIsOutAsSoonAsOnePeerNotices() {
+    assertThat(view("abc", late("c", "a"))).isEqualTo("bc");
+    assertThat(view("abc", late("a", "c"))).isEqualTo("ab");
+    assertThat(view("abcde", late("c", "ab"), late("d", ""))).isEqualTo("cde");
+  }
+
+  @Example
+  void aCoordinatorThatHearsNobodyLeavesItselfOut() {
+    assertThat(view("abc", late("a", "bc"))).isEqualTo("bc");
+  }
+
+  @Example
+  void ofTwoThatLoseOnlyEachOtherTheSameOneIsOutEverywhere() {
+    assertThat(view("abc", late("a", "b"), late("b", "a"))).isEqualTo("ac");
+  }
+
+  @Example
+  void aLossyCoordinatorIsFoundByItsSecondLateLink() {
+    assertThat(view("abc", late("a", "c").addRecentlyLate("b"), late("c", ""))).isEqualTo("bc");
+  }
+
+  @Example
+  void whenEveryLinkIsLateOnlyTheSilentAreOut() {
+    assertThat(view("abc", late("a", "bc"), late("b", "c"))).isEqualTo("abc");
+    assertThat(view("abc", late("a", "bc").addSilent("c"), late("b", "ac"))).isEqualTo("ab");
+  }
+
+  @Example
+  void withoutAMajorityThereIsNoView() {
+    assertThat(
+            view(
+                "abc",
+                late("a", "bc").addSilent("b").addSilent("c"),
+                late("b", "c").addSilent("c")))
+        .isEmpty();
+  }
+
+  @Example
+  void oneThatAsksToStayOutDoesSoUnlessItIsNeeded() {
+    LinkState.Builder resting = late("a", "").setHeldDown(true);
+
+    assertThat(view("abc", resting)).isEqualTo("bc");
+    assertThat(view("abc", resting, late("b", "c"))).isEqualTo("ab");
+    assertThat(view("abc", resting, late("b", "").setUnfit(true))).isEqualTo("ac");
+  }
+
+  @Example
+  void afterAGeneralCongestionOneLateLinkExcludesNobody() {
+    assertThat(view("abc", late("a", "b").addRecentlyLate("c"), late("b", "").addRecentlyLate("c")))
+        .isEqualTo("abc");
+  }
+
+  @Property
+  void itIsAMajorityWithNoSilentLinkWhateverTheOrderOfTheNews(@ForAll long seed) {
+    Random random = new Random(seed);
+    String all = "abcdefg".substring(0, 3 + 2 * random.nextInt(3));
+    List<LinkState> states = new ArrayList<>();
+    for (String name : all.split("")) {
+      LinkState.Builder state = late(name, "");
+      state.setUnfit(random.nextInt(6) == 0).setHeldDown(random.nextInt(6) == 0);
+      for (String peer : all.replace(name, "").split("")) {
+        int trouble = random.nextInt(4 * all.length());
+        state.addAllSilent(trouble < 1 ? List.of(peer) : List.of());
+        state.addAllLate(trouble < 2 ? List.of(peer) : List.of());
+        state.addAllRecentlyLate(trouble < 4 ? List.of(peer) : List.of());
+      }
+      states.add(state.build());
+    }
+
+    List<String> talking = List.of(all.substring(random.nextInt(3)).split(""));
+
+    MembershipView view = MembershipView.of(members(all), states, talking);
+
+    Collections.shuffle(states, random);
+    assertThat(MembershipView.of(members(all), states, talking)).isEqualTo(view);
+    assertThat(view.members().isEmpty() || 2 * view.members().size() > all.length()).isTrue();
+    assertThat(states)
+        .filteredOn(state -> view.contains(state.getName()))
+        .allMatch(state -> state.getSilentList().stream().noneMatch(view::contains));
+  }
+
+  private static LinkState.Builder late(String name, String peers) {
+    List<String> names = peers.chars().mapToObj(Character::toString).toList();
+    return LinkState.newBuilder().setName(name).addAllLate(names).addAllRecentlyLate(names);
+  }
+
+  private static String view(String all, LinkState.Builder... states) {
+    List<LinkState> built = new ArrayList<>();
+    List.of(states).forEach(state -> built.add(state.build()));
+    List<String> talking = built.stream().map(LinkState::getName).toList();
+    return String.join("", MembershipView.of(members(all), built, talking).members());
+  }
+
+  private static List<Member> members(String all) {
+    return all.chars()
+        .mapToObj(Character::toString)
+        .map(name -> new Member(name, name, name, name, name, true))
+        .toList();
+  }
+}

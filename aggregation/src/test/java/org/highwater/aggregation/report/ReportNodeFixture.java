@@ -1,0 +1,195 @@
+package org.highwater.aggregation.report;
+
+import static org.highwater.aggregation.report.FuzzTargets.require;
+
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.math.BigInteger;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.AnswerLog;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
+
+/** Two real report nodes on one thread, with the honest and the hostile switch at the first. */
+final class ReportNodeFixture implements AnswerLog {
+  static final Catalog CATALOG =
+      new Catalog(
+          FuzzTargets.PLAN, DeviceSet.parse("0-1"), List.of(member("a"), member("b")), Set.of());
+
+  private static final int STEP_MS = 50;
+  private static final long CLOSE_MS = Epochs.closeMs(FuzzTargets.EPOCH);
+
+  final List<Answer> answers = new ArrayList<>();
+  final Map<String, ReportNode> nodes = new HashMap<>();
+  final List<byte[]> toHonest = new ArrayList<>();
+  final List<byte[]> toHostile = new ArrayList<>();
+  final Link honest;
+  final Link hostile;
+
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final List<Link> peerLinks = new ArrayList<>();
+  private long nowMs = CLOSE_MS - 1_500;
+
+  /** One end of a connection, which treats a bad frame as a socket does. */
+  final class Link implements Connection {
+    private final Listener listener;
+    private Consumer<byte[]> otherEnd;
+    boolean closed;
+
+    Link(Listener listener, Identity.Role role, String name, Consumer<byte[]> otherEnd) {
+      this.listener = listener;
+      this.otherEnd = otherEnd;
+      tasks.add(() -> listener.opened(this, new Identity(role, name, BigInteger.ONE)));
+    }
+
+    void receive(byte[] message) {
+      tasks.add(
+          () -> {
+            try {
+              if (!closed) {
+                listener.received(this, message);
+              }
+            } catch (BadFrameException e) {
+              close();
+            }
+          });
+    }
+
+    @Override
+    public void send(byte[] message) {
+      if (!closed) {
+        otherEnd.accept(message);
+      }
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+      tasks.add(() -> listener.closed(this));
+    }
+  }
+
+  ReportNodeFixture() {
+    for (String name : List.of("a", "b")) {
+      ReportNode.Environment environment =
+          new ReportNode.Environment(
+              Clock.of(() -> nowMs),
+              (address, listener) -> dial(name, address, listener),
+              tasks::add,
+              tasks::add,
+              1,
+              new SplittableRandom(name.hashCode()),
+              new ChunkPool(64 << 20),
+              TimeBudget.DEFAULT);
+      nodes.put(name, new ReportNode(name, this, environment, new CompositeMeterRegistry()));
+    }
+    run(600);
+    Connection.Listener home = nodes.get("a").switches();
+    honest = new Link(home, Identity.Role.SWITCH, "switch-0", toHonest::add);
+    hostile = new Link(home, Identity.Role.SWITCH, "switch-1", toHostile::add);
+    honest.receive(status(true, 1));
+    hostile.receive(status(true, 1));
+  }
+
+  byte[] status(boolean home, long incarnation) {
+    SwitchStatus.Builder status =
+        SwitchStatus.newBuilder().setIncarnation(incarnation).setHome(home).setUnixMs(nowMs);
+    return Messages.control(Upstream.newBuilder().setStatus(status).build());
+  }
+
+  /** Runs to the answers' deadline at the latest, and checks that nobody else was harmed. */
+  void finish() {
+    while (nowMs < CLOSE_MS + Epochs.DEADLINE_MS
+        && answers.size() < FuzzTargets.PLAN.queries().size()) {
+      honest.receive(nowMs == CLOSE_MS ? FuzzTargets.HONEST_FRAME : status(true, 1));
+      run(STEP_MS);
+    }
+    FuzzTargets.check(answers);
+    require(!honest.closed, "the honest switch was cut off");
+    require(peerLinks.stream().noneMatch(link -> link.closed), "the coordinators were parted");
+    nodes.values().forEach(node -> node.fleet().devices());
+  }
+
+  void run(int forMs) {
+    for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
+      runTasks();
+      nodes.values().forEach(ReportNode::tick);
+      runTasks();
+    }
+  }
+
+  private void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.poll().run();
+    }
+  }
+
+  private Connection dial(String from, String to, Connection.Listener listener) {
+    Link far = new Link(nodes.get(to).peers(), Identity.Role.COORDINATOR, from, null);
+    Link near = new Link(listener, Identity.Role.COORDINATOR, to, far::receive);
+    far.otherEnd = near::receive;
+    peerLinks.addAll(List.of(near, far));
+    return near;
+  }
+
+  private static Member member(String name) {
+    return new Member(name, name, name, name, name, true);
+  }
+
+  @Override
+  public Catalog catalog() {
+    return CATALOG;
+  }
+
+  @Override
+  public boolean inTouch() {
+    return true;
+  }
+
+  @Override
+  public void yieldLead() {}
+
+  @Override
+  public boolean caughtUp() {
+    return true;
+  }
+
+  @Override
+  public long firstUnpublishedEpoch(long query) {
+    return FuzzTargets.EPOCH + (latest(query, FuzzTargets.EPOCH) == null ? 0 : 1);
+  }
+
+  @Override
+  public Published latest(long query, long epoch) {
+    return answers.stream()
+        .filter(answer -> answer.query() == query && answer.epoch() == epoch)
+        .map(answer -> new Published(answer.revision(), answer.contributors()))
+        .reduce(null, (earlier, later) -> later);
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(List<Answer> proposed) {
+    answers.addAll(proposed);
+    return CompletableFuture.completedFuture(null);
+  }
+}

@@ -1,2 +1,0 @@
-/** The demo: a small cluster with traffic and queries, from one command. */
-package org.highwater.cli.demo;

@@ -1,0 +1,38 @@
+package org.highwater.consensus;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.highwater.core.catalog.Member;
+import org.highwater.wire.tls.Credentials;
+
+/**
+ * How one coordinator takes part in the log.
+ *
+ * @param dataDir the coordinator's data directory; the log keeps its files in {@code log/} there
+ * @param listen the host to bind to, if not the host of this member's log address
+ * @param members those that the configuration file names, this one included. They form a new
+ *     cluster; afterwards they are only where to look for it.
+ * @param revoked whether the certificate with this serial number is revoked at the moment
+ */
+public record LogSettings(
+    String name,
+    Path dataDir,
+    Optional<String> listen,
+    List<Member> members,
+    Credentials credentials,
+    Predicate<BigInteger> revoked) {
+
+  public LogSettings {
+    members = List.copyOf(members);
+    if (members.stream().noneMatch(member -> member.name().equals(name))) {
+      throw new IllegalArgumentException(name + " is not among the coordinators");
+    }
+  }
+
+  public Member self() {
+    return members.stream().filter(member -> member.name().equals(name)).findFirst().orElseThrow();
+  }
+}

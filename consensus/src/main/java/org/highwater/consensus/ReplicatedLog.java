@@ -1,0 +1,36 @@
+package org.highwater.consensus;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Orders commands across the coordinators and applies them to each one's state. */
+public interface ReplicatedLog {
+  /**
+   * Completes with what the state returned, once a majority has the command on disk. Retries across
+   * a change of leader until the timeout, so a command may be applied twice, and a failure means
+   * that the outcome is unknown.
+   */
+  CompletableFuture<byte[]> append(byte[] command, Duration timeout);
+
+  /** Completes when this node has applied everything that was committed before the call. */
+  CompletableFuture<Void> catchUp(Duration timeout);
+
+  /** Whether this node has recovered and caught up since it started. */
+  boolean recovered();
+
+  /**
+   * Whether it has recovered, is in touch with a majority now, is not far behind, and can get its
+   * commands to the leader.
+   */
+  boolean inTouch();
+
+  /** If this node leads, asks another to. It returns at once, and may be called often. */
+  void yieldLead();
+
+  /** The leader's name, if one is known. */
+  Optional<String> leader();
+
+  /** In words for an operator: what keeps this node from being in touch. Empty if nothing does. */
+  Optional<String> waitingFor();
+}

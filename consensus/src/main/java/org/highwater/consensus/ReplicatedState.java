@@ -1,0 +1,25 @@
+package org.highwater.consensus;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** What the log's commands are applied to. One thread calls it at a time. */
+public interface ReplicatedState {
+  /** Must be deterministic. Indexes rise, with gaps. */
+  byte[] apply(long index, byte[] command);
+
+  /** Writes everything applied so far, durably, as plain files in a directory that it creates. */
+  void saveTo(Path directory) throws IOException;
+
+  /**
+   * Replaces the state with one that {@link #saveTo} wrote, here or on another node. The state is
+   * empty at the start of a process, until this is called or commands are applied.
+   */
+  void loadFrom(Path directory) throws IOException;
+
+  /**
+   * An operator is founding a new history on this state, and the old one may have gone further.
+   * Called on the founder alone, before the first snapshot.
+   */
+  default void beginHistory(long unixMs) {}
+}

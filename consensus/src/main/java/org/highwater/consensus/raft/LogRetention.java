@@ -1,0 +1,34 @@
+package org.highwater.consensus.raft;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The applied entries that the log keeps for a node that is away. A quick restart should not cost a
+ * snapshot, nor a dead node fill the others' disks.
+ */
+final class LogRetention {
+  private static final int MAX_ENTRIES = 2_048;
+  private static final long MAX_BYTES = 128 << 20;
+
+  private record Entry(long index, int bytes) {}
+
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private long bytes;
+  private volatile long neededAfter;
+
+  void add(long index, int entryBytes) {
+    entries.add(new Entry(index, entryBytes));
+    bytes += entryBytes;
+    while (entries.size() > MAX_ENTRIES || bytes > MAX_BYTES) {
+      Entry oldest = entries.poll();
+      bytes -= oldest.bytes();
+      neededAfter = oldest.index();
+    }
+  }
+
+  /** Entries up to this index may go once a snapshot has them. Safe for any thread. */
+  long neededAfter() {
+    return neededAfter;
+  }
+}

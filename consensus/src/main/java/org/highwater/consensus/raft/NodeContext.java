@@ -1,0 +1,18 @@
+package org.highwater.consensus.raft;
+
+import org.highwater.consensus.LogSettings;
+import org.highwater.consensus.recovery.CrashObserver;
+import org.highwater.consensus.recovery.DurabilityMarkSender;
+import org.highwater.consensus.storage.LogDisk;
+import org.highwater.consensus.transport.Links;
+
+/** The parts that last as long as the process, while Raft servers come and go. */
+public record NodeContext(
+    LogSettings settings,
+    LogDisk disk,
+    BootstrapRequests orders,
+    Replica replica,
+    Links links,
+    DurabilityMarkSender promises,
+    CrashObserver witness,
+    LogMeters meters) {}

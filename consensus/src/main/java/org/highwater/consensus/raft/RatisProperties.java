@@ -1,0 +1,61 @@
+package org.highwater.consensus.raft;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.highwater.consensus.storage.LogDisk;
+import org.highwater.core.time.TimeBudget;
+
+/** Every setting in which we depart from Ratis's defaults, and why. */
+final class RatisProperties {
+  private RatisProperties() {}
+
+  static RaftProperties of(Path storage) {
+    RaftProperties p = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(p, List.of(storage.toFile()));
+    RaftConfigKeys.Rpc.setType(p, new RaftTransport.Type());
+
+    // The defaults, pinned: twice these miss a failover of 1.5 s.
+    Rpc.setTimeoutMin(p, TimeDuration.valueOf(TimeBudget.ELECTION_TIMEOUT_MS / 2, MILLISECONDS));
+    Rpc.setTimeoutMax(p, TimeDuration.valueOf(TimeBudget.ELECTION_TIMEOUT_MS, MILLISECONDS));
+    // By default a deposed leader may not stand for 10 s, even when only it can win.
+    LeaderElection.setLeaderStepDownWaitTime(p, TimeDuration.valueOf(500, MILLISECONDS));
+    // By default the server closes itself after a freeze of a minute.
+    RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(3_650, DAYS));
+    // A new member counts toward majorities only when it is nearly level.
+    RaftServerConfigKeys.setStagingCatchupGap(p, 100);
+    RaftServerConfigKeys.setStagingTimeout(p, TimeDuration.valueOf(10, SECONDS));
+
+    // Drops a torn tail. Damage elsewhere has been found before Ratis starts.
+    Log.setCorruptionPolicy(p, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // Saves a second sync for each commit. The appender announces commits instead.
+    Log.setLogMetadataEnabled(p, false);
+    // One thread delivers requests, so an entry is in the log before the next vote is judged.
+    Log.setAppendEntriesComposeEnabled(p, false);
+    Log.Appender.setBufferByteLimit(p, SizeInBytes.valueOf(LogDisk.MAX_ENTRY_BYTES));
+    Log.setWriteBufferSize(p, SizeInBytes.valueOf(LogDisk.MAX_ENTRY_BYTES + 8));
+    Log.Appender.setSnapshotChunkSizeMax(p, SizeInBytes.ONE_MB);
+    // The log is purged a segment at a time.
+    Log.setSegmentSizeMax(p, SizeInBytes.valueOf("2MB"));
+    Log.setPreallocatedSize(p, SizeInBytes.ONE_MB);
+    Log.setSegmentCacheNumMax(p, 8);
+    RaftServerConfigKeys.Write.setByteLimit(p, SizeInBytes.valueOf("256MB"));
+    // Retries are never recognised as such: commands may be applied twice.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(p, TimeDuration.valueOf(5, SECONDS));
+
+    // By itself Ratis purges only what every node has. Chores bounds what a dead one holds up.
+    Log.setPurgeGap(p, 1);
+    return p;
+  }
+}

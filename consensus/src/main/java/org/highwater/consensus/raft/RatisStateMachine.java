@@ -1,0 +1,161 @@
+package org.highwater.consensus.raft;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.storage.Snapshots;
+import org.highwater.consensus.storage.Snapshots.Snapshot;
+
+/**
+ * The replica as Ratis sees it. Failures are reported rather than thrown, because an exception on
+ * Ratis's applying thread can leave its server unable to close.
+ */
+public final class RatisStateMachine extends BaseStateMachine {
+  private final Replica replica;
+  private final Snapshots snapshots;
+  private final LongConsumer beforeApplying;
+  private final Consumer<Throwable> onFailure;
+  private final LogRetention kept = new LogRetention();
+  private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
+  private volatile Snapshot latest;
+  private volatile SnapshotInfo latestInfo;
+  private volatile long bytesSinceSnapshot;
+  private boolean receiving;
+
+  RatisStateMachine(
+      Replica replica,
+      Snapshots snapshots,
+      LongConsumer beforeApplying,
+      Consumer<Throwable> onFailure)
+      throws IOException {
+    this.replica = replica;
+    this.snapshots = snapshots;
+    this.beforeApplying = beforeApplying;
+    this.onFailure = onFailure;
+    Optional<Snapshot> found = snapshots.latest();
+    if (found.isPresent()) {
+      remember(found.get());
+      load();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    try {
+      beforeApplying.accept(entry.getIndex());
+      byte[] result = replica.apply(entry);
+      bytesSinceSnapshot += entry.getSerializedSize();
+      kept.add(entry.getIndex(), entry.getSerializedSize());
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      return CompletableFuture.completedFuture(
+          Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
+    } catch (RuntimeException | Error e) {
+      replica.distrust();
+      onFailure.accept(e);
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    replica.pass(index);
+    super.notifyTermIndexUpdated(term, index);
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    onFailure.accept(cause);
+  }
+
+  /** The last entry that is in a snapshot, and too old to be kept for a node that is away. */
+  public long purgeableIndex() {
+    Snapshot last = latest;
+    return last == null ? 0 : Math.min(last.position().index(), kept.neededAfter());
+  }
+
+  public long bytesSinceSnapshot() {
+    return bytesSinceSnapshot;
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    LogPosition position = LogPosition.of(getLastAppliedTermIndex());
+    if (latest == null || latest.position().reaches(position) || !replica.isAt(position.index())) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    try {
+      remember(snapshots.take(position, replica::saveTo));
+    } catch (RuntimeException e) {
+      throw new IOException(e);
+    }
+    return position.index();
+  }
+
+  @Override
+  public SnapshotInfo getLatestSnapshot() {
+    return latestInfo;
+  }
+
+  /** Ratis calls this just before it moves a received snapshot into place. */
+  @Override
+  public synchronized void pause() {
+    phase = LifeCycle.State.PAUSED;
+    receiving = true;
+  }
+
+  /** Both the reply to the leader and the loading wait for this; the first to come does it. */
+  synchronized void secureReceived() throws IOException {
+    if (receiving) {
+      remember(snapshots.adoptReceived());
+      receiving = false;
+    }
+  }
+
+  @Override
+  public void reinitialize() {
+    try {
+      secureReceived();
+      load();
+    } catch (IOException | RuntimeException e) {
+      replica.distrust();
+      onFailure.accept(e);
+    }
+    phase = LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return phase;
+  }
+
+  private void load() throws IOException {
+    replica.load(latest.position().index(), latest.state());
+    setLastAppliedTermIndex(latestInfo.getTermIndex());
+  }
+
+  private synchronized void remember(Snapshot snapshot) throws IOException {
+    if (latest == null || snapshot.position().reaches(latest.position())) {
+      List<FileInfo> files = snapshot.files().stream().map(f -> new FileInfo(f, null)).toList();
+      LogPosition at = snapshot.position();
+      latestInfo = new FileListSnapshotInfo(files, TermIndex.valueOf(at.term(), at.index()));
+      latest = snapshot;
+      bytesSinceSnapshot = 0;
+    }
+  }
+}

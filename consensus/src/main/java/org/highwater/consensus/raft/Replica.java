@@ -1,0 +1,127 @@
+package org.highwater.consensus.raft;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.highwater.consensus.ReplicatedState;
+
+/**
+ * This node's state and how far it has come. It outlives restarts of the Raft server within the
+ * process, which then replay entries that it has already applied: those are skipped.
+ */
+public final class Replica {
+  private static final byte[] NOTHING = {};
+
+  private final ReplicatedState state;
+  private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> waiting =
+      new ConcurrentSkipListMap<>();
+  private volatile long applied = -1;
+  private volatile long furthest = -1;
+
+  /** False until a snapshot is loaded, and again after a command failed halfway. */
+  private volatile boolean sound;
+
+  private volatile boolean used;
+
+  public Replica(ReplicatedState state) {
+    this.state = state;
+  }
+
+  public synchronized byte[] apply(LogEntryProto entry) {
+    if (entry.getIndex() <= applied && sound) {
+      return NOTHING;
+    }
+    if (!sound) {
+      throw new IllegalStateException("the state must first be loaded from a snapshot");
+    }
+    byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    byte[] result;
+    try {
+      result = command.length == 0 ? NOTHING : state.apply(entry.getIndex(), command);
+    } catch (RuntimeException | Error e) {
+      sound = false;
+      throw e;
+    }
+    advance(entry.getIndex());
+    return result == null ? NOTHING : result;
+  }
+
+  /** For an entry of Raft's own. */
+  synchronized void pass(long index) {
+    if (sound && index > applied) {
+      advance(index);
+    }
+  }
+
+  public synchronized void load(long index, Path directory) throws IOException {
+    if (!sound || index > applied) {
+      sound = false;
+      used = true;
+      state.loadFrom(directory);
+      sound = true;
+      advance(index);
+    }
+  }
+
+  /** The state may lack a command, and must be loaded again. */
+  void distrust() {
+    sound = false;
+  }
+
+  /** Whether the state may hold anything. */
+  public boolean used() {
+    return used;
+  }
+
+  /** The state belongs to a history that has ended. */
+  public synchronized void disown() {
+    sound = false;
+    applied = -1;
+    furthest = -1;
+  }
+
+  synchronized void beginHistory(long unixMs) {
+    state.beginHistory(unixMs);
+  }
+
+  public synchronized void saveTo(Path directory) throws IOException {
+    state.saveTo(directory);
+  }
+
+  boolean isAt(long index) {
+    return sound && applied == index;
+  }
+
+  public long applied() {
+    return applied;
+  }
+
+  /** False while the state lacks something that readers have already been shown. */
+  public boolean whole() {
+    return sound && applied >= furthest;
+  }
+
+  public CompletableFuture<Void> reach(long index) {
+    CompletableFuture<Void> reached =
+        waiting.computeIfAbsent(index, key -> new CompletableFuture<>());
+    release();
+    return reached;
+  }
+
+  private void advance(long index) {
+    applied = index;
+    furthest = Math.max(furthest, index);
+    release();
+  }
+
+  private void release() {
+    Map.Entry<Long, CompletableFuture<Void>> next;
+    while ((next = waiting.headMap(applied, true).pollFirstEntry()) != null) {
+      next.getValue().complete(null);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package org.highwater.consensus.storage;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/** File operations that survive a power loss once they return. */
+public final class DurableFiles {
+  private DurableFiles() {}
+
+  public static void write(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".draft");
+    Files.write(draft, content);
+    sync(draft);
+    move(draft, file);
+  }
+
+  public static void move(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+    sync(to.toAbsolutePath().getParent());
+  }
+
+  public static void delete(Path path) throws IOException {
+    if (Files.exists(path)) {
+      FileUtils.deleteFully(path);
+      sync(path.toAbsolutePath().getParent());
+    }
+  }
+
+  public static void syncTree(Path directory) throws IOException {
+    for (Path path : tree(directory)) {
+      sync(path);
+    }
+  }
+
+  static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  /** The directory and all below it, parents first. */
+  public static List<Path> tree(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.sorted().toList();
+    }
+  }
+
+  static List<Path> children(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.list(directory)) {
+      return paths.sorted().toList();
+    }
+  }
+}

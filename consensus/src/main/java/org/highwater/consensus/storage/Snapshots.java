@@ -1,0 +1,156 @@
+package org.highwater.consensus.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+import org.highwater.consensus.recovery.LogPosition;
+
+/**
+ * The saved copies of the state. Each is a directory {@code <term>_<index>} that holds {@code
+ * state/} and a list of that directory's files with their checksums.
+ */
+public final class Snapshots {
+  private static final String CHECKSUMS = "checksums";
+
+  /** The one before the latest stays, as it may be on its way to another node. */
+  private static final int KEPT = 2;
+
+  /** One snapshot. */
+  public record Snapshot(LogPosition position, Path directory) {
+    public Path state() {
+      return directory.resolve("state");
+    }
+
+    public List<Path> files() throws IOException {
+      return DurableFiles.tree(directory).stream().filter(Files::isRegularFile).toList();
+    }
+  }
+
+  /** Writes a state into a directory that it creates. */
+  public interface Saver {
+    void saveTo(Path directory) throws IOException;
+  }
+
+  private final Path root;
+
+  /** Most of a snapshot is hard links to the files of the last, which need not be read again. */
+  private Map<List<Object>, Long> knownChecksums = Map.of();
+
+  Snapshots(Path root) {
+    this.root = root;
+  }
+
+  /** The state in a copy of a snapshot, once checked. Any other directory is taken as a state. */
+  public static Path stateIn(Path copy) throws IOException {
+    if (!Files.exists(copy.resolve(CHECKSUMS))) {
+      return copy;
+    }
+    Snapshot snapshot = new Snapshot(LogPosition.NONE, copy);
+    new Snapshots(copy).verify(snapshot);
+    return snapshot.state();
+  }
+
+  public synchronized Snapshot take(LogPosition position, Saver saver) throws IOException {
+    Snapshot draft = new Snapshot(position, root.resolve("draft"));
+    Path directory = root.resolve(position.term() + "_" + position.index());
+    DurableFiles.delete(draft.directory());
+    try {
+      Files.createDirectories(draft.directory());
+      saver.saveTo(draft.state());
+      DurableFiles.write(draft.directory().resolve(CHECKSUMS), checksums(draft).getBytes(UTF_8));
+      DurableFiles.move(draft.directory(), directory);
+    } finally {
+      DurableFiles.delete(draft.directory());
+    }
+    List<Snapshot> all = all();
+    for (Snapshot old : all.subList(0, Math.max(0, all.size() - KEPT))) {
+      DurableFiles.delete(old.directory());
+    }
+    return new Snapshot(position, directory);
+  }
+
+  /** Checks and syncs the snapshot that Ratis has just received, as Ratis itself does not sync. */
+  public synchronized Snapshot adoptReceived() throws IOException {
+    Snapshot received = latest().orElseThrow(() -> new IOException("no snapshot was received"));
+    verify(received);
+    DurableFiles.syncTree(root);
+    DurableFiles.sync(root.getParent());
+    return received;
+  }
+
+  public Optional<Snapshot> latest() throws IOException {
+    return all().stream().reduce((older, newer) -> newer);
+  }
+
+  synchronized void verify(Snapshot snapshot) throws IOException {
+    Files.createDirectories(snapshot.state());
+    String expected = Files.readString(snapshot.directory().resolve(CHECKSUMS));
+    for (Path file : snapshot.files()) {
+      // Ratis leaves one of these beside each file that it receives.
+      if (file.toString().endsWith(".md5")
+          && !expected.contains(" " + snapshot.state().relativize(file) + "\n")) {
+        Files.delete(file);
+      }
+    }
+    knownChecksums = Map.of();
+    if (!checksums(snapshot).equals(expected)) {
+      throw new IOException("the snapshot " + snapshot.directory() + " fails its checksums");
+    }
+  }
+
+  private List<Snapshot> all() throws IOException {
+    List<Snapshot> all = new ArrayList<>();
+    for (Path directory : DurableFiles.children(root)) {
+      String name = directory.getFileName().toString();
+      if (name.matches("\\d+_\\d+")) {
+        String[] parts = name.split("_");
+        LogPosition position = new LogPosition(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+        all.add(new Snapshot(position, directory));
+      }
+    }
+    all.sort(Comparator.comparing(Snapshot::position));
+    return all;
+  }
+
+  private String checksums(Snapshot snapshot) throws IOException {
+    Map<List<Object>, Long> seen = new HashMap<>();
+    StringBuilder lines = new StringBuilder();
+    for (Path file : DurableFiles.tree(snapshot.state())) {
+      BasicFileAttributes facts = Files.readAttributes(file, BasicFileAttributes.class);
+      if (facts.isRegularFile()) {
+        Path name = snapshot.state().relativize(file);
+        Object inode = facts.fileKey() == null ? file : facts.fileKey();
+        List<Object> key = List.of(name, inode, facts.size(), facts.lastModifiedTime());
+        long checksum = knownChecksums.containsKey(key) ? knownChecksums.get(key) : checksum(file);
+        seen.put(key, checksum);
+        lines.append(Long.toHexString(checksum)).append(' ').append(facts.size());
+        lines.append(' ').append(name).append('\n');
+      }
+    }
+    knownChecksums = seen;
+    return lines.toString();
+  }
+
+  private static long checksum(Path file) throws IOException {
+    CRC32C crc = new CRC32C();
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
+    try (FileChannel in = FileChannel.open(file)) {
+      while (in.read(buffer.clear()) >= 0) {
+        crc.update(buffer.flip());
+      }
+    }
+    return crc.getValue();
+  }
+}

@@ -1,0 +1,2 @@
+/** The log's files and snapshots. */
+package org.highwater.consensus.storage;

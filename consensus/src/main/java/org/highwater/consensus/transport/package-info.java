@@ -1,0 +1,2 @@
+/** The log's own connections between coordinators. Reports never use them. */
+package org.highwater.consensus.transport;

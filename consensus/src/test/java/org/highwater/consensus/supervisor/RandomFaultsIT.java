@@ -1,0 +1,128 @@
+package org.highwater.consensus.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Seeded faults while every node writes and reads. Each round strikes any number of nodes at once,
+ * and harms the disks of at most a minority. Afterwards the cluster must come back by itself, with
+ * every acknowledged note in its place, and no read may have missed an earlier acknowledgement.
+ *
+ * <p>For a long run: {@code -Dlog.rounds=100 -Dlog.voters=5 -Dlog.seed=2}.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class RandomFaultsIT {
+  private enum Fault {
+    KILL,
+    STOP,
+    FREEZE,
+    WIPE,
+    ROLL_BACK
+  }
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private final Random random = new Random(Long.getLong("log.seed", 1));
+  private final Map<Node, Path> oldDisks = new HashMap<>();
+  private final AtomicInteger lastAcknowledged = new AtomicInteger();
+  private final Queue<String> staleReads = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void nothingAcknowledgedIsLostOrMissed() throws Exception {
+    AtomicBoolean busy = new AtomicBoolean(true);
+    try (Cluster cluster = new Cluster(directory, Integer.getInteger("log.voters", 3)).form()) {
+      cluster.nodes.forEach(node -> new Thread(() -> work(cluster, node, busy)).start());
+      for (int round = Integer.getInteger("log.rounds", 3); round > 0; round--) {
+        Thread.sleep(random.nextInt(500));
+        String faults = strike(cluster);
+        long started = System.nanoTime();
+        cluster.assertNothingLost();
+        System.out.printf(
+            ">> %s: whole after %d ms, %d notes%n",
+            faults, (System.nanoTime() - started) / 1_000_000, cluster.acknowledgedCount());
+        assertThat(staleReads).isEmpty();
+      }
+    } finally {
+      busy.set(false);
+    }
+  }
+
+  private void work(Cluster cluster, Node node, AtomicBoolean busy) {
+    for (int i = 0; busy.get(); i++) {
+      try {
+        Thread.sleep(10);
+        int place = cluster.append(node, i % 20 == 0 ? 200_000 : 100, 2_000).join();
+        int before = lastAcknowledged.accumulateAndGet(place, Math::max);
+        int seen = Integer.parseInt(node.ask("count 2000").join());
+        if (seen < before) {
+          staleReads.add(node + " showed " + seen + " notes after " + before);
+        }
+      } catch (InterruptedException e) {
+        return;
+      } catch (RuntimeException outcomeUnknown) {
+        // Expected during faults, and promises nothing.
+      }
+    }
+  }
+
+  private String strike(Cluster cluster) throws Exception {
+    List<Node> victims = new ArrayList<>(cluster.nodes);
+    Collections.shuffle(victims, random);
+    victims = victims.subList(0, 1 + random.nextInt(victims.size()));
+    int disksLeftToHarm = cluster.nodes.size() / 2;
+    Map<Node, Fault> faults = new HashMap<>();
+    for (Node victim : victims) {
+      Fault fault = Fault.values()[random.nextInt(Fault.values().length)];
+      if (fault.compareTo(Fault.WIPE) >= 0 && disksLeftToHarm-- <= 0) {
+        fault = Fault.KILL;
+      }
+      faults.put(victim, fault);
+      inflict(fault, victim);
+      Thread.sleep(random.nextInt(3) == 0 ? 0 : random.nextInt(700));
+    }
+    String description = victims.stream().map(node -> faults.get(node) + " " + node).toList() + "";
+    Collections.shuffle(victims, random);
+    for (Node victim : victims) {
+      if (victim.running()) {
+        victim.thaw();
+      } else {
+        victim.start();
+      }
+      Thread.sleep(random.nextInt(3) == 0 ? 0 : random.nextInt(3_000));
+    }
+    return description;
+  }
+
+  private void inflict(Fault fault, Node victim) throws IOException {
+    switch (fault) {
+      case FREEZE -> victim.freeze();
+      case STOP -> victim.stop();
+      default -> victim.kill();
+    }
+    if (fault == Fault.ROLL_BACK && oldDisks.containsKey(victim)) {
+      victim.swapDisk(oldDisks.remove(victim));
+    } else if (fault == Fault.WIPE) {
+      victim.wipe();
+    } else if (!victim.running() && !oldDisks.containsKey(victim)) {
+      oldDisks.put(victim, victim.copyDisk());
+    }
+  }
+}

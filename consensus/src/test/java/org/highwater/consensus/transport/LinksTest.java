@@ -1,0 +1,194 @@
+package org.highwater.consensus.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.highwater.identity.Authority;
+import org.highwater.identity.NodeCertificate;
+import org.highwater.wire.config.Addresses;
+import org.highwater.wire.tls.Credentials;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class LinksTest implements LinkServer.Onlooker {
+  @TempDir Path directory;
+
+  private final Set<BigInteger> revoked = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger served = new AtomicInteger();
+  private final Semaphore greetings = new Semaphore(0);
+  private final BlockingQueue<Byte> lastPromises = new LinkedBlockingQueue<>();
+  private Authority authority;
+  private LinkServer server;
+  private Map<String, Set<String>> address;
+
+  @BeforeEach
+  void listen() throws IOException {
+    authority = Authority.create(directory);
+    int port;
+    try (ServerSocket free = new ServerSocket(0)) {
+      port = free.getLocalPort();
+    }
+    address = Map.of("server", Set.of("localhost:" + port));
+    server =
+        new LinkServer(
+            new InetSocketAddress("0.0.0.0", port),
+            PeerAuthorizer.of(coordinator("server"), revoked::contains),
+            (kind, era, body) -> {
+              served.incrementAndGet();
+              return CompletableFuture.completedFuture(body);
+            },
+            this,
+            reason -> {});
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  @Test
+  void aSwitchIsTurnedAway() throws Exception {
+    assertTurnedAway(authority.issueSwitch(1, directory), address);
+  }
+
+  @Test
+  void aCoordinatorOfAnotherAuthorityIsTurnedAway() throws Exception {
+    Path other = directory.resolve("other");
+    Credentials own = Authority.create(other).issueCoordinator("client", List.of(), other);
+    Path trusted = directory.resolve(Authority.CERTIFICATE_FILE);
+    assertTurnedAway(new Credentials(trusted, own.certificate(), own.key()), address);
+  }
+
+  @Test
+  void oneCoordinatorCannotAnswerForAnother() throws Exception {
+    assertTurnedAway(coordinator("client"), Map.of("another", address.get("server")));
+  }
+
+  @Test
+  void aRevocationEndsAnOpenConnection() throws Exception {
+    Credentials client = coordinator("client");
+    try (Links links = connect(client, address)) {
+      until(() -> answers(links, "server"));
+      revoked.add(NodeCertificate.read(client.certificate()).identity().serial());
+      assertThat(answers(links, "server")).isFalse();
+    }
+    assertTurnedAway(client, address);
+  }
+
+  @Test
+  void givingUpOnAConnectionIsNotTakenForDeath() throws Exception {
+    try (Links links = connect(coordinator("client"), address)) {
+      links.promise(new byte[] {1}).join();
+      greetings.acquire(ChannelKind.values().length);
+      links.promise(new byte[] {2}).join();
+      links.connectTo(Map.of());
+      links.connectTo(address);
+      greetings.acquire(ChannelKind.values().length);
+      links.promise(new byte[] {3}).join();
+    }
+    assertThat(lastPromises.take()).isEqualTo((byte) 3);
+  }
+
+  @Test
+  void aClosedPortIsToldFromSilence() throws Exception {
+    server.close();
+    try (Links links = connect(coordinator("client"), address);
+        ServerSocket mute = new ServerSocket(0)) {
+      until(() -> links.refuses("server"));
+      links.connectTo(Map.of("server", Set.of("localhost:" + mute.getLocalPort())));
+      // A frozen process is like this one: its kernel accepts, and nothing more happens.
+      mute.accept().close();
+      until(() -> !links.refuses("server"));
+    }
+  }
+
+  /** After a freeze, a lane's own thread finds it silent while another drops all of the lanes. */
+  @Test
+  void aLaneCanBeAbortedWhileItsOwnThreadClosesIt() throws Exception {
+    PeerAuthorizer trust = PeerAuthorizer.of(coordinator("client"), serial -> false);
+    InetSocketAddress target = Addresses.resolve(address.get("server").iterator().next());
+    IOException cause = new IOException("silent");
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try {
+      for (int i = 0; i < 100; i++) {
+        ChannelClient lane = new ChannelClient("server", ChannelKind.BULK, trust, 1);
+        lane.open(loops.next(), target);
+        until(() -> lane.ready() || lane.fault() != null);
+        Future<?> closing = loops.next().submit(() -> lane.abort(cause));
+        for (int tries = 0; !closing.isDone() && tries < 1_000; tries++) {
+          lane.abort(cause);
+        }
+        closing.get();
+      }
+    } finally {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
+    }
+  }
+
+  private void assertTurnedAway(Credentials client, Map<String, Set<String>> target)
+      throws Exception {
+    String name = target.keySet().iterator().next();
+    served.set(0);
+    try (Links links = connect(client, target)) {
+      until(() -> answers(links, name) || !links.trouble(name).equals("no answer"));
+    }
+    assertThat(served).hasValue(0);
+  }
+
+  private Credentials coordinator(String name) throws IOException {
+    return authority.issueCoordinator(name, List.of(), directory);
+  }
+
+  private static Links connect(Credentials client, Map<String, Set<String>> target)
+      throws IOException {
+    Links links = new Links(PeerAuthorizer.of(client, serial -> false));
+    links.connectTo(target);
+    return links;
+  }
+
+  private static boolean answers(Links links, String name) {
+    return links
+        .call(name, MessageKind.STANDING, 0, new byte[1])
+        .handle((r, e) -> e == null)
+        .join();
+  }
+
+  private static void until(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(5);
+    }
+  }
+
+  @Override
+  public void met(String name, long incarnation) {
+    greetings.release();
+  }
+
+  @Override
+  public void sawEnd(String name, long incarnation, byte[] lastPromise) {
+    lastPromises.add(lastPromise[0]);
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * Decides whether a query fits the budgets, by running the error bounds backwards against recent
- * traffic. Start at {@code Assessor}.
- */
-package org.highwater.coordinator.admit;

@@ -1,0 +1,234 @@
+package org.highwater.coordinator.alert;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.query.Query;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.AlertTrack.Kind;
+
+/**
+ * Works out one rule's alerts from each epoch's final answer, taken in order, and from previews of
+ * epochs that may still be revised. It reads no clock and keeps nothing outside {@link #progress},
+ * so that any coordinator can carry on with the same result.
+ */
+final class AlertTracker {
+  /**
+   * A spread attack can list thousands of keys. Beyond this many, one alert stands for the rest.
+   */
+  static final int MAX_KEYS = 100;
+
+  private record Condition(Kind kind, String key) {
+    static Condition of(AlertTrack track) {
+      return new Condition(track.getKind(), track.getKey());
+    }
+  }
+
+  private final AlertRule rule;
+  private final Query query;
+  private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
+  private long nextEpoch;
+  private double finalThreshold;
+  private boolean finished;
+
+  AlertTracker(AlertRule rule, Query query, AlertProgress from) {
+    this.rule = rule;
+    this.query = query;
+    nextEpoch = from.getNextEpoch();
+    finalThreshold = from.getThreshold();
+    from.getTracksList().forEach(track -> tracks.put(Condition.of(track), track));
+  }
+
+  long nextEpoch() {
+    return nextEpoch;
+  }
+
+  AlertProgress progress() {
+    return AlertProgress.newBuilder()
+        .setRule(rule.getNumber())
+        .setNextEpoch(nextEpoch)
+        .addAllTracks(tracks.values())
+        .setThreshold(finalThreshold)
+        .setFinished(finished)
+        .build();
+  }
+
+  /** Returns the alerts that fire or are resolved with this final answer. */
+  List<Alert> accept(Answer answer) {
+    List<Alert> news = new ArrayList<>();
+    Map<Condition, AlertTrack.Builder> holding = conditionsIn(answer);
+    for (AlertTrack track : List.copyOf(tracks.values())) {
+      // An answer without contributors is no evidence that a key has gone.
+      boolean unknown =
+          track.getFiring()
+              && track.getKind() != Kind.DEGRADED
+              && answer.status() == Answer.Status.NO_DATA;
+      boolean raisedByLaterEpoch = track.getSinceEpoch() > answer.epoch();
+      if (!unknown && !raisedByLaterEpoch && !holding.containsKey(Condition.of(track))) {
+        absent(track, answer.epoch(), news);
+      }
+    }
+    holding.forEach((condition, seen) -> present(condition, seen, answer.epoch(), news));
+    nextEpoch = answer.epoch() + 1;
+    finalThreshold = answer.status() == Answer.Status.NO_DATA ? finalThreshold : answer.threshold();
+    return news;
+  }
+
+  /**
+   * Returns the keys' alerts that fire with an answer that may still be revised. More switches can
+   * only add to a key, so there is no need to wait for them.
+   *
+   * @param open an epoch's answer if it is not final yet, and otherwise null
+   */
+  List<Alert> preview(Answer answer, LongFunction<Answer> open) {
+    Map<Long, Map<Condition, AlertTrack.Builder>> earlier = new HashMap<>();
+    List<Alert> news = new ArrayList<>();
+    keysDespiteRevisions(answer)
+        .forEach(
+            (condition, seen) -> {
+              AlertTrack before = tracks.get(condition);
+              if (before != null && before.getFiring()) {
+                return;
+              }
+              long since = answer.epoch();
+              while (!hasLasted(since, answer.epoch())
+                  && earlier
+                      .computeIfAbsent(since - 1, epoch -> keysDespiteRevisions(open.apply(epoch)))
+                      .containsKey(condition)) {
+                since--;
+              }
+              since = since == nextEpoch && before != null ? before.getSinceEpoch() : since;
+              if (hasLasted(since, answer.epoch())) {
+                tracks.put(condition, seen.setSinceEpoch(since).setFiring(true).build());
+                news.add(new Alert(rule, query, tracks.get(condition), true, answer.epoch()));
+              }
+            });
+    return news;
+  }
+
+  /** A share's threshold grows with more switches, so the last final answer's stands in for it. */
+  private Map<Condition, AlertTrack.Builder> keysDespiteRevisions(Answer answer) {
+    boolean isShare = query.threshold().isShare();
+    if (answer == null || (isShare && finalThreshold == 0)) {
+      return Map.of();
+    }
+    Map<Condition, AlertTrack.Builder> keys = conditionsIn(answer);
+    keys.values()
+        .removeIf(
+            seen -> seen.getKind() != Kind.KEY || (isShare && seen.getEstimate() < finalThreshold));
+    return keys;
+  }
+
+  private boolean hasLasted(long sinceEpoch, long epoch) {
+    return epoch - sinceEpoch + 1 >= rule.getForEpochs();
+  }
+
+  /** Passes over answers that can no longer be read. */
+  void skipTo(long epoch) {
+    nextEpoch = epoch;
+    tracks.values().removeIf(track -> !track.getFiring());
+  }
+
+  /** Resolves everything, since there will be no more answers to do it. */
+  List<Alert> finish() {
+    List<Alert> news = all(false);
+    tracks.clear();
+    finished = true;
+    return news;
+  }
+
+  List<Alert> firing() {
+    return all(true);
+  }
+
+  private List<Alert> all(boolean firing) {
+    return tracks.values().stream()
+        .filter(AlertTrack::getFiring)
+        .map(
+            track ->
+                new Alert(
+                    rule, query, track, firing, Math.max(nextEpoch - 1, track.getSinceEpoch())))
+        .toList();
+  }
+
+  private void absent(AlertTrack track, long epoch, List<Alert> news) {
+    int absentEpochs = track.getAbsentEpochs() + 1;
+    if (track.getFiring() && absentEpochs < rule.getHoldDownEpochs()) {
+      tracks.put(Condition.of(track), track.toBuilder().setAbsentEpochs(absentEpochs).build());
+      return;
+    }
+    tracks.remove(Condition.of(track));
+    if (track.getFiring()) {
+      news.add(new Alert(rule, query, track, false, epoch));
+    }
+  }
+
+  private void present(Condition condition, AlertTrack.Builder seen, long epoch, List<Alert> news) {
+    AlertTrack before = tracks.get(condition);
+    boolean wasFiring = before != null && before.getFiring();
+    long sinceEpoch = before == null ? epoch : before.getSinceEpoch();
+    AlertTrack track =
+        seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || hasLasted(sinceEpoch, epoch)).build();
+    tracks.put(condition, track);
+    if (track.getFiring() && !wasFiring) {
+      news.add(new Alert(rule, query, track, true, epoch));
+    }
+  }
+
+  private Map<Condition, AlertTrack.Builder> conditionsIn(Answer answer) {
+    Map<Condition, AlertTrack.Builder> holding = new LinkedHashMap<>();
+    if (rule.getOnDegraded() && answer.status() != Answer.Status.OK) {
+      String reason = answer.reason() == null ? "no switch contributed" : answer.reason();
+      holding.put(
+          new Condition(Kind.DEGRADED, ""),
+          AlertTrack.newBuilder().setKind(Kind.DEGRADED).setReason(reason));
+    }
+    if (!rule.getOnKeys()) {
+      return holding;
+    }
+    long room = MAX_KEYS - tracks.keySet().stream().filter(c -> c.kind() == Kind.KEY).count();
+    int leftOut = 0;
+    for (ListedKey listed : answer.keys()) {
+      List<String> parts = listed.key().stream().map(String::valueOf).toList();
+      Condition condition = new Condition(Kind.KEY, String.join(" ", parts));
+      boolean firing = tracks.containsKey(condition) && tracks.get(condition).getFiring();
+      if (!firing && mayBeFarBelowThreshold(listed, answer)) {
+        continue;
+      }
+      if (tracks.containsKey(condition) || room-- > 0) {
+        holding.put(
+            condition,
+            AlertTrack.newBuilder()
+                .setKey(condition.key())
+                .addAllKeyParts(parts)
+                .setEstimate(listed.estimate())
+                .setLower(listed.lower())
+                .setUpper(listed.upper())
+                .setThreshold(answer.threshold()));
+      } else {
+        leftOut++;
+      }
+    }
+    if (leftOut > 0) {
+      holding.put(
+          new Condition(Kind.TOO_MANY_KEYS, ""),
+          AlertTrack.newBuilder()
+              .setKind(Kind.TOO_MANY_KEYS)
+              .setReason(answer.keys().size() + " keys, " + leftOut + " without their own alert"));
+    }
+    return holding;
+  }
+
+  /** A degraded answer also lists keys that the query, at the accuracy it asked for, rules out. */
+  private boolean mayBeFarBelowThreshold(ListedKey listed, Answer answer) {
+    return answer.status() == Answer.Status.DEGRADED
+        && listed.lower() < (1 - query.epsilon()) * answer.threshold();
+  }
+}

@@ -1,0 +1,101 @@
+package org.highwater.coordinator.api.call;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.highwater.admission.decision.Admission;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.state.submit.NoQuorumException;
+
+/** The rest of the coordinator, as the API uses it. */
+public record Backend(
+    CoordinatorConfig config,
+    ClusterState ledger,
+    ReplicatedLog log,
+    CommandSubmitter clerk,
+    Fleet fleet,
+    Admission admission,
+    PrometheusMeterRegistry metrics) {
+
+  /** Whether the ledger has caught up since the start. It may have fallen behind again. */
+  public boolean recovered() {
+    return log.recovered() && ledger.isFormed();
+  }
+
+  public boolean inTouch() {
+    return log.inTouch() && ledger.isFormed() && ledger.trouble().isEmpty();
+  }
+
+  public Optional<String> waitingFor() {
+    return ledger
+        .trouble()
+        .or(log::waitingFor)
+        .or(() -> Optional.of("the cluster to be formed").filter(why -> !ledger.isFormed()));
+  }
+
+  public Problem notReady() {
+    return new Problem(
+        Problem.Kind.UNAVAILABLE,
+        "this coordinator may be behind: " + waitingFor().orElse("it is catching up"));
+  }
+
+  /** Blocks until the ledger has all that was committed before the call, or says 503. */
+  public void catchUp() {
+    if (!inTouch()) {
+      throw notReady();
+    }
+    await(clerk.catchUp());
+  }
+
+  /** Blocks until admission knows the traffic, or says 503. */
+  public Admission surveyed() {
+    if (!inTouch() && !admission.hasSurvey()) {
+      throw notReady();
+    }
+    if (!admission.awaitSurvey()) {
+      throw new Problem(
+          Problem.Kind.UNAVAILABLE,
+          "nothing was saved: this coordinator has yet to hear what traffic the switches have");
+    }
+    return admission;
+  }
+
+  /** What the ledger has is true at once. That it lacks something is true only once caught up. */
+  public <T> Optional<T> lookUp(Supplier<Optional<T>> read) {
+    return read.get()
+        .or(
+            () -> {
+              catchUp();
+              return read.get();
+            });
+  }
+
+  /** Blocks until the log has decided, or says 503. */
+  public Outcome request(Call call, Command.Builder command) {
+    return await(clerk.request(command, call.token().getId(), call.address()));
+  }
+
+  /** As {@link #request}, with a refusal thrown as a problem. */
+  public Outcome change(Call call, Command.Builder command) {
+    return Problem.unlessDone(request(call, command));
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof NoQuorumException cause) {
+        throw new Problem(Problem.Kind.UNAVAILABLE, cause.getMessage());
+      }
+      throw e;
+    }
+  }
+}

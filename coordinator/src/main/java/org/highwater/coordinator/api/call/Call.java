@@ -1,0 +1,58 @@
+package org.highwater.coordinator.api.call;
+
+import io.vertx.core.MultiMap;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Token;
+
+/**
+ * One request, read whole.
+ *
+ * @param token null on an endpoint that needs none
+ * @param address the client's, for the audit log
+ */
+public record Call(
+    Token token,
+    String address,
+    Map<String, String> path,
+    MultiMap parameters,
+    MultiMap headers,
+    byte[] body) {
+
+  public OptionalLong number(String parameter) {
+    String text = parameters.get(parameter);
+    return text == null ? OptionalLong.empty() : OptionalLong.of(wholeNumber(parameter, text));
+  }
+
+  /** The epoch that {@code NAME_epoch} gives by number, or {@code NAME} by a time within it. */
+  public OptionalLong epoch(String name) {
+    String time = parameters.get(name);
+    if (time == null) {
+      return number(name + "_epoch");
+    }
+    if (parameters.contains(name + "_epoch")) {
+      throw Problem.malformed(name, "cannot be given together with " + name + "_epoch");
+    }
+    return OptionalLong.of(epochAt(name, time));
+  }
+
+  public static long epochAt(String name, String time) {
+    try {
+      // A plus sign that was not escaped in the URL arrives as a space.
+      return Math.max(
+          0, Epochs.at(OffsetDateTime.parse(time.replace(' ', '+')).toInstant().toEpochMilli()));
+    } catch (DateTimeParseException | ArithmeticException e) {
+      throw Problem.malformed(name, "must be a time with its zone, such as 2027-01-05T03:00:00Z");
+    }
+  }
+
+  public static long wholeNumber(String name, String text) {
+    if (!text.matches("[0-9]{1,18}")) {
+      throw Problem.malformed(name, "must be a whole number, not negative");
+    }
+    return Long.parseLong(text);
+  }
+}

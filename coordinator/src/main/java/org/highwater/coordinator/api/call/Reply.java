@@ -1,0 +1,32 @@
+package org.highwater.coordinator.api.call;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+
+/** What an endpoint has prepared on its worker thread, for the event loop to send. */
+public interface Reply {
+  /** The result completes when the socket has taken all that this call wrote. */
+  Future<Void> sendTo(HttpServerResponse response);
+
+  static Reply json(JsonNode body) {
+    return json(Json.bytes(body));
+  }
+
+  static Reply json(byte[] body) {
+    return of("application/json", body);
+  }
+
+  static Reply of(String contentType, byte[] body) {
+    return response -> response.putHeader("Content-Type", contentType).end(Buffer.buffer(body));
+  }
+
+  default Reply withStatus(int status) {
+    return response -> sendTo(response.setStatusCode(status));
+  }
+
+  default Reply withHeader(String name, String value) {
+    return response -> sendTo(response.putHeader(name, value));
+  }
+}

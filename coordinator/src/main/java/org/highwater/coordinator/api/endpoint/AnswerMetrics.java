@@ -1,0 +1,190 @@
+package org.highwater.coordinator.api.endpoint;
+
+import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.endpoint.CurrentAnswers.Current;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.query.Rates;
+import org.highwater.core.time.Epochs;
+import org.highwater.language.QueryText;
+
+/**
+ * The {@link CurrentAnswers} as Prometheus text, so that Prometheus can keep their history.
+ *
+ * <p>Keys come from the traffic, and so from attackers too. A scrape therefore has a limit on the
+ * keys of one query and another on all of them, and says for each query how many it left out.
+ */
+final class AnswerMetrics {
+  private static final int DEFAULT_TOP = 20;
+  private static final int DEFAULT_MAX_KEYS = 5_000;
+  private static final int MAX_KEYS = 50_000;
+
+  /** The text format wants all lines of one metric together. */
+  private static final class Exposition {
+    private final Map<String, StringBuilder> families = new LinkedHashMap<>();
+
+    void add(String name, String help, String labels, double value) {
+      String metric = "highwater_" + name;
+      families
+          .computeIfAbsent(
+              name,
+              first ->
+                  new StringBuilder(
+                      "# HELP " + metric + " " + help + "\n# TYPE " + metric + " gauge\n"))
+          .append(metric + "{" + labels + "} ")
+          // An answer writes the largest double for a bound that does not exist.
+          .append(value > 1e300 ? "+Inf" : Double.toString(value))
+          .append('\n');
+    }
+
+    byte[] bytes() {
+      return String.join("", families.values()).getBytes(StandardCharsets.UTF_8);
+    }
+  }
+
+  private final Backend backend;
+  private final CurrentAnswers current;
+
+  AnswerMetrics(Backend backend, CurrentAnswers current) {
+    this.backend = backend;
+    this.current = current;
+  }
+
+  /** A coordinator that may be behind says 503, so that Prometheus records no stale answer. */
+  Reply scrape(Call call) {
+    long top = call.number("top").orElse(DEFAULT_TOP);
+    long room = call.number("max_keys").orElse(DEFAULT_MAX_KEYS);
+    if (room > MAX_KEYS) {
+      throw Problem.malformed("max_keys", "may be " + MAX_KEYS + " at most");
+    }
+    if (!backend.inTouch()) {
+      throw backend.notReady();
+    }
+    List<String> named = call.parameters().getAll("query");
+    List<Current> wanted =
+        current.all().stream()
+            .filter(
+                one ->
+                    named.isEmpty()
+                        || named.contains(QueryIds.of(one.query().number()))
+                        || named.contains(one.query().query().name()))
+            .toList();
+    Exposition text = new Exposition();
+    int queriesLeft = wanted.size();
+    for (Current one : wanted) {
+      Answer head = one.head();
+      // Each query gets an equal part of the room, and leaves what it does not use to later ones.
+      long most = Math.min(top, room / queriesLeft--);
+      byte[] json = backend.ledger().answers().read(head.query(), head.epoch(), head.revision());
+      if (json != null) {
+        room -= add(text, one.query().query(), AnswerJson.parse(json), most);
+      }
+    }
+    return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
+  }
+
+  /** Returns how many keys it added. */
+  private int add(Exposition text, Query query, Answer answer, long mostKeys) {
+    String id = QueryIds.of(answer.query());
+    String labels =
+        label("query", id) + "," + label("name", query.name().isEmpty() ? id : query.name());
+    for (Answer.Status status : Answer.Status.values()) {
+      text.add(
+          "answer_status",
+          "1 for the status of the query's current answer",
+          labels + "," + label("status", Tokens.label(status)),
+          status == answer.status() ? 1 : 0);
+    }
+    int keys = (int) Math.min(mostKeys, answer.keys().size());
+    text.add(
+        "answer_close_timestamp_seconds",
+        "When its epoch closed",
+        labels,
+        Epochs.closeMs(answer.epoch()) / 1000.0);
+    text.add("answer_revision", "Its revision", labels, answer.revision());
+    text.add(
+        "answer_contributing_switches",
+        "Switches that it counts",
+        labels,
+        answer.contributors().size());
+    text.add("answer_missing_switches", "Switches that it lacks", labels, answer.missing().size());
+    text.add("answer_keys", "Keys that it lists", labels, answer.keys().size());
+    text.add(
+        "answer_keys_omitted",
+        "Keys left out of this scrape by top or max_keys",
+        labels,
+        answer.keys().size() - keys);
+    if (answer.status() == Answer.Status.NO_DATA) {
+      return 0;
+    }
+    Measure.Kind measure = query.measure().kind();
+    String unit = unit(measure);
+    text.add("answer_epsilon_ratio", "The error bound that it achieved", labels, answer.epsilon());
+    text.add(
+        "answer_threshold_" + unit,
+        "Its threshold",
+        labels,
+        Rates.perSecond(measure, answer.threshold()));
+    if (answer.total() != null) {
+      text.add(
+          "answer_traffic_" + unit,
+          "The traffic that its share is taken of",
+          labels,
+          Rates.perSecond(measure, answer.total()));
+    }
+    for (ListedKey key : answer.keys().subList(0, keys)) {
+      String all = labels + keyLabels(query, key);
+      text.add(
+          "key_" + unit, "A listed key's estimate", all, Rates.perSecond(measure, key.estimate()));
+      text.add(
+          "key_lower_" + unit,
+          "The least that its true value can be",
+          all,
+          Rates.perSecond(measure, key.lower()));
+      text.add(
+          "key_upper_" + unit,
+          "The most that its true value can be",
+          all,
+          Rates.perSecond(measure, key.upper()));
+    }
+    return keys;
+  }
+
+  private static String unit(Measure.Kind measure) {
+    return switch (measure) {
+      case BYTES -> "bps";
+      case PACKETS -> "pps";
+      case DISTINCT -> "distinct";
+    };
+  }
+
+  private String keyLabels(Query query, ListedKey listed) {
+    StringBuilder labels = new StringBuilder(",");
+    labels.append(
+        label("key", QueryText.printKey(query, listed.key(), backend.ledger().deviceNames())));
+    List<KeyPart> parts = query.key();
+    for (int i = 0; i < parts.size(); i++) {
+      labels.append(',').append(label(parts.get(i).columnName(), listed.key().get(i).toString()));
+    }
+    return labels.toString();
+  }
+
+  private static String label(String name, String value) {
+    return name
+        + "=\""
+        + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n")
+        + '"';
+  }
+}

@@ -1,0 +1,114 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.Optional;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.stream.AnswerExcerpt;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AnswerState;
+
+/** Reading published answers, exactly as their merge rendered them. */
+final class AnswerReads {
+  private static final long LATEST = -1;
+  private static final int DEFAULT_EPOCHS = 60;
+  private static final int PAGE_EPOCHS = 720;
+  private static final int PAGE_BYTES = 4 << 20;
+
+  private final Backend backend;
+  private final CurrentAnswers current;
+
+  AnswerReads(Backend backend, CurrentAnswers current) {
+    this.backend = backend;
+    this.current = current;
+  }
+
+  Reply one(Call call) {
+    String when = call.path().get("epoch");
+    if (when.equals("latest")) {
+      return latest(call);
+    }
+    long epoch = when.contains(":") ? Call.epochAt("epoch", when) : Call.wholeNumber("epoch", when);
+    long revision = revision(call);
+    long query = Queries.find(backend, call.path().get("id")).number();
+    if (revision == LATEST) {
+      backend.catchUp();
+    }
+    return backend
+        .lookUp(() -> Optional.ofNullable(readKept(query, epoch, revision)))
+        .map(Reply::json)
+        .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "this answer is not published"));
+  }
+
+  private Reply latest(Call call) {
+    backend.catchUp();
+    return current
+        .of(Queries.find(backend, call.path().get("id")).planned())
+        .map(CurrentAnswers.Current::head)
+        .map(head -> Reply.json(readKept(head.query(), head.epoch(), head.revision())))
+        .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "this query has no recent answer"));
+  }
+
+  /** Oldest first. An epoch that is not published is left out. */
+  Reply history(Call call) {
+    long revision = revision(call);
+    AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call);
+    backend.catchUp();
+    PlannedQuery query = Queries.find(backend, call.path().get("id")).planned();
+    AnswerState book = backend.ledger().answers();
+    long newest = Math.min(query.lastEpoch(), book.highestEpoch());
+    long last = Math.min(newest, call.epoch("to").orElse(newest));
+    long oldest = Math.max(query.firstEpoch(), book.oldestEpoch());
+    long epoch = Math.max(oldest, call.epoch("from").orElse(last - DEFAULT_EPOCHS + 1));
+    long pageEnd = Math.min(last, epoch + PAGE_EPOCHS - 1);
+
+    ObjectNode json = Json.object();
+    ArrayNode answers = json.putArray("answers");
+    for (long bytes = 0; epoch <= pageEnd && bytes < PAGE_BYTES; epoch++) {
+      byte[] answer = read(book, query.number(), epoch, revision);
+      if (answer != null) {
+        answers.addRawValue(new RawValue(new String(excerpt.of(answer), StandardCharsets.UTF_8)));
+        // The whole answer counts: a page also bounds what one request reads from the disk.
+        bytes += answer.length;
+      }
+    }
+    return Reply.json(
+        json.put("oldest_epoch", Math.max(oldest, book.oldestEpoch()))
+            .put("next_epoch", epoch <= last ? Long.valueOf(epoch) : null));
+  }
+
+  /** Checks after reading, so that an answer that expires meanwhile is a 410 and not a 404. */
+  private byte[] readKept(long query, long epoch, long revision) {
+    byte[] answer = read(backend.ledger().answers(), query, epoch, revision);
+    long oldest = backend.ledger().answers().oldestEpoch();
+    if (epoch < oldest) {
+      throw new Problem(
+              Problem.Kind.GONE,
+              "answers are kept only from "
+                  + Instant.ofEpochMilli(Epochs.startMs(oldest))
+                  + " (epoch "
+                  + oldest
+                  + ") on")
+          .with(Json.object().put("oldest_epoch", oldest));
+    }
+    return answer;
+  }
+
+  private static byte[] read(AnswerState book, long query, long epoch, long revision) {
+    return revision == LATEST ? book.readLatest(query, epoch) : book.read(query, epoch, revision);
+  }
+
+  private static long revision(Call call) {
+    return "latest".equals(call.parameters().get("revision"))
+        ? LATEST
+        : call.number("revision").orElse(0);
+  }
+}

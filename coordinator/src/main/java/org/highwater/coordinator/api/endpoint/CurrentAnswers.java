@@ -1,0 +1,127 @@
+package org.highwater.coordinator.api.endpoint;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AnswerState;
+
+/**
+ * Picks the answer that best describes each standing query now, for the status, for Prometheus and
+ * for {@code answers/latest}.
+ *
+ * <p>That is the newest one, unless switches have lately been arriving in revisions. A switch whose
+ * exporter is 15 s behind is in no answer younger than that, so the newest answer would always lack
+ * it. Then it is the latest revision of the newest epoch that is as old as those revisions were.
+ */
+final class CurrentAnswers {
+  /** A revision comes at most 40 s after its epoch's close. */
+  private static final int RECENT_EPOCHS = 10;
+
+  /** One epoch's revision comes a little sooner or later than the last one's did. */
+  private static final int JITTER_MS = 1_000;
+
+  /**
+   * One query's current answer.
+   *
+   * @param head the answer without its keys
+   * @param late the contributors that revision 0 lacked
+   */
+  record Current(PlannedQuery query, Answer head, DeviceSet late) {}
+
+  private final Backend backend;
+  private List<Current> cached = List.of();
+  private long cachedSecond;
+
+  CurrentAnswers(Backend backend) {
+    this.backend = backend;
+  }
+
+  /** Reads the disk, at most once a second. A query without a recent answer is left out. */
+  synchronized List<Current> all() {
+    long nowMs = backend.fleet().clusterTimeMs();
+    if (nowMs / 1000 != cachedSecond) {
+      cached =
+          backend.ledger().catalog().plan().activeIn(PlannedQuery.STANDING).stream()
+              .flatMap(query -> of(query).stream())
+              .toList();
+      cachedSecond = nowMs / 1000;
+    }
+    return cached;
+  }
+
+  long count(Answer.Status status) {
+    return all().stream().filter(current -> current.head().status() == status).count();
+  }
+
+  /** The switches that any current answer lacks. */
+  DeviceSet missing() {
+    return union(all().stream().map(current -> current.head().missing()));
+  }
+
+  /** The switches that came in a revision of any current answer. */
+  DeviceSet late() {
+    return union(all().stream().map(Current::late));
+  }
+
+  private static DeviceSet union(Stream<DeviceSet> sets) {
+    return sets.reduce(DeviceSet.EMPTY, DeviceSet::plus);
+  }
+
+  /** Reads the disk. Empty if the query has no recent answer. */
+  Optional<Current> of(PlannedQuery query) {
+    AnswerState book = backend.ledger().answers();
+    long nowMs = backend.fleet().clusterTimeMs();
+    long newestEpoch = Math.min(book.highestEpoch(), query.lastEpoch());
+    List<Answer> newestFirst = new ArrayList<>();
+    long delayMs = 0;
+    for (int age = 0; age < RECENT_EPOCHS; age++) {
+      byte[] json = book.readLatest(query.number(), newestEpoch - age);
+      if (json != null) {
+        Answer answer = AnswerJson.parseHead(json);
+        newestFirst.add(answer);
+        if (answer.revision() > 0) {
+          delayMs = Math.max(delayMs, ageMs(answer, answer.publishedAtMs()) + JITTER_MS);
+        }
+        if (answer.missing().isEmpty()
+            || (newestFirst.size() == 1 && !isAnyRevised(query, newestEpoch))) {
+          break;
+        }
+      }
+    }
+    long leastAgeMs = delayMs;
+    return newestFirst.stream()
+        .filter(one -> leastAgeMs == 0 || ageMs(one, nowMs) >= leastAgeMs)
+        .findFirst()
+        .or(() -> newestFirst.stream().reduce((newer, older) -> older))
+        .map(answer -> new Current(query, answer, lateIn(answer)));
+  }
+
+  /** Spares reading ten answers of every query for as long as a switch is simply down. */
+  private boolean isAnyRevised(PlannedQuery query, long newestEpoch) {
+    AnswerState book = backend.ledger().answers();
+    return LongStream.range(0, RECENT_EPOCHS)
+        .anyMatch(age -> book.read(query.number(), newestEpoch - age, 1) != null);
+  }
+
+  private DeviceSet lateIn(Answer answer) {
+    byte[] first =
+        answer.revision() == 0
+            ? null
+            : backend.ledger().answers().read(answer.query(), answer.epoch(), 0);
+    return first == null
+        ? DeviceSet.EMPTY
+        : answer.contributors().minus(AnswerJson.parseHead(first).contributors());
+  }
+
+  private static long ageMs(Answer answer, long atMs) {
+    return atMs - Epochs.closeMs(answer.epoch());
+  }
+}

@@ -1,0 +1,176 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Fleet.Device;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
+
+/** The switches, as this coordinator sees them now. */
+final class Devices {
+  private static final int MAX_PROBLEM_CHARS = 300;
+
+  private final Backend backend;
+  private final CurrentAnswers current;
+
+  Devices(Backend backend, CurrentAnswers current) {
+    this.backend = backend;
+    this.current = current;
+  }
+
+  Reply list(Call call) {
+    return matching(id -> true);
+  }
+
+  Reply some(Call call) {
+    return matching(ids(call)::contains);
+  }
+
+  static DeviceSet ids(Call call) {
+    try {
+      return DeviceSet.parse(call.path().get("ids"));
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed("ids", "must be switch ids such as 7 or 0-15,20");
+    }
+  }
+
+  private Reply matching(IntPredicate wanted) {
+    List<Device> devices = enrolled();
+    Map<Integer, String> names = backend.ledger().deviceNames();
+    Map<Integer, String> outOfLine = backend.admission().outOfLine();
+    DeviceSet missing = backend.inTouch() ? current.missing() : DeviceSet.EMPTY;
+    DeviceSet late = backend.inTouch() ? current.late() : DeviceSet.EMPTY;
+    return Reply.json(
+        Json.written(
+            json -> {
+              json.writeStartObject();
+              json.writeArrayFieldStart("devices");
+              for (Device device : devices) {
+                if (wanted.test(device.id())) {
+                  write(
+                      json,
+                      device,
+                      names.get(device.id()),
+                      problem(device, missing, late),
+                      outOfLine.get(device.id()));
+                }
+              }
+              json.writeEndArray();
+              json.writeEndObject();
+            }));
+  }
+
+  /** The report path learns who is enrolled a moment after the client that changed it is told. */
+  private List<Device> enrolled() {
+    DeviceSet enrolled = backend.ledger().catalog().enrolled();
+    Map<Integer, Device> known = new HashMap<>();
+    backend.fleet().devices().forEach(device -> known.put(device.id(), device));
+    // Just after a start it knows nobody, and so cannot say who is connected.
+    if (known.isEmpty() && !enrolled.isEmpty()) {
+      throw backend.notReady();
+    }
+    return enrolled.stream()
+        .mapToObj(
+            id ->
+                known.containsKey(id)
+                    ? known.get(id)
+                    : new Device(id, false, null, 0, 0, 0, 0, null, Map.of(), "", 0))
+        .toList();
+  }
+
+  /** Whether its input takes most of the time that an answer has. */
+  static boolean waitsForExports(Device device) {
+    return device.sourceDelayMs() > Epochs.DEADLINE_MS / 2;
+  }
+
+  /** Why the switch is not in the answers, or not in revision 0; null if it is. */
+  private static String problem(Device device, DeviceSet missing, DeviceSet late) {
+    if (!device.connected()) {
+      return "not connected";
+    }
+    if (!device.problem().isEmpty()) {
+      return device.problem().substring(0, Math.min(device.problem().length(), MAX_PROBLEM_CHARS));
+    }
+    if (!missing.contains(device.id()) && !late.contains(device.id())) {
+      return null;
+    }
+    if (missing.contains(device.id())
+        && device.census() != null
+        && device.census().input().sampling().isSampled()) {
+      return "sees only a sample of the packets, so it is missing from any distinct count; leave it out of those with a device filter";
+    }
+    if (waitsForExports(device)) {
+      return String.format(
+          Locale.ROOT,
+          "waits %.0f s for its exports, so it can only be in revisions",
+          device.sourceDelayMs() / 1000.0);
+    }
+    return missing.contains(device.id())
+        ? "no whole report arrived: it has just started, has fallen behind, or its clock is off"
+        : "its reports come after the deadline: check its load, its link and its clock";
+  }
+
+  private static void write(
+      JsonGenerator json, Device device, String name, String problem, String outOfLine)
+      throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("id", device.id());
+    if (name != null) {
+      json.writeStringField("name", name);
+    }
+    json.writeBooleanField("connected", device.connected());
+    json.writeStringField("home", device.home());
+    if (problem != null) {
+      json.writeStringField("problem", problem);
+    }
+    if (outOfLine != null) {
+      json.writeStringField("out_of_line", outOfLine);
+    }
+    json.writeNumberField("source_delay_ms", device.sourceDelayMs());
+    json.writeNumberField("clock_offset_ms", device.clockOffsetMs());
+    json.writeNumberField("counters_peak", device.countersPeak());
+    json.writeNumberField("upstream_bits_per_second_peak", device.upstreamBitsPerSecondPeak());
+    json.writeNumberField("upstream_bytes_total", device.upstreamBytesTotal());
+    if (device.census() != null) {
+      json.writeFieldName("census");
+      write(json, device.census());
+    }
+    json.writeObjectFieldStart("events");
+    for (Map.Entry<String, Long> count : device.counters().entrySet()) {
+      if (count.getValue() != 0) {
+        json.writeNumberField(count.getKey(), count.getValue());
+      }
+    }
+    json.writeEndObject();
+    json.writeEndObject();
+  }
+
+  private static void write(JsonGenerator json, TrafficStats census) throws IOException {
+    json.writeStartObject();
+    json.writeNumberField("epoch", census.epoch());
+    json.writeNumberField("plan_version", census.planVersion());
+    json.writeNumberField("records", census.records());
+    json.writeNumberField("packets", census.packets());
+    json.writeNumberField("bytes", census.bytes());
+    json.writeNumberField("counters_peak", census.countersPeak());
+    json.writeNumberField("counters_needed", census.countersNeeded());
+    json.writeNumberField("report_bytes", census.reportBytes());
+    json.writeNumberField("sampled_pairs", census.sampledPairs());
+    json.writeNumberField("throttled", census.throttled());
+    json.writeNumberField("sampling_rate", census.input().sampling().rate());
+    json.writeNumberField("buffered_bytes", census.input().bufferedBytes());
+    json.writeNumberField("buffer_limit_bytes", census.input().bufferLimitBytes());
+    json.writeEndObject();
+  }
+}

@@ -1,0 +1,16 @@
+package org.highwater.coordinator.api.endpoint;
+
+import io.vertx.core.http.HttpMethod;
+import java.util.function.Function;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.state.message.Role;
+
+/**
+ * One row of the API.
+ *
+ * @param path as in the OpenAPI document: {@code /v1/queries/{id}}
+ * @param role the least that may call it; null if it needs no token
+ * @param handler runs on a worker thread, and may block
+ */
+public record Endpoint(HttpMethod method, String path, Role role, Function<Call, Reply> handler) {}

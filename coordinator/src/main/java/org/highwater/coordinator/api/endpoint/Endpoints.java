@@ -1,0 +1,83 @@
+package org.highwater.coordinator.api.endpoint;
+
+import static io.vertx.core.http.HttpMethod.DELETE;
+import static io.vertx.core.http.HttpMethod.GET;
+import static io.vertx.core.http.HttpMethod.PATCH;
+import static io.vertx.core.http.HttpMethod.POST;
+import static io.vertx.core.http.HttpMethod.PUT;
+import static org.highwater.state.message.Role.ADMINISTRATOR;
+import static org.highwater.state.message.Role.OPERATOR;
+import static org.highwater.state.message.Role.VIEWER;
+
+import java.util.List;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.stream.Streams;
+
+/** The whole API, and who may call what. A test holds openapi.yaml to this table. */
+public final class Endpoints {
+  public static final String STATUS = "/v1/status";
+  public static final String READY = "/readyz";
+  public static final String RESTORE = "/v1/restore";
+  public static final String LIST = "/v1/lists/{name}";
+
+  private Endpoints() {}
+
+  public static List<Endpoint> of(Backend backend, Streams streams) {
+    Submissions submissions = new Submissions(backend);
+    Queries queries = new Queries(backend);
+    CurrentAnswers current = new CurrentAnswers(backend);
+    AnswerReads answers = new AnswerReads(backend, current);
+    StreamRequests streaming = new StreamRequests(backend, streams);
+    Devices devices = new Devices(backend, current);
+    PrefixLists lists = new PrefixLists(backend);
+    Health health = new Health(backend, current);
+    AnswerMetrics metrics = new AnswerMetrics(backend, current);
+    Tokens tokens = new Tokens(backend);
+    Membership members = new Membership(backend);
+    Backups backups = new Backups(backend);
+    Alerts alerts = new Alerts(backend);
+    return List.of(
+        new Endpoint(POST, "/v1/queries", OPERATOR, submissions::submit),
+        new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
+        new Endpoint(GET, "/v1/queries", VIEWER, queries::list),
+        new Endpoint(GET, "/v1/queries/{id}", VIEWER, queries::show),
+        new Endpoint(DELETE, "/v1/queries/{id}", OPERATOR, queries::cancel),
+        new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
+        new Endpoint(GET, "/v1/queries/{id}/answers/{epoch}", VIEWER, answers::one),
+        new Endpoint(GET, "/v1/answers/stream", VIEWER, streaming::open),
+        new Endpoint(GET, "/v1/lists", VIEWER, lists::list),
+        new Endpoint(GET, LIST, VIEWER, lists::show),
+        new Endpoint(PUT, LIST, OPERATOR, lists::put),
+        new Endpoint(DELETE, LIST, OPERATOR, lists::remove),
+        new Endpoint(GET, "/v1/answers/metrics", VIEWER, metrics::scrape),
+        new Endpoint(GET, "/v1/alerts", VIEWER, alerts::firing),
+        new Endpoint(GET, "/v1/alerts/rules", VIEWER, alerts::rules),
+        new Endpoint(POST, "/v1/alerts/rules", OPERATOR, alerts::addRule),
+        new Endpoint(DELETE, "/v1/alerts/rules/{id}", OPERATOR, alerts::removeRule),
+        new Endpoint(GET, "/v1/alerts/destinations", VIEWER, alerts::destinations),
+        new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, alerts::putDestination),
+        new Endpoint(
+            DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, alerts::removeDestination),
+        new Endpoint(GET, "/v1/devices", VIEWER, devices::list),
+        new Endpoint(PATCH, "/v1/devices", ADMINISTRATOR, members::nameDevices),
+        new Endpoint(GET, "/v1/devices/{ids}", VIEWER, devices::some),
+        new Endpoint(PUT, "/v1/devices/{ids}", ADMINISTRATOR, members::enrol),
+        new Endpoint(DELETE, "/v1/devices/{ids}", ADMINISTRATOR, members::retire),
+        new Endpoint(PUT, "/v1/coordinators/{name}", ADMINISTRATOR, members::put),
+        new Endpoint(DELETE, "/v1/coordinators/{name}", ADMINISTRATOR, members::remove),
+        new Endpoint(GET, "/v1/revocations", VIEWER, members::revocations),
+        new Endpoint(PUT, "/v1/revocations/{serial}", ADMINISTRATOR, members::revoke),
+        new Endpoint(GET, "/v1/me", VIEWER, tokens::me),
+        new Endpoint(GET, "/v1/tokens", ADMINISTRATOR, tokens::list),
+        new Endpoint(POST, "/v1/tokens", ADMINISTRATOR, tokens::issue),
+        new Endpoint(DELETE, "/v1/tokens/{id}", ADMINISTRATOR, tokens::revoke),
+        new Endpoint(GET, "/v1/audit", ADMINISTRATOR, tokens::audit),
+        new Endpoint(GET, "/v1/backup", ADMINISTRATOR, backups::take),
+        new Endpoint(POST, RESTORE, ADMINISTRATOR, backups::restore),
+        new Endpoint(GET, STATUS, VIEWER, health::status),
+        new Endpoint(GET, READY, null, health::ready),
+        new Endpoint(GET, "/metrics", null, health::metrics),
+        new Endpoint(GET, "/openapi.json", null, call -> Reply.json(OpenApi.DOCUMENT)));
+  }
+}

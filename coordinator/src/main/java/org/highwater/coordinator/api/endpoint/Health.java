@@ -1,0 +1,184 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Gauge;
+import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.highwater.admission.decision.Capacity;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AnswerState;
+
+/** How this coordinator is doing. None of it needs a majority, since it matters most without. */
+public final class Health {
+  static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
+
+  private static final int MAX_QUERIES_NAMED = 20;
+
+  private final Backend backend;
+  private final CurrentAnswers current;
+
+  Health(Backend backend, CurrentAnswers current) {
+    this.backend = backend;
+    this.current = current;
+  }
+
+  /** Once, though each event loop has its own endpoints. */
+  public static void registerGauges(Backend backend) {
+    CurrentAnswers current = new CurrentAnswers(backend);
+    for (Answer.Status status : Answer.Status.values()) {
+      Gauge.builder(
+              "highwater.current.answers", () -> backend.inTouch() ? current.count(status) : 0)
+          .description("Standing queries, by the status of their answer after its revisions")
+          .tag("status", Tokens.label(status))
+          .register(backend.metrics());
+    }
+    Gauge.builder(
+            "highwater.current.answers.missing.switches",
+            () -> backend.inTouch() ? current.missing().size() : 0)
+        .description("Switches that any standing query's answer lacks after its revisions")
+        .register(backend.metrics());
+    Gauge.builder("highwater.ready", () -> backend.inTouch() ? 1 : 0)
+        .description("1 while caught up and in touch with a majority")
+        .register(backend.metrics());
+    Gauge.builder("highwater.unpublished.epochs", () -> unpublishedEpochs(backend))
+        .description("Closed epochs since the oldest that any query lacks an answer for")
+        .register(backend.metrics());
+  }
+
+  Reply ready(Call call) {
+    if (!backend.inTouch()) {
+      return backend.notReady();
+    }
+    return Reply.json(Json.object().put("ready", true));
+  }
+
+  Reply metrics(Call call) {
+    return Reply.of(PROMETHEUS_TEXT, backend.metrics().scrape().getBytes(StandardCharsets.UTF_8));
+  }
+
+  Reply status(Call call) {
+    Catalog catalog = backend.ledger().catalog();
+    AnswerState answers = backend.ledger().answers();
+    long nowMs = backend.fleet().clusterTimeMs();
+
+    ObjectNode json =
+        Json.object()
+            .put("name", backend.config().name())
+            .put("ready", backend.inTouch())
+            .put("waiting_for", backend.waitingFor().orElse(null))
+            .put("leader", backend.log().leader().orElse(null))
+            .put("time_ms", nowMs)
+            .put("epoch", Epochs.at(nowMs))
+            .put("oldest_epoch", answers.oldestEpoch())
+            .put(
+                "newest_published_epoch",
+                answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
+            .put("unpublished_epochs", unpublishedEpochs(backend))
+            .put("firing_alerts", backend.ledger().alerts().firingCount())
+            .put("plan_version", catalog.plan().version())
+            .put("standing_queries", catalog.plan().activeIn(PlannedQuery.STANDING).size());
+    List<Fleet.Device> devices = backend.fleet().devices();
+    json.putObject("switches")
+        .put("ids", catalog.enrolled().toString())
+        .put("enrolled", catalog.enrolled().size())
+        .put("connected", devices.stream().filter(Fleet.Device::connected).count())
+        .put(
+            "declining",
+            ids(devices, one -> one.connected() && !one.problem().isEmpty()).toString());
+    ObjectNode outOfLine = json.withObjectProperty("switches").putObject("out_of_line");
+    backend.admission().outOfLine().forEach((id, why) -> outOfLine.put(id.toString(), why));
+    if (backend.inTouch()) {
+      addAnswers(json.putObject("answers"), ids(devices, Devices::waitsForExports));
+    }
+    addCoordinators(json.putArray("coordinators"), catalog);
+    return Reply.json(
+        json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
+  }
+
+  private static long unpublishedEpochs(Backend backend) {
+    long epoch = Epochs.at(backend.fleet().clusterTimeMs());
+    return Math.max(0, epoch - backend.ledger().firstUnpublishedEpoch());
+  }
+
+  private void addAnswers(ObjectNode json, DeviceSet waitingForExports) {
+    for (Answer.Status status : Answer.Status.values()) {
+      json.put(Tokens.label(status), current.count(status));
+    }
+    DeviceSet late = current.late();
+    json.put("missing", current.missing().toString())
+        .put("late", late.minus(waitingForExports).toString())
+        .put("delayed_by_exports", late.intersect(waitingForExports).toString());
+    ArrayNode notOk = json.putArray("not_ok");
+    current.all().stream()
+        .map(CurrentAnswers.Current::head)
+        .filter(answer -> answer.status() != Answer.Status.OK)
+        .limit(MAX_QUERIES_NAMED)
+        .forEach(
+            answer ->
+                notOk
+                    .addObject()
+                    .put("query", QueryIds.of(answer.query()))
+                    .put("status", Tokens.label(answer.status()))
+                    .put("reason", answer.reason()));
+  }
+
+  private static DeviceSet ids(List<Fleet.Device> devices, Predicate<Fleet.Device> wanted) {
+    BitSet ids = new BitSet();
+    devices.stream().filter(wanted).forEach(device -> ids.set(device.id()));
+    return DeviceSet.copyOf(ids);
+  }
+
+  private void addCoordinators(ArrayNode list, Catalog catalog) {
+    List<Fleet.Peer> peers = backend.fleet().peers();
+    for (Member member :
+        catalog.members().isEmpty() ? backend.config().coordinators() : catalog.members()) {
+      Optional<Fleet.Peer> peer =
+          peers.stream().filter(one -> one.name().equals(member.name())).findAny();
+      list.add(
+          Membership.view(member)
+              .put("leader", backend.log().leader().filter(member.name()::equals).isPresent())
+              .put("reachable", peer.map(Fleet.Peer::reachable).orElse(false))
+              .put("clock_offset_ms", peer.map(Fleet.Peer::clockOffsetMs).orElse(null))
+              .put("home_to_switches", peer.map(Fleet.Peer::switches).orElse(0)));
+    }
+  }
+
+  private static ObjectNode view(Capacity capacity) {
+    ObjectNode json =
+        Json.object()
+            .put("epoch", orNull(capacity.epoch()))
+            .put("queries", capacity.queries())
+            .put("measurements", capacity.measurements());
+    ArrayNode budgets = json.putArray("budgets");
+    for (Capacity.Use use : capacity.budgets()) {
+      budgets
+          .addObject()
+          .put("budget", use.budget().label())
+          .put("unit", use.budget().unit())
+          .put("limit", use.limit())
+          .put("reserved", use.reserved())
+          .put("measured", orNull(use.measured()))
+          .put("device", orNull(use.device()));
+    }
+    return json;
+  }
+
+  private static Long orNull(long value) {
+    return value < 0 ? null : value;
+  }
+}

@@ -1,0 +1,144 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigInteger;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.json.DeviceNames;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.DeviceName;
+import org.highwater.state.message.NameDevices;
+import org.highwater.state.message.SavedMember;
+import org.highwater.wire.config.Addresses;
+
+/** Changing which switches, coordinators and certificates belong. Each can be repeated safely. */
+final class Membership {
+  private final Backend backend;
+
+  Membership(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply enrol(Call call) {
+    return enrolled(after(call, Command.newBuilder().setEnrol(Devices.ids(call).toString())));
+  }
+
+  Reply retire(Call call) {
+    return enrolled(after(call, Command.newBuilder().setRetire(Devices.ids(call).toString())));
+  }
+
+  Reply nameDevices(Call call) {
+    JsonNode names = RequestBody.of(call, "names").json().path("names");
+    if (!names.isObject()) {
+      throw Problem.malformed("names", "must be an object such as {\"7\": \"fra-edge-1\"}");
+    }
+    NameDevices.Builder command = NameDevices.newBuilder();
+    for (var named : names.properties()) {
+      String id = named.getKey();
+      if (!id.matches("[0-9]{1,7}") || Integer.parseInt(id) >= DeviceSet.ID_LIMIT) {
+        throw Problem.malformed("names", "must have switch ids as its fields");
+      }
+      JsonNode name = named.getValue();
+      if (!name.isNull() && !(name.isTextual() && name.asText().matches(DeviceNames.NAME))) {
+        throw Problem.malformed(
+            "names." + id,
+            "must be null, or up to 64 letters, digits and .:/_- with a letter among them");
+      }
+      command.addNames(
+          DeviceName.newBuilder().setId(Integer.parseInt(id)).setName(name.asText("")));
+    }
+    after(call, Command.newBuilder().setNameDevices(command));
+    return Reply.json(Json.object().put("named", backend.ledger().deviceNames().size()));
+  }
+
+  Reply put(Call call) {
+    RequestBody body = RequestBody.of(call, "log", "peer", "switches", "api", "voter");
+    SavedMember.Builder member =
+        SavedMember.newBuilder()
+            .setName(name(call))
+            .setLog(address(body, "log"))
+            .setPeer(address(body, "peer"))
+            .setSwitches(address(body, "switches"))
+            .setApi(body.text("api", "a URL such as https://host:8400", Addresses::baseUrl))
+            .setVoter(body.flag("voter", true));
+    return coordinators(after(call, Command.newBuilder().setPutMember(member)));
+  }
+
+  Reply remove(Call call) {
+    return coordinators(after(call, Command.newBuilder().setRemoveMember(name(call))));
+  }
+
+  Reply revoke(Call call) {
+    String serial = call.path().get("serial").replace(":", "");
+    if (!serial.matches("\\p{XDigit}{1,42}")) {
+      throw Problem.malformed("serial", "must be a certificate's serial number, in hexadecimal");
+    }
+    String usual = new BigInteger(serial, 16).toString(16);
+    return serials(after(call, Command.newBuilder().setRevokeCertificate(usual)));
+  }
+
+  Reply revocations(Call call) {
+    backend.catchUp();
+    return serials(backend.ledger().catalog());
+  }
+
+  static ObjectNode view(Member member) {
+    return Json.object()
+        .put("name", member.name())
+        .put("log", member.logAddress())
+        .put("peer", member.peerAddress())
+        .put("switches", member.switchAddress())
+        .put("api", member.api())
+        .put("voter", member.voter());
+  }
+
+  private Catalog after(Call call, Command.Builder command) {
+    backend.change(call, command);
+    backend.catchUp();
+    return backend.ledger().catalog();
+  }
+
+  private static Reply enrolled(Catalog catalog) {
+    return Reply.json(Json.object().put("enrolled", catalog.enrolled().toString()));
+  }
+
+  private static Reply coordinators(Catalog catalog) {
+    ObjectNode json = Json.object();
+    json.putArray("coordinators").addAll(catalog.members().stream().map(Membership::view).toList());
+    return Reply.json(json);
+  }
+
+  private static Reply serials(Catalog catalog) {
+    ObjectNode json = Json.object();
+    ArrayNode serials = json.putArray("serials");
+    catalog.revokedSerials().stream().sorted().forEach(serial -> serials.add(serial.toString(16)));
+    return Reply.json(json);
+  }
+
+  private static String name(Call call) {
+    String name = call.path().get("name");
+    if (!name.matches("[\\w.-]{1,64}")) {
+      throw Problem.malformed("name", "must be up to 64 letters, digits, dots and dashes");
+    }
+    return name;
+  }
+
+  private static String address(RequestBody body, String field) {
+    return body.text(
+        field,
+        "host:port",
+        text -> {
+          Addresses.hostAndPort(text);
+          return text;
+        });
+  }
+}

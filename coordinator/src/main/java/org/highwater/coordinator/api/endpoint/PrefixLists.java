@@ -1,0 +1,198 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.ListLimits;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.QueryIds;
+import org.highwater.state.machine.PrefixListState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.model.StoredList;
+
+/** Saving, showing and removing prefix lists. */
+public final class PrefixLists {
+  /** Of a request: the most prefixes, of IPv6, each with a label of some 100 bytes. */
+  public static final int MAX_BYTES = 16 << 20;
+
+  private final Backend backend;
+
+  PrefixLists(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply list(Call call) {
+    backend.catchUp();
+    ObjectNode json = Json.object();
+    json.putArray("lists").addAll(book().all().stream().map(this::view).toList());
+    return Reply.json(json);
+  }
+
+  Reply show(Call call) {
+    String name = name(call);
+    backend.catchUp();
+    StoredList list =
+        book()
+            .find(name)
+            .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no prefix list " + name));
+    return Reply.json(withEntries(list));
+  }
+
+  /** One at a time and without a tree, since it may take 16 MB and any viewer can ask for it. */
+  private synchronized byte[] withEntries(StoredList list) {
+    return Json.written(
+        json -> {
+          json.writeStartObject();
+          for (var field : view(list).properties()) {
+            json.writeFieldName(field.getKey());
+            json.writeTree(field.getValue());
+          }
+          json.writeObjectFieldStart("entries");
+          for (var entry : list.version().content().entries().entrySet()) {
+            json.writeStringField(entry.getKey().toString(), entry.getValue());
+          }
+          json.writeEndObject();
+          json.writeEndObject();
+        });
+  }
+
+  Reply put(Call call) {
+    String name = name(call);
+    PrefixList content =
+        PrefixList.of(entries(RequestBody.of(call, "entries").json().path("entries")));
+    ByteString encoded = ByteString.copyFrom(content.encoded());
+    if (encoded.size() > ListLimits.MAX_BYTES) {
+      throw new Problem(
+          Problem.Kind.DOES_NOT_FIT,
+          String.format(
+              Locale.ROOT,
+              "It takes %,d bytes when compressed, and a list may take %,d. Shorten the labels.",
+              encoded.size(),
+              ListLimits.MAX_BYTES));
+    }
+    requireRoomForItsQueries(name, content);
+    Outcome outcome =
+        backend.change(
+            call,
+            Command.newBuilder()
+                .setPutList(SavedList.newBuilder().setName(name).setContent(encoded)));
+    return Reply.json(view(outcome.getList(), content))
+        .withStatus(outcome.getListCreated() ? 201 : 200);
+  }
+
+  private void requireRoomForItsQueries(String name, PrefixList content) {
+    backend.catchUp();
+    Catalog catalog = backend.ledger().catalog();
+    if (!usersOf(name).isEmpty()) {
+      backend
+          .surveyed()
+          .objectionToList(name, content, catalog)
+          .ifPresent(
+              why -> {
+                throw new Problem(Problem.Kind.DOES_NOT_FIT, why);
+              });
+    }
+  }
+
+  /** The ids of the standing queries that use it. */
+  private List<String> usersOf(String name) {
+    return backend.ledger().catalog().plan().queries().stream()
+        .filter(query -> query.lastEpoch() == PlannedQuery.STANDING && query.uses(name))
+        .map(query -> QueryIds.of(query.number()))
+        .toList();
+  }
+
+  Reply remove(Call call) {
+    backend.change(call, Command.newBuilder().setRemoveList(name(call)));
+    return Reply.json(Json.object().put("name", name(call)));
+  }
+
+  private static Map<Prefix, String> entries(JsonNode json) {
+    if (!json.isObject()) {
+      throw Problem.malformed(
+          "entries", "must be an object such as {\"203.0.113.0/24\": \"acme\"}");
+    }
+    if (json.size() > PrefixList.MAX_PREFIXES) {
+      throw Problem.malformed(
+          "entries", "has " + json.size() + " prefixes, and may have " + PrefixList.MAX_PREFIXES);
+    }
+    Map<Prefix, String> entries = new TreeMap<>(Prefix.WIDEST_FIRST_BY_ADDRESS);
+    for (var entry : json.properties()) {
+      Prefix prefix =
+          Prefixes.parse(entry.getKey())
+              .orElseThrow(
+                  () ->
+                      malformed(
+                          entry.getKey(),
+                          "is not an address or prefix such as 192.0.2.0/24 or 2001:db8::/32"));
+      String label = entry.getValue().textValue();
+      if (label == null || !PrefixList.isLabel(label)) {
+        throw malformed(
+            entry.getKey(),
+            "must have a label: a string of 1 to "
+                + PrefixList.MAX_LABEL_BYTES
+                + " bytes without control characters");
+      }
+      String other = entries.put(prefix, label);
+      if (other != null && !other.equals(label)) {
+        throw malformed(
+            entry.getKey(), "is " + prefix + ", which has the label " + other + " already");
+      }
+    }
+    return entries;
+  }
+
+  private static Problem malformed(String prefix, String problem) {
+    return Problem.malformed(
+        "entries." + prefix.substring(0, Math.min(prefix.length(), 60)), problem);
+  }
+
+  private ObjectNode view(StoredList list) {
+    return view(list.head(), list.version().content());
+  }
+
+  private ObjectNode view(SavedList list, PrefixList content) {
+    ObjectNode json =
+        Json.object()
+            .put("name", list.getName())
+            .put("version", list.getNumber())
+            .put("owner", list.getOwner())
+            .put("saved_at_ms", list.getSavedAtMs())
+            .put("first_epoch", list.getFirstEpoch())
+            .put("prefixes", content.size())
+            .put("labels", content.labelCount())
+            .put("bytes", content.encoded().remaining());
+    usersOf(list.getName()).forEach(json.putArray("queries")::add);
+    return json;
+  }
+
+  private PrefixListState book() {
+    return backend.ledger().queries().lists();
+  }
+
+  private static String name(Call call) {
+    String name = call.path().get("name");
+    if (!name.matches(PrefixList.NAME)) {
+      throw Problem.malformed(
+          "name",
+          "must be up to 64 letters, digits, dots, dashes and underscores, beginning with a letter or digit");
+    }
+    return name;
+  }
+}

@@ -1,0 +1,83 @@
+package org.highwater.coordinator.api.endpoint;
+
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.core.query.QueryIds;
+import org.highwater.state.message.Command;
+import org.highwater.state.model.StoredQuery;
+
+/** Listing, showing and cancelling queries. */
+final class Queries {
+  private final Backend backend;
+
+  Queries(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply list(Call call) {
+    String state = call.parameters().get("state");
+    String owner = call.parameters().get("owner");
+    if (state != null && !state.matches("standing|cancelled")) {
+      throw Problem.malformed("state", "must be standing or cancelled");
+    }
+    String envelope = call.parameters().get("envelope");
+    if (envelope != null && !envelope.equals("outside")) {
+      throw Problem.malformed("envelope", "must be outside");
+    }
+    backend.catchUp();
+    return Reply.json(
+        Json.written(
+            json -> {
+              json.writeStartObject();
+              json.writeArrayFieldStart("queries");
+              for (StoredQuery query : backend.ledger().queries().all()) {
+                if ((state == null || state.equals(QueryViews.state(query)))
+                    && (owner == null || owner.equals(query.receipt().getOwner()))
+                    && (envelope == null
+                        || backend.admission().isOutsideEnvelope(query.planned()))) {
+                  json.writeTree(QueryViews.current(query, backend.admission()));
+                }
+              }
+              json.writeEndArray();
+              json.writeEndObject();
+            }));
+  }
+
+  Reply show(Call call) {
+    backend.catchUp();
+    return Reply.json(
+        QueryViews.current(find(backend, call.path().get("id")), backend.admission()));
+  }
+
+  Reply cancel(Call call) {
+    Command.Builder cancel = Command.newBuilder().setCancel(number(call.path().get("id")));
+    StoredQuery cancelled = StoredQuery.load(backend.change(call, cancel).getQuery());
+    return Reply.json(
+        Json.object()
+            .put("id", QueryIds.of(cancelled.number()))
+            .put("last_epoch", cancelled.planned().lastEpoch()));
+  }
+
+  /** Throws a 404 or 410 only where that is certain. */
+  static StoredQuery find(Backend backend, String id) {
+    long number = number(id);
+    return backend
+        .lookUp(() -> backend.ledger().queries().find(number))
+        .orElseThrow(
+            () ->
+                backend.ledger().queries().isForgotten(number)
+                    ? new Problem(Problem.Kind.GONE, id + " was cancelled and is past retention")
+                    : unknown(id));
+  }
+
+  private static long number(String id) {
+    return QueryIds.number(id).orElseThrow(() -> unknown(id));
+  }
+
+  private static Problem unknown(String id) {
+    return new Problem(Problem.Kind.NOT_FOUND, "no query " + id);
+  }
+}

@@ -1,0 +1,56 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.InvalidQueryException;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
+import org.highwater.language.QueryTextException;
+
+/** A query in a request: as JSON, as plain text, or as text in JSON with an optional name. */
+final class QueryBody {
+  private QueryBody() {}
+
+  static Query parse(Call call, DeviceNames names) {
+    try {
+      return read(call, names);
+    } catch (QueryTextException e) {
+      throw Problem.malformed(e.field(), e.problem())
+          .with(
+              Json.object()
+                  .put("line", e.line())
+                  .put("column", e.column())
+                  .put("length", e.length())
+                  .put("mistake", e.mistake())
+                  .put("suggestion", e.suggestion()));
+    } catch (InvalidQueryException e) {
+      throw Problem.malformed(e.field(), e.problem());
+    }
+  }
+
+  private static Query read(Call call, DeviceNames names) {
+    String type = String.valueOf(call.headers().get("Content-Type")).toLowerCase(Locale.ROOT);
+    if (type.startsWith("text/plain")) {
+      String text = new String(call.body(), StandardCharsets.UTF_8);
+      // Some clients label every string as plain text.
+      if (!text.stripLeading().startsWith("{")) {
+        return QueryText.parse(text, names);
+      }
+    }
+    JsonNode json = QueryJson.readTree(call.body());
+    if (json == null || !json.has("text")) {
+      return QueryJson.parse(json, names);
+    }
+    Query query = QueryText.parse(RequestBody.of(call, "text", "name").text("text"), names);
+    return json.has("name")
+        ? QueryJson.parse(QueryJson.write(query).<JsonNode>set("name", json.get("name")))
+        : query;
+  }
+}

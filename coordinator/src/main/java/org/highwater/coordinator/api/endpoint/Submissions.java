@@ -1,0 +1,201 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Counter;
+import java.util.Optional;
+import org.highwater.admission.decision.Capacity;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.json.DeviceNames;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.model.StoredQuery;
+
+/** A query's way in: assessed here, then booked through the log. */
+final class Submissions {
+  /** Each lost race means that another query got in, so only the last few to fit lose several. */
+  private static final int ASSESSMENTS = 12;
+
+  private static final int MAX_KEY_CHARS = 255;
+
+  private final Backend backend;
+  private final Counter reassessed;
+
+  Submissions(Backend backend) {
+    this.backend = backend;
+    reassessed =
+        Counter.builder("highwater.submissions.reassessed")
+            .description("Submissions assessed again because the plan changed meanwhile")
+            .register(backend.metrics());
+  }
+
+  /**
+   * A verdict may rest on a stale plan, since the ledger checks that it still holds. So either kind
+   * usually takes one trip through the log.
+   */
+  Reply submit(Call call) {
+    Query query = parse(call);
+    String key = idempotencyKey(call);
+    for (int round = 0; round < ASSESSMENTS; round++) {
+      Catalog catalog = backend.ledger().catalog();
+      Optional<StoredQuery> earlier =
+          backend.ledger().queries().submittedWith(call.token().getOwner(), key);
+      if (earlier.isPresent()) {
+        return repeated(earlier.get(), query);
+      }
+      if (lackedList(query, catalog).isPresent() && round == 0) {
+        backend.catchUp();
+        continue;
+      }
+      requireLists(query, catalog);
+      long version = catalog.plan().version();
+      Verdict verdict = backend.surveyed().assess(query, catalog);
+      Outcome outcome =
+          verdict instanceof Verdict.Admitted admitted
+              ? book(call, query, key, admitted, catalog)
+              : confirmRefusal(call, query, key, ((Verdict.Refused) verdict).budget(), version);
+      if (outcome.getCode() == Outcome.Code.REFUSED && verdict instanceof Verdict.Refused refused) {
+        throw refusal(query, refused);
+      } else if (outcome.getCode() == Outcome.Code.REFUSED) {
+        throw new Problem(Problem.Kind.DOES_NOT_FIT, outcome.getDetail())
+            .with(JsonNodeFactory.instance.objectNode().put("budget", outcome.getLackedBudget()));
+      } else if (outcome.getCode() != Outcome.Code.OVERBOOKED) {
+        return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
+      }
+      reassessed.increment();
+      if (backend.ledger().catalog().plan().version() == version) {
+        backend.catchUp();
+      }
+    }
+    throw new Problem(
+        Problem.Kind.UNAVAILABLE, "nothing was saved: other queries kept taking the room");
+  }
+
+  private Query parse(Call call) {
+    return QueryBody.parse(
+        call,
+        DeviceNames.of(
+            () -> {
+              backend.catchUp();
+              return backend.ledger().deviceNames();
+            }));
+  }
+
+  private Outcome book(
+      Call call, Query query, String key, Verdict.Admitted admitted, Catalog catalog) {
+    double share = share(call.token(), admitted.cost(), catalog);
+    return backend.request(call, AdmissionCodec.submit(query, admitted, key, share));
+  }
+
+  Reply explain(Call call) {
+    Query query = parse(call);
+    backend.catchUp();
+    Catalog catalog = backend.ledger().catalog();
+    requireLists(query, catalog);
+    Verdict verdict = backend.surveyed().assess(query, catalog);
+    ObjectNode json = QueryViews.verdict(query, verdict);
+    if (verdict instanceof Verdict.Refused) {
+      return Reply.json(json.put("verdict", "does_not_fit"));
+    }
+    Optional<String> objection =
+        backend
+            .ledger()
+            .queries()
+            .quotaObjection(call.token(), share(call.token(), verdict.cost(), catalog));
+    objection.ifPresent(detail -> json.put("detail", detail));
+    return Reply.json(json.put("verdict", objection.isPresent() ? "over_quota" : "fits"));
+  }
+
+  private static Optional<String> lackedList(Query query, Catalog catalog) {
+    return query.effectiveFilter().listNames().stream()
+        .filter(name -> catalog.plan().newestList(name).filter(ListVersion::isStanding).isEmpty())
+        .findFirst();
+  }
+
+  private static void requireLists(Query query, Catalog catalog) {
+    lackedList(query, catalog)
+        .ifPresent(
+            name -> {
+              String field =
+                  query.filter().listNames().contains(name)
+                      ? "filter"
+                      : query.key().stream().anyMatch(part -> part.list().equals(name))
+                          ? "key"
+                          : "measure.distinct";
+              throw Problem.malformed(
+                  field,
+                  "there is no prefix list named " + name + "; save it with PUT /v1/lists/" + name);
+            });
+  }
+
+  /** The largest part of any budget. */
+  private double share(Token token, Cost cost, Catalog catalog) {
+    if (token.getUnlimited()) {
+      return 0;
+    }
+    long[] amounts = cost.toArray();
+    double share = 0;
+    for (Capacity.Use use : backend.admission().capacity(catalog).budgets()) {
+      if (use.budget().ordinal() < amounts.length && use.limit() > 0) {
+        share = Math.max(share, (double) amounts[use.budget().ordinal()] / use.limit());
+      }
+    }
+    return share;
+  }
+
+  /** A client that is told 422 must not find that an earlier attempt was saved after all. */
+  private Outcome confirmRefusal(
+      Call call, Query query, String key, Budget lacking, long planVersion) {
+    if (!key.isEmpty()) {
+      return backend.request(call, AdmissionCodec.refuse(query, key, lacking, planVersion));
+    }
+    backend.catchUp();
+    boolean stale = backend.ledger().queries().hasFreedRoomSince(planVersion);
+    return Outcome.newBuilder()
+        .setCode(stale ? Outcome.Code.OVERBOOKED : Outcome.Code.REFUSED)
+        .build();
+  }
+
+  private Problem refusal(Query query, Verdict.Refused refused) {
+    Counter.builder("highwater.submissions.refused")
+        .description("Queries that did not fit, by the budget that was short")
+        .tag("budget", refused.budget().label())
+        .register(backend.metrics())
+        .increment();
+    return new Problem(Problem.Kind.DOES_NOT_FIT, refused.detail())
+        .with(QueryViews.verdict(query, refused));
+  }
+
+  private static Reply repeated(StoredQuery earlier, Query query) {
+    if (!earlier.planned().query().equals(query)) {
+      throw new Problem(
+          Problem.Kind.CONFLICT, "this Idempotency-Key was used for a different query");
+    }
+    return created(earlier);
+  }
+
+  private static Reply created(StoredQuery stored) {
+    return Reply.json(QueryViews.admitted(stored))
+        .withStatus(201)
+        .withHeader("Location", "/v1/queries/" + QueryIds.of(stored.number()));
+  }
+
+  private static String idempotencyKey(Call call) {
+    String key = Optional.ofNullable(call.headers().get("Idempotency-Key")).orElse("");
+    if (key.length() > MAX_KEY_CHARS) {
+      throw Problem.malformed("Idempotency-Key", "at most " + MAX_KEY_CHARS + " characters");
+    }
+    return key;
+  }
+}

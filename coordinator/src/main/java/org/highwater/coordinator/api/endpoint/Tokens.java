@@ -1,0 +1,143 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.state.machine.AuditLog;
+import org.highwater.state.machine.TokenState;
+import org.highwater.state.message.AuditEntry;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.QuotaUse;
+
+/** Tokens, and the record of what was done with them. */
+public final class Tokens {
+  private static final int DEFAULT_MAX_QUERIES = 50;
+  private static final double DEFAULT_MAX_SHARE = 0.25;
+  private static final int DEFAULT_AUDIT_ENTRIES = 100;
+  private static final int MAX_AUDIT_ENTRIES = 10_000;
+
+  private final Backend backend;
+
+  Tokens(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply me(Call call) {
+    QuotaUse usage = backend.ledger().queries().quotaUseOf(call.token().getOwner());
+    ObjectNode json = view(call.token());
+    json.putObject("usage").put("queries", usage.queries()).put("share", usage.share());
+    return Reply.json(json);
+  }
+
+  Reply list(Call call) {
+    backend.catchUp();
+    ObjectNode json = Json.object();
+    json.putArray("tokens")
+        .addAll(backend.ledger().tokens().all().stream().map(Tokens::view).toList());
+    return Reply.json(json);
+  }
+
+  /** The secret is in this reply and nowhere else: only its hash goes to the log. */
+  Reply issue(Call call) {
+    RequestBody body =
+        RequestBody.of(
+            call, "owner", "role", "max_queries", "max_share", "unlimited", "expires_in_seconds");
+    if (!body.text("owner").matches("[\\w.@+-]{1,64}")) {
+      throw Problem.malformed("owner", "must be up to 64 letters, digits and . @ + - _");
+    }
+    String secret = Secrets.newToken();
+    String hash = Secrets.sha256(secret);
+    long nowMs = backend.fleet().clusterTimeMs();
+    int lifeSeconds = body.count("expires_in_seconds", 0);
+    Token token =
+        Token.newBuilder()
+            .setId(TokenState.idFor(hash))
+            .setSha256(hash)
+            .setOwner(body.text("owner"))
+            .setRole(role(body.text("role")))
+            .setUnlimited(body.flag("unlimited", false))
+            .setMaxQueries(body.count("max_queries", DEFAULT_MAX_QUERIES))
+            .setMaxShare(body.positive("max_share", DEFAULT_MAX_SHARE))
+            .setCreatedAtMs(nowMs)
+            .setExpiresAtMs(lifeSeconds == 0 ? 0 : nowMs + lifeSeconds * 1000L)
+            .build();
+    backend.change(call, Command.newBuilder().setIssueToken(token));
+    return Reply.json(view(token).put("token", secret)).withStatus(201);
+  }
+
+  Reply revoke(Call call) {
+    String id = call.path().get("id");
+    if (!id.matches("t-\\p{XDigit}{12}")) {
+      // Not repeated in the reply or the audit log, as it may be a secret given by mistake.
+      throw Problem.malformed("id", "must be a token's id, such as t-0123456789ab");
+    }
+    backend.change(call, Command.newBuilder().setRevokeToken(id));
+    backend.catchUp();
+    return Reply.json(view(backend.ledger().tokens().withId(id).orElseThrow()));
+  }
+
+  /** Oldest first; without {@code after}, the newest entries. */
+  Reply audit(Call call) {
+    long asked = call.number("limit").orElse(DEFAULT_AUDIT_ENTRIES);
+    int limit = (int) Math.max(1, Math.min(MAX_AUDIT_ENTRIES, asked));
+    backend.catchUp();
+    AuditLog book = backend.ledger().audit();
+    long after = call.number("after").orElse(Math.max(0, book.lastSequence() - limit));
+    ObjectNode json = Json.object();
+    ArrayNode entries = json.putArray("entries");
+    for (AuditEntry entry : book.after(after, limit)) {
+      entries
+          .addObject()
+          .put("sequence", entry.getSequence())
+          .put("time_ms", entry.getTimeMs())
+          .put("owner", entry.getOwner())
+          .put("token_id", entry.getToken())
+          .put("address", entry.getAddress())
+          .put("action", entry.getAction())
+          .put("subject", entry.getSubject())
+          .put("outcome", label(entry.getCode()));
+    }
+    return Reply.json(json);
+  }
+
+  public static String label(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static Role role(String text) {
+    return Stream.of(Role.VIEWER, Role.OPERATOR, Role.ADMINISTRATOR)
+        .filter(role -> label(role).equals(text))
+        .findAny()
+        .orElseThrow(() -> Problem.malformed("role", "must be viewer, operator or administrator"));
+  }
+
+  private static ObjectNode view(Token token) {
+    ObjectNode json =
+        Json.object()
+            .put("id", token.getId())
+            .put("owner", token.getOwner())
+            .put("role", label(token.getRole()))
+            .put("unlimited", token.getUnlimited())
+            .put("created_at_ms", token.getCreatedAtMs());
+    if (!token.getUnlimited()) {
+      json.put("max_queries", token.getMaxQueries()).put("max_share", token.getMaxShare());
+    }
+    if (token.getExpiresAtMs() != 0) {
+      json.put("expires_at_ms", token.getExpiresAtMs());
+    }
+    if (token.getRevokedAtMs() != 0) {
+      json.put("revoked_at_ms", token.getRevokedAtMs());
+    }
+    return json;
+  }
+}

@@ -1,0 +1,2 @@
+/** The endpoints of the HTTP API. {@code Endpoints} lists them. */
+package org.highwater.coordinator.api.endpoint;

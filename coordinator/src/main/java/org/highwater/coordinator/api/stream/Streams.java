@@ -1,0 +1,108 @@
+package org.highwater.coordinator.api.stream;
+
+import io.vertx.core.Context;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.highwater.coordinator.access.TokenLimits;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.state.machine.AnswerState;
+import org.highwater.state.machine.TokenState;
+import org.highwater.state.message.Token;
+
+/** The open streams of one event loop, whose thread owns them. */
+public final class Streams {
+  private static final long HEARTBEAT_MS = 250;
+
+  private record Open(EventStream stream, Token token) {}
+
+  private final Context loop;
+  private final Backend backend;
+  private final TokenLimits limits;
+  private final Executor diskReaders;
+  private final StreamMeters meters;
+  private final Set<Open> open = new LinkedHashSet<>();
+  private final AtomicBoolean wakeQueued = new AtomicBoolean();
+
+  public Streams(
+      Context loop,
+      Backend backend,
+      TokenLimits limits,
+      Executor diskReaders,
+      StreamMeters meters) {
+    this.loop = loop;
+    this.backend = backend;
+    this.limits = limits;
+    this.diskReaders = diskReaders;
+    this.meters = meters;
+    backend.ledger().onPublished(this::wake);
+    loop.owner().setPeriodic(HEARTBEAT_MS, timer -> beat());
+  }
+
+  /** Sends the selected events after this position, for as long as the client stays. */
+  public void open(
+      HttpServerResponse response,
+      Token token,
+      long position,
+      AnswerState.Selection selection,
+      AnswerExcerpt excerpt) {
+    if (!limits.tryOpenStream(token)) {
+      meters.refused().increment();
+      int most = backend.config().api().streamsPerToken();
+      new Problem(
+              Problem.Kind.TOO_MANY_STREAMS,
+              "a token may have " + most + " here; one stream can follow many queries")
+          .sendTo(response);
+      return;
+    }
+    EventStream stream =
+        new EventStream(
+            response, loop, backend.ledger(), diskReaders, meters, position, selection, excerpt);
+    Open entry = new Open(stream, token);
+    open.add(entry);
+    meters.open().incrementAndGet();
+    stream.start(
+        () -> {
+          open.remove(entry);
+          meters.open().decrementAndGet();
+          limits.closeStream(token);
+        });
+    if (backend.inTouch()) {
+      stream.beat();
+    }
+  }
+
+  /** On the log's thread, which a closing event loop must not disturb. */
+  private void wake() {
+    if (wakeQueued.compareAndSet(false, true)) {
+      try {
+        loop.runOnContext(
+            nothing -> {
+              wakeQueued.set(false);
+              List.copyOf(open).forEach(entry -> entry.stream().pump());
+            });
+      } catch (RejectedExecutionException closed) {
+        // The flag stays set, so there is no second attempt.
+      }
+    }
+  }
+
+  private void beat() {
+    boolean inTouch = backend.inTouch();
+    long nowMs = backend.fleet().clusterTimeMs();
+    for (Open entry : List.copyOf(open)) {
+      Optional<Token> token = backend.ledger().tokens().withHash(entry.token().getSha256());
+      if (token.isPresent() && !TokenState.isValid(token.get(), nowMs)) {
+        entry.stream().drop();
+      } else if (inTouch) {
+        entry.stream().beat();
+      }
+    }
+  }
+}

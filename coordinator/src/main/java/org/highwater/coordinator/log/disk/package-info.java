@@ -1,2 +1,0 @@
-/** The log's files and snapshots. */
-package org.highwater.coordinator.log.disk;

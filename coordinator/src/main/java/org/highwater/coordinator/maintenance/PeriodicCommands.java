@@ -1,0 +1,104 @@
+package org.highwater.coordinator.maintenance;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.machine.MembershipState;
+import org.highwater.state.machine.SecretRotation;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.RotateSecret;
+import org.highwater.state.message.SavedCluster;
+import org.highwater.state.message.Tick;
+import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.submit.Retention;
+
+/**
+ * The commands that nobody asks for: forming the cluster, a tick each epoch, new hash secrets and
+ * larger envelopes. Run it a few times a second, from one thread.
+ */
+public final class PeriodicCommands implements Runnable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Ticks fall in mid-epoch, out of the way of the answers. */
+  private static final long TICK_OFFSET_MS = 2_000;
+
+  private final CoordinatorConfig config;
+  private final ClusterState ledger;
+  private final ReplicatedLog log;
+  private final Retention retention;
+  private final LongSupplier clusterTimeMs;
+  private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
+  private long tickedEpoch;
+
+  public PeriodicCommands(
+      CoordinatorConfig config,
+      ClusterState ledger,
+      ReplicatedLog log,
+      Retention retention,
+      LongSupplier clusterTimeMs) {
+    this.retention = retention;
+    this.config = config;
+    this.ledger = ledger;
+    this.log = log;
+    this.clusterTimeMs = clusterTimeMs;
+  }
+
+  @Override
+  public void run() {
+    if (!pending.isDone() || !log.inTouch()) {
+      return;
+    }
+    long nowMs = clusterTimeMs.getAsLong();
+    Command.Builder command = Command.newBuilder().setStampMs(nowMs);
+    long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
+    SecretRotation rotation = ledger.queries().rotation;
+    if (!ledger.isFormed() && config.adminTokenSha256() != null) {
+      command.setForm(form());
+    } else if (!leads()) {
+      return;
+    } else if (epoch != tickedEpoch) {
+      tickedEpoch = epoch;
+      command.setTick(
+          Tick.newBuilder().setRetentionMs(retention.ms(ledger.answers().oldestEpoch(), nowMs)));
+    } else if (ledger.isFormed() && rotation.isDue(epoch)) {
+      command.setRotateSecret(
+          RotateSecret.newBuilder()
+              .setExposures(rotation.exposures())
+              .setSecret(new SecureRandom().nextLong()));
+    } else {
+      return;
+    }
+    pending = log.append(command.build().toByteArray(), TIMEOUT);
+  }
+
+  /** Whether this coordinator is the one that gives such commands. Safe for any thread. */
+  public boolean leads() {
+    return log.inTouch() && log.leader().filter(config.name()::equals).isPresent();
+  }
+
+  /** Safe for any thread. If the command is lost, the next epoch's answers call for it again. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void propose(EnvelopeIncrease raise) {
+    log.append(
+        AdmissionCodec.raise(raise).setStampMs(clusterTimeMs.getAsLong()).build().toByteArray(),
+        TIMEOUT);
+  }
+
+  private Form.Builder form() {
+    return Form.newBuilder()
+        .setSecret(new SecureRandom().nextLong())
+        .setAdminTokenSha256(config.adminTokenSha256())
+        .setCluster(
+            SavedCluster.newBuilder()
+                .setEnrolled(config.switches().toString())
+                .addAllMembers(
+                    config.coordinators().stream().map(MembershipState::saved).toList()));
+  }
+}

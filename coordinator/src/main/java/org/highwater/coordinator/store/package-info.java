@@ -1,2 +1,0 @@
-/** Sorted tables on disk, in RocksDB. */
-package org.highwater.coordinator.store;

@@ -1,0 +1,127 @@
+package org.highwater.coordinator.alert;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.Answer.Status;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.junit.jupiter.api.Test;
+
+class AlertTrackerTest {
+  private static final Query QUERY =
+      QueryJson.parse(
+          """
+          {"key": ["dst_port"], "measure": "bytes", "threshold": {"absolute": 1}, "epsilon": 0.1}"""
+              .getBytes(UTF_8));
+  private static final AlertRule RULE =
+      AlertRule.newBuilder()
+          .setNumber(1)
+          .setQuery(1)
+          .setOnKeys(true)
+          .setOnDegraded(true)
+          .setForEpochs(2)
+          .setHoldDownEpochs(3)
+          .build();
+
+  private static AlertTracker tracker() {
+    return new AlertTracker(RULE, QUERY, AlertProgress.getDefaultInstance());
+  }
+
+  private static Answer answer(long epoch, Status status, IntStream ports) {
+    List<ListedKey> keys = ports.mapToObj(port -> new ListedKey(List.of(port), 2, 1, 3)).toList();
+    DeviceSet none = DeviceSet.EMPTY;
+    return new Answer(1, epoch, 0, status, null, 0, false, none, none, null, 1, 0.1, 1e-6, keys);
+  }
+
+  /** A character an epoch: the key is listed (x), it is not (.), or there is no data (?). */
+  private static List<String> newsOf(String epochs) {
+    AlertTracker tracker = tracker();
+    List<String> news = new ArrayList<>();
+    for (int epoch = 0; epoch < epochs.length(); epoch++) {
+      char seen = epochs.charAt(epoch);
+      IntStream ports = seen == 'x' ? IntStream.of(53) : IntStream.empty();
+      for (Alert alert :
+          tracker.accept(answer(epoch, seen == '?' ? Status.NO_DATA : Status.OK, ports))) {
+        news.add(alert.epoch() + " " + alert.kind() + " " + alert.state());
+      }
+    }
+    return news;
+  }
+
+  @Test
+  void aBlipRaisesNothing() {
+    assertThat(newsOf("x.x.x?x")).isEmpty();
+  }
+
+  @Test
+  void aKeyThatFlapsIsOneIncident() {
+    assertThat(newsOf("xx..x.x....")).containsExactly("1 key firing", "9 key resolved");
+  }
+
+  @Test
+  void anOutageRaisesItsOwnAlertAndResolvesNoKey() {
+    assertThat(newsOf("xx????xxx"))
+        .containsExactly("1 key firing", "3 degraded firing", "8 degraded resolved");
+  }
+
+  @Test
+  void aDegradedAnswerRaisesOnlyKeysThatAreSurelyNearTheThreshold() {
+    List<ListedKey> keys =
+        List.of(new ListedKey(List.of(53), 4, 2, 6), new ListedKey(List.of(80), 0.5, 0, 2));
+    AlertTracker tracker = tracker();
+    DeviceSet none = DeviceSet.EMPTY;
+    List<Alert> news = List.of();
+    for (int epoch = 0; epoch < 2; epoch++) {
+      news =
+          tracker.accept(
+              new Answer(
+                  1, epoch, 0, Status.DEGRADED, "", 0, false, none, none, null, 1, 1, 1e-6, keys));
+    }
+    assertThat(news)
+        .filteredOn(Alert::isAboutKey)
+        .extracting(Alert::keyParts)
+        .containsExactly(List.of("53"));
+  }
+
+  @Test
+  void keysBeyondTheLimitShareOneAlert() {
+    AlertTracker tracker = tracker();
+    tracker.accept(answer(0, Status.OK, IntStream.range(0, 5000)));
+    List<Alert> news = tracker.accept(answer(1, Status.OK, IntStream.range(0, 5000)));
+    assertThat(news).hasSize(AlertTracker.MAX_KEYS + 1);
+    assertThat(news.get(AlertTracker.MAX_KEYS).summary(Map.of()))
+        .contains("5000 keys, 4900 without");
+    assertThat(tracker.finish()).hasSameSizeAs(news).noneMatch(Alert::firing);
+  }
+
+  @Property
+  void aTrackerRebuiltAtEveryEpochSaysTheSameWithUniqueIds(
+      @ForAll List<@IntRange(max = 23) Integer> epochs) {
+    AlertTracker lasting = tracker();
+    AlertTracker rebuilt = tracker();
+    List<String> ids = new ArrayList<>();
+    for (int epoch = 0; epoch < epochs.size(); epoch++) {
+      int bits = epochs.get(epoch);
+      IntStream ports = IntStream.range(0, 3).filter(port -> (bits >> port & 1) != 0);
+      Answer answer = answer(epoch, Status.values()[bits / 8], ports);
+      rebuilt = new AlertTracker(RULE, QUERY, rebuilt.progress());
+      List<Alert> news = lasting.accept(answer);
+      assertThat(rebuilt.accept(answer)).isEqualTo(news);
+      news.forEach(alert -> ids.add(alert.id()));
+    }
+    assertThat(ids).doesNotHaveDuplicates();
+  }
+}

@@ -1,0 +1,174 @@
+package org.highwater.core.bound;
+
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+
+/**
+ * {@link SumBound} run backwards: how much error one switch may add for one query, so that the sum
+ * over all switches stays within the query's epsilon.
+ *
+ * <p>At the central tilt the bound is linear in slack and variance, so the allowed error is a
+ * budget that can be dealt out. A switch earns <em>credit</em> in proportion to its own traffic,
+ * which adds up to the whole wherever the traffic enters, and spends it on slack or on random
+ * rounding, whichever buys more. Only the price of rounding and the gate depend on the network's
+ * traffic, and only through a lower bound on this epoch's threshold, so no forecast can be wrong.
+ *
+ * <p>Not final, so that the lab can run switches on other ways of dealing out the error.
+ */
+public class ErrorBudgetAllocator {
+  /** Parts of the allowed error. What they and the tail leave is dealt out as credit. */
+  private static final double SPARE_PART = 0.03;
+
+  private static final double GATE_PART = 0.08;
+
+  /**
+   * Where no switch has more than one part in so many of the traffic, errors that cancel beat slack
+   * everywhere. So the plan is for half the tilt, which halves their price and doubles the tail.
+   */
+  public static final int THIN_SPREAD = 400;
+
+  /** In a fleet this small, coordinators have time for whatever switches send. */
+  public static final int SMALL_FLEET = 100;
+
+  /** Traffic enters at few switches if its busiest has more than one part in so many. */
+  private static final int FEW_SWITCHES = 8;
+
+  /**
+   * A share's threshold falls with the traffic that goes missing, but random errors fall only as
+   * its root. This much is counted on, which allows for the loss of a third of the switches.
+   */
+  private static final double SURVIVING_PART = 0.7;
+
+  /** Sweeps may spend this much of the credit. The rest is left for rounding the reports. */
+  public static final double SWEEP_PART = 0.95;
+
+  /** A sieve holds about as many counters as sampling does with a floor of so many depths. */
+  public static final double BREAK_EVEN_DEPTHS = 2;
+
+  /** Of an absolute threshold's credit, this much is dealt evenly and the rest by traffic. */
+  private static final double EVEN_PART = 0.05;
+
+  private final Threshold threshold;
+  private final double epsilon;
+  private final Envelope envelope;
+  private final double logUnion;
+  private final double tailPart;
+  private final double creditPart;
+
+  public ErrorBudgetAllocator(Query query, Envelope envelope) {
+    threshold = query.threshold();
+    epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON) * envelope.epsilonPart();
+    this.envelope = envelope;
+    double keysAtThreshold =
+        threshold.isShare()
+            ? 1 / threshold.value()
+            : Math.max(1e3, 4 * envelope.total() / threshold.value());
+    logUnion =
+        Math.max(
+            SumBound.MIN_LOG_UNION,
+            Math.log(4 * keysAtThreshold / (1 - epsilon)) - Math.log(query.delta()));
+    boolean thin = envelope.spread() > THIN_SPREAD;
+    tailPart = thin ? 2 * SumBound.TAIL_PART : SumBound.TAIL_PART;
+    // The grid gives the central tilt's neighbour a quarter of its share of delta.
+    double tail = thin ? tailPart * (1 + Math.log(4) / logUnion) : tailPart;
+    creditPart = 1 - SPARE_PART - GATE_PART - tail;
+  }
+
+  /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
+  public double thresholdAtLeast(double matched, double whole) {
+    return switch (threshold.basis()) {
+      case ABSOLUTE -> threshold.value();
+      case MATCHED -> threshold.value() * matched;
+      case TOTAL -> threshold.value() * whole;
+    };
+  }
+
+  public boolean isAbsolute() {
+    return !threshold.isShare();
+  }
+
+  /** Whether {@link #thresholdAtLeast} looks at the matching traffic. */
+  public boolean isShareOfMatched() {
+    return threshold.basis() == Threshold.Basis.MATCHED;
+  }
+
+  /**
+   * What a switch has earned so far. A slack of {@code d} costs {@code d / 2}.
+   *
+   * @param ownMatched its own matching traffic
+   * @param ownWhole its own whole traffic
+   * @param expectedMatched a high guess at the network's matching traffic for the whole epoch; used
+   *     only for an absolute threshold, and only beyond the envelope
+   */
+  public double credit(double ownMatched, double ownWhole, double expectedMatched, int switches) {
+    double ownPart = thresholdAtLeast(ownMatched, ownWhole);
+    if (!threshold.isShare()) {
+      double all = Math.max(Math.max(envelope.total(), expectedMatched), Math.max(ownMatched, 1));
+      ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
+    }
+    return creditPart * epsilon * ownPart;
+  }
+
+  /** The worst that all switches together do at this threshold, if they keep to their credit. */
+  public SumNoise mostNoise(double threshold) {
+    return new SumNoise(slackFor(creditPart * epsilon * threshold), 0, gate(threshold), 0);
+  }
+
+  /** The matching traffic that admission assumed. */
+  public Envelope envelope() {
+    return envelope;
+  }
+
+  /**
+   * Whether each switch keeps the query's epsilon on its own traffic, counting on no other's. Then
+   * so does any set of them, whoever else fails. That costs reports in a large fleet, unless the
+   * traffic enters at few switches, which is also when a failure can take most of it.
+   */
+  public boolean standsAlone(int switches) {
+    return switches <= SMALL_FLEET || (isShareOfMatched() && envelope.spread() <= FEW_SWITCHES);
+  }
+
+  /** What to price variance by, so that the answer stays within epsilon if switches fail. */
+  public double surviving(double thresholdAtLeast, int switches) {
+    return isAbsolute() || standsAlone(switches)
+        ? thresholdAtLeast
+        : SURVIVING_PART * thresholdAtLeast;
+  }
+
+  /** Whether {@link TransferRates} applies to its credit, unless it {@link #standsAlone}. */
+  public boolean takesLoans() {
+    return !isShareOfMatched();
+  }
+
+  /** The credit that one unit of variance costs. Infinite while the threshold may be 0. */
+  public double variancePrice(double thresholdAtLeast) {
+    return logUnion / (2 * tailPart * epsilon * thresholdAtLeast);
+  }
+
+  /** Records lighter than this may be sampled up to it before they are counted. */
+  public double gate(double thresholdAtLeast) {
+    return GATE_PART * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
+  }
+
+  /** The quantum that this much credit buys for one random rounding of all keys. */
+  public static double randomQuantum(double credit, double variancePrice) {
+    return 2 * Math.sqrt(credit / variancePrice);
+  }
+
+  /** The floor that this much credit buys: counts below it may be sampled up to it. */
+  public static double floorFor(double credit, double variancePrice) {
+    return Math.min(
+        Math.sqrt(credit / variancePrice / SumBound.FLOOR_TAIL), highestFloor(variancePrice));
+  }
+
+  /** A higher one would rule out the planned tilt, which is twice the price. */
+  public static double highestFloor(double variancePrice) {
+    return 0.99 * SumBound.MAX_TILT_TIMES_FLOOR / (2 * variancePrice);
+  }
+
+  /** The local threshold that this much credit buys: counts below it may simply be dropped. */
+  public static double slackFor(double credit) {
+    return 2 * credit;
+  }
+}

@@ -1,0 +1,42 @@
+package org.highwater.core.budget;
+
+import java.util.List;
+import java.util.Locale;
+
+/** Something that there is only so much of, and that a query can be refused for. */
+public enum Budget {
+  COUNTERS("counters on one switch"),
+  UPLINK("report bytes an epoch from one switch"),
+  /** What a switch can send between an epoch's close and its answer. */
+  CLOSING_BURST("report bytes from one switch after the close"),
+  MERGE("reports an epoch at the coordinators"),
+  ANSWER_KEYS("listed keys an epoch"),
+  /** A query is one entry, and so is each prefix and range of its filter. */
+  PLAN_ENTRIES("entries in the plan"),
+  /** A switch measures on one core. Costed at its present traffic, without headroom. */
+  PROCESSOR("microseconds an epoch on one switch's core"),
+  /** No budget could buy what is asked: the switches' input or the method rules it out. */
+  ACCURACY("epsilon");
+
+  /** Those that a {@link Cost} has an amount of. */
+  public static final List<Budget> COSTED = List.of(values()).subList(0, ACCURACY.ordinal());
+
+  private final String unit;
+
+  Budget(String unit) {
+    this.unit = unit;
+  }
+
+  public String unit() {
+    return unit;
+  }
+
+  public boolean isPerSwitch() {
+    return this == COUNTERS || this == UPLINK || this == CLOSING_BURST || this == PROCESSOR;
+  }
+
+  /** The name in JSON and in metrics. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

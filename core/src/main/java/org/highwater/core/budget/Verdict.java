@@ -1,0 +1,46 @@
+package org.highwater.core.budget;
+
+import java.util.Optional;
+import java.util.OptionalDouble;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
+
+/** Whether a query fits. */
+public sealed interface Verdict {
+  /** The traffic that was assumed. */
+  Envelope envelope();
+
+  /** What the query would add to the plan's cost. */
+  Cost cost();
+
+  /** It fits, provided that the booking still holds when the log reaches it. */
+  record Admitted(Envelope envelope, CapacityClaim booking) implements Verdict {
+    @Override
+    public Cost cost() {
+      return booking.cost();
+    }
+  }
+
+  /**
+   * It does not fit. Any offer is enough alone, with the rest of the query as it was; an offer is
+   * absent if no value would fit.
+   *
+   * @param budget the one that is shortest
+   * @param needed in the budget's unit
+   * @param available in the budget's unit
+   * @param detail one or two sentences for the operator, with the figures and the offers
+   * @param offeredWithoutDevices the query with a filter that leaves out switches with sampled
+   *     input, or else the one switch that is short of room
+   */
+  record Refused(
+      Envelope envelope,
+      Cost cost,
+      Budget budget,
+      double needed,
+      double available,
+      String detail,
+      OptionalDouble offeredEpsilon,
+      OptionalDouble offeredThreshold,
+      Optional<Query> offeredWithoutDevices)
+      implements Verdict {}
+}

@@ -1,0 +1,69 @@
+package org.highwater.core.flow;
+
+import java.util.List;
+import org.highwater.core.time.Epochs;
+
+/**
+ * What one switch says about one epoch, apart from its reports.
+ *
+ * @param sample drawn uniformly from the epoch's records; busy switches send more
+ * @param flowSample drawn uniformly from its different flows, with no packets or bytes
+ * @param flows about how many different combinations of addresses, ports and flags it saw
+ * @param addressPairs about how many different pairs of addresses
+ * @param countersPeak the most counters that it held at once
+ * @param countersNeeded counters still in use right after making room, at the worst moment: what
+ *     the plan needs there, as opposed to what it was lent
+ * @param reportBytes the size of the epoch's reports
+ * @param sampledPairs pairs reported for distinct counts
+ * @param throttled how many measurements were coarsened to keep a budget
+ * @param helpers how many threads it may start beside its own
+ * @param forecast whether it is scaled up from part of the epoch, and says nothing of budgets
+ */
+public record TrafficStats(
+    int device,
+    long epoch,
+    long planVersion,
+    long records,
+    long packets,
+    long bytes,
+    List<SampledRecord> sample,
+    List<SampledRecord> flowSample,
+    long flows,
+    long addressPairs,
+    int countersPeak,
+    int countersNeeded,
+    int reportBytes,
+    int sampledPairs,
+    int throttled,
+    Input input,
+    int helpers,
+    boolean forecast) {
+  /**
+   * How the switch's traffic reaches it.
+   *
+   * @param delayMs how long after an epoch's close a listener waits for exports
+   * @param bufferedBytes of records that it holds meanwhile
+   * @param bufferLimitBytes 0 for a source that holds none
+   */
+  public record Input(
+      InputSampling sampling, int delayMs, long bufferedBytes, long bufferLimitBytes) {
+    /** Every packet, as it passes. */
+    public static final Input DIRECT = new Input(InputSampling.NONE, 0, 0, 0);
+  }
+
+  /** From so many records an epoch a switch is busy: it tells progress and is tuned more often. */
+  public static final int BUSY_RECORDS = 40_000;
+
+  /** From so many records an epoch, a switch starts its helpers. Below it one core is enough. */
+  public static final long HELPED_RECORDS = 3_000_000;
+
+  private static final int FRESH_EPOCHS = 4;
+
+  /** Whether it still describes the switch. */
+  public boolean isFreshIn(long currentEpoch) {
+    return epoch
+        >= currentEpoch
+            - FRESH_EPOCHS
+            - Math.min(input.delayMs(), Epochs.LATE_REPORT_MS) / Epochs.LENGTH_MS;
+  }
+}

@@ -1,0 +1,172 @@
+package org.highwater.lab.check;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.Fault;
+import org.highwater.lab.history.History;
+import org.highwater.lab.live.LiveFeed;
+import org.highwater.lab.traffic.Event;
+import org.highwater.lab.traffic.Workload;
+
+/** What the faults excuse, and no more. It follows from the faults, not from how the system did. */
+final class Conditions {
+  static final long CLOCK_TOLERANCE_MS = 250;
+  static final String CALM = "no fault";
+
+  /** A killed switch has this long from its command to start, connect and install the plan. */
+  private static final long RESTART_MS = 10_000;
+
+  /** A held switch has this long to reconnect and to send what it kept. */
+  private static final long CATCH_UP_MS = 5_000;
+
+  private final History history;
+
+  /** The switches whose input lets them be in every first answer. */
+  private final DeviceSet prompt;
+
+  /** The switches whose input lets them be in a revision of every answer, and no sooner. */
+  private final DeviceSet exported;
+
+  private final List<Event> events;
+  private final List<Outage> outages = new ArrayList<>();
+
+  /** From a fault's start until the coordinator first says, after its end, that it is ready. */
+  record Outage(Fault fault, String coordinator, long readyMs) {}
+
+  Conditions(History history) {
+    this.history = history;
+    this.prompt = enrolled(id -> !history.run.live() || LiveFeed.isPromptAndWhole(id));
+    this.exported = enrolled(id -> history.run.live() && LiveFeed.isExportedAndWhole(id));
+    this.events = Workload.parse(history.run.workload()).events();
+    for (Fault fault : history.faults) {
+      for (String coordinator : fault.coordinators()) {
+        if (!history.run.coordinators().contains(coordinator)) {
+          throw new IllegalArgumentException("a fault names an unknown " + coordinator);
+        }
+        outages.add(new Outage(fault, coordinator, readyAfter(coordinator, fault.endMs())));
+      }
+    }
+  }
+
+  List<Outage> outages() {
+    return outages;
+  }
+
+  /** The coordinators that owe this epoch's deadline: none, unless they are a majority. */
+  List<String> owingDeadline(long epoch) {
+    long closeMs = Epochs.closeMs(epoch);
+    return majority(closeMs, closeMs + Epochs.DEADLINE_MS);
+  }
+
+  /** Those that are sound all this while, if they are a majority. */
+  List<String> majority(long fromMs, long untilMs) {
+    List<String> sound = new ArrayList<>(history.run.coordinators());
+    sound.removeAll(impaired(fromMs, untilMs));
+    return 2 * sound.size() > history.run.coordinators().size() ? sound : List.of();
+  }
+
+  /** Whether at most one coordinator failed between the epoch's start and its deadline. */
+  boolean isAtMostOneFailure(long epoch) {
+    return impaired(Epochs.startMs(epoch), deadlineMs(epoch)).size() <= 1;
+  }
+
+  boolean hasMajorityThroughout(long epoch) {
+    return !majority(Epochs.startMs(epoch), deadlineMs(epoch)).isEmpty();
+  }
+
+  DeviceSet healthySwitches(long epoch) {
+    DeviceSet healthy = prompt;
+    for (Fault fault : history.faults) {
+      if (touches(fault.startMs(), switchesWellMs(fault), epoch)) {
+        healthy = healthy.minus(fault.switchIds());
+      }
+    }
+    return healthy;
+  }
+
+  /** Those that wait for a router, and that no fault touched until their reports were due. */
+  DeviceSet healthyExportedSwitches(long epoch) {
+    DeviceSet healthy = exported;
+    for (Fault fault : history.faults) {
+      if (fault.startMs() <= Epochs.closeMs(epoch) + Epochs.LATE_REPORT_MS
+          && switchesWellMs(fault) >= Epochs.startMs(epoch)) {
+        healthy = healthy.minus(fault.switchIds());
+      }
+    }
+    return healthy;
+  }
+
+  /** The faults that may have been felt between the epoch's start and its deadline. */
+  List<Fault> faultsIn(long epoch) {
+    return history.faults.stream()
+        .filter(fault -> touches(fault.startMs(), overMs(fault), epoch))
+        .toList();
+  }
+
+  /** A storm triples the traffic, which is beyond the envelope. */
+  boolean isStormy(long epoch) {
+    return events.stream()
+        .anyMatch(event -> event.kind() != Event.Kind.MARKERS && event.isActiveIn(epoch));
+  }
+
+  String describe(long epoch) {
+    String faults =
+        faultsIn(epoch).stream()
+            .map(
+                f ->
+                    "#%d %s at %+d ms"
+                        .formatted(f.number(), f.kind(), f.startMs() - Epochs.closeMs(epoch)))
+            .collect(Collectors.joining(", "));
+    return "epoch %d (%s%s)"
+        .formatted(epoch, faults.isEmpty() ? CALM : faults, isStormy(epoch) ? ", storm" : "");
+  }
+
+  private DeviceSet enrolled(IntPredicate wanted) {
+    BitSet ids = new BitSet();
+    history.run.enrolled().stream().filter(wanted).forEach(ids::set);
+    return DeviceSet.copyOf(ids);
+  }
+
+  private Set<String> impaired(long fromMs, long untilMs) {
+    return outages.stream()
+        .filter(outage -> outage.fault().startMs() <= untilMs && outage.readyMs() >= fromMs)
+        .map(Outage::coordinator)
+        .collect(Collectors.toSet());
+  }
+
+  private long overMs(Fault fault) {
+    return outages.stream()
+        .filter(outage -> outage.fault() == fault)
+        .mapToLong(Outage::readyMs)
+        .reduce(fault.switches().isEmpty() ? fault.endMs() : switchesWellMs(fault), Math::max);
+  }
+
+  private static long switchesWellMs(Fault fault) {
+    return fault.endMs() + (fault.forgetful() == Fault.Forgetful.NO ? CATCH_UP_MS : RESTART_MS);
+  }
+
+  private long readyAfter(String coordinator, long afterMs) {
+    return history.calls(Ask.READY).stream()
+        .filter(call -> call.sentMs() >= afterMs && call.status() == 200)
+        .filter(call -> call.coordinator().equals(coordinator))
+        .mapToLong(Call::receivedMs)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private static boolean touches(long fromMs, long untilMs, long epoch) {
+    return fromMs <= deadlineMs(epoch) && untilMs >= Epochs.startMs(epoch);
+  }
+
+  private static long deadlineMs(long epoch) {
+    return Epochs.closeMs(epoch) + Epochs.DEADLINE_MS;
+  }
+}

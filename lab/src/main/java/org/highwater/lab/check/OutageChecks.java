@@ -1,0 +1,120 @@
+package org.highwater.lab.check;
+
+import java.util.List;
+import java.util.Objects;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.AcknowledgedQuery;
+import org.highwater.lab.history.History;
+import org.highwater.lab.history.PublishedAnswer;
+
+/**
+ * What is still owed for an epoch that an outage excuses from the deadline and its contributors.
+ */
+final class OutageChecks {
+  /** An overdue answer may wait this long for the switches' backlog, and then has a deadline. */
+  private static final long OVERDUE_WITHIN_MS = 10_000 + Epochs.DEADLINE_MS;
+
+  /** A new query has left for the switches this long after its 201; in a large fleet, later. */
+  private static final long PLAN_SENT_WITHIN_MS = 50;
+
+  private static final int SWITCHES_TOLD_A_MS = 16;
+
+  /** A fault is dated just before its signal, which may take a while on a busy machine. */
+  private static final long STRIKES_WITHIN_MS = 1_000;
+
+  private final History history;
+  private final Conditions conditions;
+  private final Findings findings;
+
+  OutageChecks(History history, Conditions conditions, Findings findings) {
+    this.history = history;
+    this.conditions = conditions;
+    this.findings = findings;
+  }
+
+  void run() {
+    history
+        .due()
+        .forEach(
+            (epoch, names) -> {
+              List<PublishedAnswer> answers =
+                  names.stream().map(history::answer).filter(Objects::nonNull).toList();
+              if (!answers.isEmpty()) {
+                checkOverdue(epoch, answers);
+                checkNewQueries(epoch, answers);
+              }
+            });
+  }
+
+  /** The time counts from the first return of a majority that then lasts. */
+  private void checkOverdue(long epoch, List<PublishedAnswer> answers) {
+    if (!conditions.owingDeadline(epoch).isEmpty()) {
+      return;
+    }
+    long closeMs = Epochs.closeMs(epoch);
+    long readMs = answers.stream().mapToLong(answer -> answer.firstReadMs).max().orElseThrow();
+    conditions.outages().stream()
+        .mapToLong(Conditions.Outage::readyMs)
+        .filter(readyMs -> readyMs >= closeMs && readyMs < history.run.endMs() - OVERDUE_WITHIN_MS)
+        .filter(readyMs -> !conditions.majority(readyMs + 1, readyMs + OVERDUE_WITHIN_MS).isEmpty())
+        .min()
+        .ifPresent(
+            backMs ->
+                findings.check(
+                    Promise.OVERDUE,
+                    readMs - backMs <= OVERDUE_WITHIN_MS,
+                    "%s: read %d ms after the majority was back",
+                    conditions.describe(epoch),
+                    readMs - backMs));
+  }
+
+  /**
+   * A switch that ends up in every older query's answer lost no report: it can only lack the plan.
+   */
+  private void checkNewQueries(long epoch, List<PublishedAnswer> answers) {
+    DeviceSet inAllOlder =
+        answers.stream()
+            .filter(answer -> queryOf(answer).firstEpoch() < epoch)
+            .map(this::lastContributors)
+            .reduce(DeviceSet::intersect)
+            .orElse(null);
+    for (PublishedAnswer answer : answers) {
+      AcknowledgedQuery query = queryOf(answer);
+      if (inAllOlder == null || query.firstEpoch() != epoch || wasSavedAsTheMajorityFell(query)) {
+        continue;
+      }
+      DeviceSet owed = inAllOlder;
+      for (long e = Epochs.at(query.requestedMs()); e <= epoch; e++) {
+        owed = owed.intersect(conditions.healthySwitches(e));
+      }
+      DeviceSet absent = owed.minus(lastContributors(answer));
+      findings.check(
+          Promise.NEW_QUERY,
+          absent.isEmpty(),
+          "%s: %s, acknowledged at %d, never got %s",
+          conditions.describe(epoch),
+          query.id(),
+          query.acknowledgedMs(),
+          absent);
+    }
+  }
+
+  private boolean wasSavedAsTheMajorityFell(AcknowledgedQuery query) {
+    long savedMs = query.acknowledgedMs();
+    long sentMs =
+        savedMs + PLAN_SENT_WITHIN_MS + history.run.enrolled().size() / SWITCHES_TOLD_A_MS;
+    return conditions.majority(sentMs, sentMs).isEmpty()
+        && history.faults.stream()
+            .anyMatch(f -> f.startMs() >= savedMs - STRIKES_WITHIN_MS && f.startMs() <= sentMs);
+  }
+
+  private DeviceSet lastContributors(PublishedAnswer answer) {
+    PublishedAnswer next = history.answer(answer.name.withRevision(answer.name.revision() + 1));
+    return next == null ? answer.contributors : lastContributors(next);
+  }
+
+  private AcknowledgedQuery queryOf(PublishedAnswer answer) {
+    return history.queries.get(answer.name.query());
+  }
+}

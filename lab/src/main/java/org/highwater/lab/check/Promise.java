@@ -1,0 +1,61 @@
+package org.highwater.lab.check;
+
+/**
+ * Everything that the contract promises and a client can check. The number is that of the promise
+ * it belongs to, or 0 for the contract's other sentences.
+ */
+public enum Promise {
+  QUERY_KEPT(1, "an acknowledged query or cancel is in every later list, unchanged"),
+  EVERY_EPOCH(1, "a query has an answer for every epoch from first_epoch to last_epoch"),
+  LIFETIME(1, "a query has no answer outside those epochs"),
+  FIRST_EPOCH(1, "first_epoch starts after the request, at most 10 s after the 201"),
+  LAST_EPOCH(1, "last_epoch is never before the last closed epoch, and the same on a retry"),
+  DEADLINE(2, "a caught-up coordinator with a majority has the answer within 3 s of the close"),
+  READABLE(2, "after that deadline such a coordinator gives the answer to a GET, and never a 503"),
+  NO_MAJORITY(2, "without a majority nobody publishes, says ready, or sends a comment"),
+  OVERDUE(2, "an epoch that closed without a majority is published within 13 s of its return"),
+  NOT_EARLY(2, "no answer is read before its epoch closes"),
+  PUBLISHED_AT(2, "nor before the time that it gives as published_at_ms"),
+  FINAL(2, "no revision ever differs between coordinators, reads or restarts"),
+  REVISIONS(2, "revisions count up from 0, each a strict superset of the one before"),
+  NO_FALSE_404(2, "what was read or acknowledged anywhere is never a 404 or 410 later"),
+  STREAM(2, "a stream resumes on any coordinator with no gap and no repeat"),
+  CONTRIBUTORS(2, "through a single failure, 99% of healthy switches are in revision 0"),
+  TWO_DOWN(2, "so are they through two failures of five"),
+  LATE_REPORTS(2, "a healthy or briefly held switch that is missing appears in a revision in time"),
+  EXPORTS(2, "a healthy switch that waits for its router is in a revision within 40 s"),
+  NEW_QUERY(2, "in outages too, a new query's first answer gets the switches that older ones get"),
+  BOUND(3, "every key and interval is true to the stated bound, by the exact oracle"),
+  FORM(3, "status, missing, threshold, order, widths and times agree with each other"),
+  EXACT_TOTAL(4, "total is the exact sum over exactly the contributors"),
+  WHOLE_EPOCHS(4, "a restarted switch is no contributor to an epoch that it saw in part"),
+  IDEMPOTENT(4, "a retried submission gets the same 201, and makes one query"),
+  OK(5, "outside storms and through a single failure, an admitted query's answers are ok"),
+  OK_TWO_DOWN(5, "so are they through two failures of five"),
+  ENVELOPE(5, "in storms and outages too, no answer is degraded inside its own envelope"),
+  ENVELOPE_COVERS(5, "98% of first envelopes cover the traffic of the epoch before the request"),
+  ENVELOPE_KEPT(5, "no list gives a smaller envelope than the 201 or an earlier list did"),
+  EXPLAINED(
+      5, "a 201 states its envelope, a 422 its budget, and degraded a wider bound and figure"),
+  REFUSAL(5, "a refused query is never saved"),
+  BUDGETS(5, "no switch reports over 64,000 counters or 2 Mbps"),
+  RECOVERY(0, "no process ends by itself, and a coordinator is ready within 60 s of a repair"),
+  HEARTBEAT(0, "without faults, a stream never goes a second without a comment"),
+  REPLIES(0, "every status is one that the contract allows, and errors are problem documents");
+
+  private final int number;
+  private final String text;
+
+  Promise(int number, String text) {
+    this.number = number;
+    this.text = text;
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public String text() {
+    return text;
+  }
+}

@@ -1,0 +1,154 @@
+package org.highwater.lab.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.AcknowledgedQuery;
+import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.History;
+
+/** Holds submissions, cancels and lists to each other. */
+final class QueryChecks {
+  private static final long FIRST_EPOCH_WITHIN_MS = 10_000;
+
+  /** Only for so long must a cancelled query and its answers be kept. */
+  static final long RETENTION_MS = 3_600_000;
+
+  private final History history;
+  private final Findings findings;
+
+  QueryChecks(History history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+  }
+
+  void run() {
+    Set<String> refused = new HashSet<>();
+    history
+        .attempts(Ask.SUBMIT)
+        .forEach(
+            (name, attempts) -> {
+              History.firstReply(attempts, 201).ifPresent(saved -> checkRetries(saved, attempts));
+              if (History.firstReply(attempts, 201).isEmpty()
+                  && History.firstReply(attempts, 422).isPresent()) {
+                refused.add(name);
+              }
+            });
+    history.queries.values().forEach(this::checkFirstEpoch);
+    history.attempts(Ask.CANCEL).forEach(this::checkCancel);
+    for (Call list : history.calls(Ask.LIST)) {
+      if (list.status() == 200) {
+        checkList(list, refused);
+      }
+    }
+  }
+
+  private void checkRetries(Call saved, List<Call> attempts) {
+    String id = saved.reply().path("id").asText();
+    findings.check(
+        Promise.QUERY_KEPT,
+        history.queries.get(id).name().equals(saved.subject()),
+        "%s was given to both %s and %s",
+        id,
+        history.queries.get(id).name(),
+        saved.subject());
+    for (Call retry : attempts) {
+      if (retry != saved && (retry.status() == 201 || retry.status() == 422)) {
+        findings.check(
+            Promise.IDEMPOTENT,
+            retry.reply().equals(saved.reply()),
+            "%s was %s at %s, but %s said %d %s",
+            saved.subject(),
+            id,
+            saved.coordinator(),
+            retry.coordinator(),
+            retry.status(),
+            retry.reply());
+      }
+    }
+  }
+
+  private void checkFirstEpoch(AcknowledgedQuery query) {
+    long startMs = Epochs.startMs(query.firstEpoch());
+    findings.check(
+        Promise.FIRST_EPOCH,
+        startMs >= query.requestedMs() && startMs <= query.acknowledgedMs() + FIRST_EPOCH_WITHIN_MS,
+        "%s starts at %d; it was asked for at %d and acknowledged at %d",
+        query.id(),
+        startMs,
+        query.requestedMs(),
+        query.acknowledgedMs());
+  }
+
+  private void checkCancel(String id, List<Call> attempts) {
+    long closed = Epochs.at(attempts.get(0).sentMs()) - 1;
+    for (Call call : attempts) {
+      if (call.status() == 200) {
+        long last = call.reply().path("last_epoch").asLong();
+        long agreed = history.queries.get(id).lastEpoch();
+        findings.check(
+            Promise.LAST_EPOCH,
+            last >= closed && last == agreed,
+            "%s ends with %d at %s; the first reply said %d, and %d had closed",
+            id,
+            last,
+            call.coordinator(),
+            agreed,
+            closed);
+      }
+      findings.check(
+          Promise.NO_FALSE_404,
+          call.status() != 404,
+          "%s did not know %s at %d",
+          call.coordinator(),
+          id,
+          call.sentMs());
+    }
+  }
+
+  private void checkList(Call list, Set<String> refused) {
+    Map<String, JsonNode> listed = new HashMap<>();
+    Map<String, List<String>> idsByName = new HashMap<>();
+    for (JsonNode query : list.reply().path("queries")) {
+      String id = query.path("id").asText();
+      listed.put(id, query);
+      idsByName.computeIfAbsent(query.path("name").asText(), none -> new ArrayList<>()).add(id);
+    }
+    for (String name : refused) {
+      findings.check(
+          Promise.REFUSAL, !idsByName.containsKey(name), "%s was refused, and is listed", name);
+    }
+    for (AcknowledgedQuery query : history.queries.values()) {
+      if (query.acknowledgedMs() < list.sentMs()
+          && list.receivedMs() - RETENTION_MS < query.cancelledMs()) {
+        JsonNode found = listed.get(query.id());
+        findings.check(
+            Promise.QUERY_KEPT,
+            found != null && agrees(query, found, list.sentMs()),
+            "%s listed %s as %s at %d",
+            list.coordinator(),
+            query.id(),
+            found,
+            list.sentMs());
+        List<String> ids = idsByName.getOrDefault(query.name(), List.of());
+        findings.check(Promise.IDEMPOTENT, ids.size() <= 1, "%s became %s", query.name(), ids);
+      }
+    }
+  }
+
+  private static boolean agrees(AcknowledgedQuery query, JsonNode listed, long atMs) {
+    boolean ended = listed.hasNonNull("last_epoch");
+    return listed.path("name").asText().equals(query.name())
+        && listed.path("first_epoch").asLong() == query.firstEpoch()
+        && (ended || query.cancelledMs() >= atMs)
+        && (!ended
+            || !query.isCancelled()
+            || listed.get("last_epoch").asLong() == query.lastEpoch());
+  }
+}

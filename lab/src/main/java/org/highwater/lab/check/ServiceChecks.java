@@ -1,0 +1,127 @@
+package org.highwater.lab.check;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.Entry.Crash;
+import org.highwater.lab.history.Fault;
+import org.highwater.lab.history.History;
+
+/** The contract's sentences about the service itself: statuses, budgets, signs of life. */
+final class ServiceChecks {
+  private static final long COUNTERS = 64_000;
+  private static final long BITS_PER_SECOND = 2_000_000;
+  private static final long READY_WITHIN_MS = 60_000;
+  private static final long LONGEST_SILENCE_MS = 1_000;
+
+  private final History history;
+  private final Conditions conditions;
+  private final Findings findings;
+
+  ServiceChecks(History history, Conditions conditions, Findings findings) {
+    this.history = history;
+    this.conditions = conditions;
+    this.findings = findings;
+  }
+
+  void run() {
+    for (Ask ask : Ask.values()) {
+      history.calls(ask).stream().filter(call -> call.status() != 0).forEach(this::checkReply);
+    }
+    history.calls(Ask.SUBMIT).forEach(this::checkExplained);
+    history.calls(Ask.DEVICES).stream().filter(c -> c.status() == 200).forEach(this::checkBudgets);
+    for (Crash crash : history.crashes) {
+      findings.check(Promise.RECOVERY, false, "%s had ended at %d", crash.process(), crash.atMs());
+    }
+    conditions.outages().forEach(this::checkRecovery);
+    for (long epoch : history.due().keySet()) {
+      if (conditions.faultsIn(epoch).isEmpty()) {
+        history.run.coordinators().forEach(coordinator -> checkHeartbeat(coordinator, epoch));
+      }
+    }
+  }
+
+  private void checkReply(Call call) {
+    boolean explained =
+        call.status() < 400
+            || (call.reply() != null && call.reply().path("status").asInt() == call.status());
+    boolean namesField = call.status() != 400 || (explained && call.reply().hasNonNull("field"));
+    findings.check(
+        Promise.REPLIES,
+        call.ask().allows(call.status()) && explained && namesField,
+        "%s answered %s %s at %d with %d %s",
+        call.coordinator(),
+        call.ask(),
+        call.subject(),
+        call.sentMs(),
+        call.status(),
+        call.reply());
+  }
+
+  private void checkExplained(Call call) {
+    if (call.status() == 201 || call.status() == 422) {
+      JsonNode envelope = call.reply().path("envelope");
+      findings.check(
+          Promise.EXPLAINED,
+          call.status() == 201
+              ? envelope.path("total").isNumber() && envelope.path("busiest_switch").isNumber()
+              : call.reply().hasNonNull("budget"),
+          "%s got %d %s",
+          call.subject(),
+          call.status(),
+          call.reply());
+    }
+  }
+
+  private void checkBudgets(Call call) {
+    findings.check(
+        Promise.BUDGETS,
+        call.reply().path("counters_peak").asLong() <= COUNTERS
+            && call.reply().path("upstream_bits_per_second_peak").asLong() <= BITS_PER_SECOND,
+        "%s showed %s at %d",
+        call.coordinator(),
+        call.reply(),
+        call.sentMs());
+  }
+
+  /** The time counts from the last repair of any coordinator, since it may need the others. */
+  private void checkRecovery(Conditions.Outage outage) {
+    long repairedMs = outage.fault().endMs();
+    for (Fault later : history.faults) {
+      if (!later.coordinators().isEmpty()
+          && later.startMs() < Math.min(outage.readyMs(), repairedMs + READY_WITHIN_MS)) {
+        repairedMs = Math.max(repairedMs, later.endMs());
+      }
+    }
+    long tookMs = Math.min(outage.readyMs(), history.run.endMs()) - repairedMs;
+    findings.check(
+        Promise.RECOVERY,
+        tookMs <= READY_WITHIN_MS,
+        "#%d %s: %s was not ready for %d ms",
+        outage.fault().number(),
+        outage.fault().kind(),
+        outage.coordinator(),
+        tookMs);
+  }
+
+  private void checkHeartbeat(String coordinator, long epoch) {
+    NavigableSet<Long> beats = history.heartbeats.getOrDefault(coordinator, new TreeSet<>());
+    long previousMs = Epochs.startMs(epoch);
+    long longestMs = 0;
+    for (long atMs : beats.subSet(previousMs, Epochs.closeMs(epoch))) {
+      longestMs = Math.max(longestMs, atMs - previousMs);
+      previousMs = atMs;
+    }
+    longestMs = Math.max(longestMs, Epochs.closeMs(epoch) - previousMs);
+    findings.check(
+        Promise.HEARTBEAT,
+        longestMs <= LONGEST_SILENCE_MS,
+        "epoch %d: %s was silent for %d ms",
+        epoch,
+        coordinator,
+        longestMs);
+  }
+}

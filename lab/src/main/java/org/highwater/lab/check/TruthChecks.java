@@ -1,0 +1,116 @@
+package org.highwater.lab.check;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.query.Query;
+import org.highwater.lab.history.History;
+import org.highwater.lab.history.PublishedAnswer;
+import org.highwater.lab.oracle.AnswerForm;
+import org.highwater.lab.oracle.Oracle;
+import org.highwater.lab.traffic.Workload;
+
+/** Holds every revision to the exact oracle, over exactly the contributors that it lists. */
+final class TruthChecks {
+  private final History history;
+  private final Conditions conditions;
+  private final Findings findings;
+
+  TruthChecks(History history, Conditions conditions, Findings findings) {
+    this.history = history;
+    this.conditions = conditions;
+    this.findings = findings;
+  }
+
+  /**
+   * @param mostEpochs how many to count again; if that is not all, those with the most different
+   *     sets of contributors come first, and then those with faults
+   */
+  void run(int mostEpochs) {
+    history.unreadable.forEach(text -> findings.check(Promise.FORM, false, "no answer: %s", text));
+    Map<Long, List<PublishedAnswer>> byEpoch =
+        history
+            .answers()
+            .collect(Collectors.groupingBy(a -> a.name.epoch(), TreeMap::new, Collectors.toList()));
+    Map<Long, Long> interest = new HashMap<>();
+    byEpoch.forEach(
+        (epoch, answers) ->
+            interest.put(
+                epoch,
+                2 * answers.stream().map(answer -> answer.contributors).distinct().count()
+                    + (conditions.faultsIn(epoch).isEmpty() ? 0 : 1)));
+    Set<Long> counted =
+        byEpoch.keySet().stream()
+            .sorted(Comparator.comparingLong(epoch -> -interest.get(epoch)))
+            .limit(mostEpochs)
+            .collect(Collectors.toSet());
+
+    Oracle oracle = Oracle.of(Workload.parse(history.run.workload()));
+    byEpoch.forEach(
+        (epoch, answers) -> {
+          List<Oracle.Claim> claims = checkForms(answers);
+          if (counted.contains(epoch)) {
+            checkTruth(claims, oracle.check(claims), conditions.describe(epoch));
+          }
+        });
+  }
+
+  private List<Oracle.Claim> checkForms(List<PublishedAnswer> answers) {
+    DeviceSet enrolled = history.run.enrolled();
+    List<Oracle.Claim> claims = new ArrayList<>();
+    for (PublishedAnswer published : answers) {
+      Query query = history.queries.get(published.name.query()).query();
+      List<String> faults;
+      try {
+        Answer answer = published.parse();
+        claims.add(new Oracle.Claim(query, answer));
+        faults = new ArrayList<>(AnswerForm.faults(query, answer, enrolled));
+        // The oracle excuses the total of such an answer, and no generated input is sampled.
+        if (!answer.sampled().isEmpty()) {
+          faults.add("it calls " + answer.sampled() + " sampled");
+        }
+        if (answer.status() == Answer.Status.DEGRADED) {
+          checkDegraded(published, query, answer);
+        }
+      } catch (IllegalArgumentException malformed) {
+        faults = List.of(malformed.toString());
+      }
+      findings.check(Promise.FORM, faults.isEmpty(), "%s: %s", published.name, faults);
+    }
+    return claims;
+  }
+
+  private void checkDegraded(PublishedAnswer published, Query query, Answer answer) {
+    findings.check(
+        Promise.EXPLAINED,
+        (answer.epsilon() > query.epsilon() || answer.delta() > query.delta())
+            && published.reason.chars().anyMatch(Character::isDigit),
+        "%s is degraded at epsilon %s, with %s asked: %s",
+        published.name,
+        answer.epsilon(),
+        query.epsilon(),
+        published.reason);
+  }
+
+  private void checkTruth(List<Oracle.Claim> claims, List<Oracle.Wrong> wrongs, String when) {
+    Map<Oracle.Claim, Oracle.Wrong> byClaim = new IdentityHashMap<>();
+    wrongs.forEach(wrong -> byClaim.put(wrong.claim(), wrong));
+    for (Oracle.Claim claim : claims) {
+      Oracle.Wrong wrong = byClaim.get(claim);
+      List<String> faults = wrong == null ? List.of() : wrong.faults();
+      long ofTotal = faults.stream().filter(fault -> fault.startsWith("total is")).count();
+      if (claim.query().threshold().isShare()) {
+        findings.check(Promise.EXACT_TOTAL, ofTotal == 0, "%s: %s", when, wrong);
+      }
+      findings.check(Promise.BOUND, faults.size() == ofTotal, "%s: %s", when, wrong);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package org.highwater.lab.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
+import org.highwater.cli.exit.CommandException;
+import org.highwater.lab.chaos.Chaos;
+import org.highwater.lab.chaos.Clients;
+import org.highwater.lab.chaos.FaultKind;
+import org.highwater.lab.chaos.Target;
+import org.highwater.lab.history.RecordFiles;
+import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.traffic.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "chaos",
+    sortOptions = false,
+    description = {
+      "Break a cluster under load, record what its clients see, and check every promise.",
+      "Exits with 1 if one was broken. With --cluster it only records, while you cause the faults;"
+          + " then run 'lab check'."
+    })
+final class ChaosCommand implements Callable<Integer> {
+  private static final String TRAFFIC = "wide,switches=25,load=0.25";
+
+  @Mixin DirectoryOption directory;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "S",
+      description = "Of faults and traffic; a new one for each run.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "3 or 5.")
+  int coordinators = 3;
+
+  @Option(names = "--faults", paramLabel = "N", description = "How many (default: each kind once).")
+  Integer faults;
+
+  @Option(
+      names = "--kinds",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Such as kill-leader,old-disk; if none, all that are possible.")
+  List<String> kinds = List.of();
+
+  @Option(
+      names = "--isolate",
+      description = "Add cuts, loss, and full and stalled disks. Needs root.")
+  boolean isolate;
+
+  @Option(
+      names = "--live",
+      description = "Feed switches through pipes and IPFIX over UDP, with some bad records.")
+  boolean live;
+
+  @Option(names = "--workload", paramLabel = "SPEC", description = "Default: " + TRAFFIC + ".")
+  String workload;
+
+  @Option(
+      names = "--switches-per-process",
+      paramLabel = "N",
+      description = "How many share a process.")
+  int switchesPerProcess = 8;
+
+  @Option(names = "--queries", paramLabel = "N", description = "Of the standard mix.")
+  int queries = StandardMix.QUERIES;
+
+  @Mixin OracleOption oracle;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "FILE",
+      description = "Only record, from the running cluster of this cluster.json.")
+  Path cluster;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "With --cluster: how long to record, unless DIR/stop appears first.")
+  int seconds = 300;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (cluster != null) {
+      record();
+      return 0;
+    }
+    String spec = workload == null ? TRAFFIC : workload;
+    Workload traffic = Workload.parse(spec);
+    List<FaultKind> chosen =
+        kinds.isEmpty()
+            ? Stream.of(FaultKind.values()).filter(kind -> kind.isPossible(isolate)).toList()
+            : kinds.stream().map(FaultKind::named).toList();
+    Chaos chaos =
+        new Chaos(
+            directory.path,
+            seed,
+            coordinators,
+            spec.contains(",seed=") ? traffic : traffic.withSeed(seed),
+            switchesPerProcess,
+            queries,
+            chosen,
+            faults == null ? chosen.size() : faults,
+            isolate,
+            live);
+    return CheckCommand.check(chaos.run(System.err::println), oracle);
+  }
+
+  private void record() throws IOException, InterruptedException {
+    String spec =
+        workload != null
+            ? workload
+            : RecordFiles.JSON.readTree(cluster.toFile()).path("workload").textValue();
+    if (spec == null) {
+      throw new CommandException(ExitCode.USAGE, cluster + " names no workload: give --workload");
+    }
+    Workload traffic = Workload.parse(spec);
+    RecordFiles files = new RecordFiles(directory.path.resolve("record"));
+    Path stop = directory.path.resolve("stop");
+    Files.deleteIfExists(stop);
+    try (Clients clients = new Clients(Target.read(cluster), traffic, false, queries, files)) {
+      clients.start();
+      System.err.println("recording; write each fault as a line of " + files.faults());
+      for (int second = 0; second < seconds && Files.notExists(stop); second++) {
+        Thread.sleep(1_000);
+      }
+      clients.finish(traffic.seed());
+    }
+    System.out.println("Recorded. Next: highwater lab check --dir " + directory.path);
+  }
+}

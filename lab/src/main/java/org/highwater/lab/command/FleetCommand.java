@@ -1,0 +1,227 @@
+package org.highwater.lab.command;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.ToLongFunction;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.FleetDirectory;
+import org.highwater.lab.launch.FleetMachine;
+import org.highwater.lab.launch.FleetMachine.Usage;
+import org.highwater.lab.traffic.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A lab on many machines. Each command acts on the machine that it is run on. */
+@Command(
+    name = "fleet",
+    description = {
+      "Run a lab on many machines.",
+      "Prepare a directory, copy it to each machine, and start that machine's part there."
+    },
+    subcommands = {
+      FleetCommand.Prepare.class,
+      FleetCommand.StartCoordinator.class,
+      FleetCommand.StartSwitches.class,
+      FleetCommand.Wait.class,
+      FleetCommand.ShowUsage.class,
+      FleetCommand.Stop.class,
+    })
+final class FleetCommand {
+  private static final String DATA = "This machine's data directory.";
+
+  @Command(
+      name = "prepare",
+      description = "Write a fleet's authority, certificates and cluster.json.")
+  static final class Prepare implements Callable<Integer> {
+    @Mixin DirectoryOption directory;
+
+    @Option(
+        names = "--coordinators",
+        required = true,
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "The voters. Each takes its port, for the API, and the next three.")
+    List<String> voters;
+
+    @Option(
+        names = "--non-voters",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "Numbered after the voters.")
+    List<String> nonVoters = new ArrayList<>();
+
+    @Mixin GeneratedTrafficOptions traffic;
+    @Mixin CoordinatorOptions options;
+
+    @Override
+    public Integer call() throws IOException {
+      Workload workload = traffic.workload();
+      FleetDirectory.prepare(
+          directory.path, voters, nonVoters, workload, options.headroom, options.retentionSeconds);
+      System.out.println("Prepared " + directory.path + " for " + workload + ".");
+      return 0;
+    }
+  }
+
+  /** What both kinds of process need. */
+  static final class StartOptions {
+    @Mixin DirectoryOption directory;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = DATA)
+    Path data;
+
+    @Option(
+        names = "--logs",
+        paramLabel = "DIR",
+        description = "Default: logs/ in the data directory.")
+    Path logs;
+
+    @Option(names = "--jvm", paramLabel = "OPTION", description = "A JVM option; repeatable.")
+    List<String> jvm = new ArrayList<>();
+  }
+
+  @Command(name = "coordinator", description = "Start or restart one coordinator here.")
+  static final class StartCoordinator implements Callable<Integer> {
+    @Mixin StartOptions start;
+
+    @Option(
+        names = "--index",
+        required = true,
+        paramLabel = "N",
+        description = "Its place in the list, from 0.")
+    int index;
+
+    @Option(
+        names = "--new",
+        description = "Form a new cluster. Leave out to restart, with any disk.")
+    boolean isNew;
+
+    @Override
+    public Integer call() throws IOException {
+      new FleetMachine(start.data, start.logs)
+          .startCoordinator(FleetDirectory.open(start.directory.path), index, isNew, start.jvm);
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "switches",
+      description = "Start switches here, and wait until they are connected.")
+  static final class StartSwitches implements Callable<Integer> {
+    @Mixin StartOptions start;
+
+    @Option(
+        names = "--range",
+        required = true,
+        paramLabel = "A-B",
+        description = "Their ids. Running ones are left alone.")
+    String range;
+
+    @Option(names = "--switches-per-process", paramLabel = "N")
+    int perProcess = 1;
+
+    @Option(names = "--workload", paramLabel = "SPEC", description = "Instead of the prepared one.")
+    String workload;
+
+    @Override
+    public Integer call() throws IOException {
+      FleetDirectory fleet = FleetDirectory.open(start.directory.path);
+      int started =
+          new FleetMachine(start.data, start.logs)
+              .startSwitches(
+                  fleet,
+                  DeviceSet.parse(range),
+                  perProcess,
+                  workload == null ? fleet.workload() : Workload.parse(workload),
+                  start.jvm,
+                  System.err::println);
+      System.out.println("Started " + started + " processes.");
+      return 0;
+    }
+  }
+
+  @Command(name = "wait", description = "Wait until every coordinator sees every switch.")
+  static final class Wait implements Callable<Integer> {
+    @Mixin DirectoryOption directory;
+
+    @Override
+    public Integer call() throws IOException {
+      Cluster.open(directory.path).awaitHealthy();
+      return 0;
+    }
+  }
+
+  @Command(name = "usage", description = "Show the memory and CPU time of the processes here.")
+  static final class ShowUsage implements Callable<Integer> {
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = DATA)
+    Path data;
+
+    @Option(names = "--json", description = "List every process.")
+    boolean json;
+
+    @Override
+    public Integer call() throws IOException {
+      List<Usage> usage = new FleetMachine(data, null).usage();
+      if (json) {
+        System.out.println(toJson(usage));
+      } else if (usage.isEmpty()) {
+        System.out.println("Nothing is running.");
+      } else {
+        summarise("coordinator", usage);
+        summarise("switch", usage);
+      }
+      return 0;
+    }
+
+    private static void summarise(String role, List<Usage> all) {
+      List<Usage> usage = all.stream().filter(each -> each.name().startsWith(role)).toList();
+      if (!usage.isEmpty()) {
+        System.out.printf(
+            "%d %s processes: resident %.1f MB median, %.1f MB largest, %.1f MB largest ever;"
+                + " %.1f s of CPU in all%n",
+            usage.size(),
+            role,
+            sorted(usage, Usage::residentBytes)[usage.size() / 2] / 1e6,
+            sorted(usage, Usage::residentBytes)[usage.size() - 1] / 1e6,
+            sorted(usage, Usage::peakResidentBytes)[usage.size() - 1] / 1e6,
+            usage.stream().mapToLong(each -> each.cpuTime().toMillis()).sum() / 1e3);
+      }
+    }
+
+    private static long[] sorted(List<Usage> usage, ToLongFunction<Usage> figure) {
+      return usage.stream().mapToLong(figure).sorted().toArray();
+    }
+
+    private static ArrayNode toJson(List<Usage> usage) {
+      ArrayNode list = JsonNodeFactory.instance.arrayNode();
+      for (Usage each : usage) {
+        list.addObject()
+            .put("name", each.name())
+            .put("pid", each.pid())
+            .put("resident_bytes", each.residentBytes())
+            .put("peak_resident_bytes", each.peakResidentBytes())
+            .put("cpu_ms", each.cpuTime().toMillis());
+      }
+      return list;
+    }
+  }
+
+  @Command(name = "stop", description = "Stop the processes here, and keep their files.")
+  static final class Stop implements Callable<Integer> {
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = DATA)
+    Path data;
+
+    @Override
+    public Integer call() throws IOException {
+      System.out.println("Stopped " + Cluster.down(data) + " processes.");
+      return 0;
+    }
+  }
+}

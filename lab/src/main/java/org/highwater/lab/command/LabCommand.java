@@ -1,0 +1,23 @@
+package org.highwater.lab.command;
+
+import picocli.CommandLine.Command;
+
+/** The {@code highwater lab} group. */
+@Command(
+    name = "lab",
+    description = "Start, break and measure test clusters.",
+    subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      CutCommand.class,
+      HealCommand.class,
+      FleetCommand.class,
+      GenerateCommand.class,
+      ChaosCommand.class,
+      CheckCommand.class,
+      SimCommand.class,
+      StudyCommand.class,
+      BenchCommand.class,
+      CompareCommand.class,
+    })
+public final class LabCommand {}

@@ -1,0 +1,133 @@
+package org.highwater.lab.command;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.highwater.lab.policy.AdmissionStudy;
+import org.highwater.lab.policy.AttackStudy;
+import org.highwater.lab.policy.CapacityStudy;
+import org.highwater.lab.policy.Comparison;
+import org.highwater.lab.policy.DenseStudy;
+import org.highwater.lab.policy.EnvelopeStudy;
+import org.highwater.lab.policy.Policy;
+import org.highwater.lab.policy.StormStudy;
+import org.highwater.lab.policy.Study;
+import org.highwater.lab.traffic.Workload;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code highwater lab study}. */
+@Command(
+    name = "study",
+    description = "Run admission, switches and coordinators in virtual time, and print tables.")
+final class StudyCommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  @Parameters(
+      paramLabel = "STUDY",
+      description = {
+        "policies: one trace through ours, its parts and its rivals.",
+        "admission: what was reserved against what was used, through churn and greed.",
+        "capacity: how much of the mix stands, through churn, more traffic and a storm.",
+        "envelope: the admitted mix at the traffic it was promised, and through storms.",
+        "storm: bytes, pairs and the wait for the last seal, before, in and after a storm.",
+        "attacks: the spread attacks, and fixed local thresholds.",
+        "dense: what fits on full links."
+      })
+  private String name;
+
+  @Option(
+      names = "--workload",
+      paramLabel = "SPEC",
+      defaultValue = "wide,seed=1,switches=200",
+      description = "A profile with its settings and events, such as wide,seed=7,storm-up=5.")
+  private String workload;
+
+  @Option(names = "--queries", defaultValue = "500", description = "How many of the standard mix.")
+  private int queries;
+
+  @Option(names = "--epochs", defaultValue = "2", description = "For each policy or phase.")
+  private int epochs;
+
+  @Option(names = "--headroom", defaultValue = "2", description = "Admission's.")
+  private double headroom;
+
+  @Option(names = "--policy", split = ",", description = "Which to compare; all by default.")
+  private List<String> policies = List.of();
+
+  @Option(
+      names = "--one-in",
+      paramLabel = "N",
+      defaultValue = "1",
+      description = "For storm: runs every Nth switch, which stands for the others.")
+  private int oneIn;
+
+  @Option(
+      names = "--growth",
+      defaultValue = "3",
+      description = "For storm: how many times the calm traffic it has.")
+  private double growth;
+
+  @Option(
+      names = "--merge-capacity",
+      paramLabel = "REPORTS",
+      defaultValue = "300000000",
+      description = "For storm: how many reports an epoch the coordinators can merge.")
+  private long mergeCapacity;
+
+  @Option(names = "--unchecked", description = "Skip the oracle, which takes most of the time.")
+  private boolean unchecked;
+
+  @Override
+  public Integer call() {
+    Study study =
+        new Study(
+            Workload.parse(workload),
+            queries,
+            epochs,
+            headroom,
+            !unchecked,
+            spec.commandLine().getOut());
+    boolean passed =
+        switch (name) {
+          case "policies" -> !Comparison.run(study, chosenPolicies()).isEmpty();
+          case "admission" -> new AdmissionStudy(study).run().notOk() == 0;
+          case "capacity" -> new CapacityStudy(study).run().notOkInside() == 0;
+          case "envelope" -> new EnvelopeStudy(study).run() == 0;
+          case "storm" ->
+              new StormStudy(study, oneIn)
+                  .run(
+                      policies.isEmpty() ? List.of(Policy.OURS) : chosenPolicies(),
+                      growth,
+                      mergeCapacity);
+          case "attacks" -> new AttackStudy(study).run();
+          case "dense" -> DenseStudy.run(study);
+          default ->
+              throw wrong(
+                  "no study \""
+                      + name
+                      + "\": choose policies, admission, capacity, envelope, storm, attacks or dense");
+        };
+    study.out().flush();
+    return passed ? 0 : 1;
+  }
+
+  private List<Policy> chosenPolicies() {
+    List<Policy> chosen =
+        Arrays.stream(Policy.values())
+            .filter(policy -> policies.isEmpty() || policies.contains(policy.toString()))
+            .toList();
+    if (chosen.size() < policies.size()) {
+      throw wrong("--policy takes any of " + Arrays.toString(Policy.values()));
+    }
+    return chosen;
+  }
+
+  private ParameterException wrong(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+}

@@ -1,0 +1,48 @@
+package org.highwater.lab.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.Entry.Body;
+
+/** One text of one revision, with when it was read. Its keys are parsed only when wanted. */
+public final class PublishedAnswer {
+  public final AnswerName name;
+  public final long digest;
+  public final DeviceSet contributors;
+  public final String status;
+  public final String reason;
+  public final long publishedAtMs;
+
+  /** When the reader that stays with a coordinator first had it. */
+  public final Map<String, Long> readAtMs = new HashMap<>(4);
+
+  public long firstReadMs = Long.MAX_VALUE;
+  private final String text;
+
+  PublishedAnswer(Body body) throws IOException {
+    JsonNode json = RecordFiles.JSON.readTree(body.text());
+    name = AnswerName.of(json);
+    digest = body.digest();
+    contributors = DeviceSet.parse(json.path("contributors").asText());
+    status = json.path("status").asText().intern();
+    reason = json.path("reason").asText("");
+    publishedAtMs = json.path("published_at_ms").asLong();
+    text = body.text();
+  }
+
+  public Answer parse() {
+    return AnswerJson.parse(text.getBytes(UTF_8));
+  }
+
+  public long closeMs() {
+    return Epochs.closeMs(name.epoch());
+  }
+}

@@ -1,0 +1,172 @@
+package org.highwater.lab.simulation.cluster;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Network;
+import org.highwater.lab.simulation.world.Timeline;
+
+/**
+ * A model of the replicated log, in place of Ratis: one order of commands, which grows only while a
+ * leader reaches a majority. It has commit delays, elections as long as those measured, lost
+ * replies, and replicas that lag.
+ */
+public final class ConsensusModel {
+  private static final int WATCH_MS = 25;
+
+  /** A node whose round trips take longer can neither keep the lead nor win it. */
+  private static final int ELECTION_TIMEOUT_MS = 300;
+
+  private static final int SHORTEST_ELECTION_MS = 250;
+  private static final int LONGEST_ELECTION_MS = 800;
+  private static final int HAND_OVER_MS = 100;
+  private static final int LOST_REPLIES_ONE_IN = 40;
+
+  private final Timeline timeline;
+  private final Network network;
+  private final SplittableRandom random;
+  private final List<Host> voters;
+  private final Observations seen;
+  private final List<byte[]> entries = new ArrayList<>();
+  private final Map<Host, Replica> replicas = new LinkedHashMap<>();
+  private Host leader;
+  private Host successor;
+  private long electionEndsMs;
+
+  ConsensusModel(
+      Timeline timeline,
+      Network network,
+      SplittableRandom random,
+      List<Host> voters,
+      Observations seen) {
+    this.timeline = timeline;
+    this.network = network;
+    this.random = random;
+    this.voters = voters;
+    this.seen = seen;
+    timeline.after(0, this::watch);
+  }
+
+  /** Null during an election. */
+  public Host leader() {
+    return leader;
+  }
+
+  void join(Host host, Replica replica) {
+    replicas.put(host, replica);
+  }
+
+  private void watch() {
+    if (leader != null && !canLead(leader)) {
+      leader = null;
+      electionEndsMs = Long.MAX_VALUE;
+      timeline.tell(() -> "the log has no leader");
+    }
+    if (leader == null) {
+      seen.leaderless.add(timeline.nowMs());
+      elect();
+    }
+    replicate();
+    timeline.after(WATCH_MS, this::watch);
+  }
+
+  /** The leader stops at once, and a voter that it reaches leads after a round of votes. */
+  void handOver(Host from) {
+    List<Host> successors =
+        voters.stream().filter(each -> each != from && talk(from, each) && canLead(each)).toList();
+    if (leader == from && !successors.isEmpty()) {
+      leader = null;
+      successor = successors.get(random.nextInt(successors.size()));
+      electionEndsMs =
+          timeline.nowMs()
+              + Math.min(LONGEST_ELECTION_MS, transitMs(from, successor) + HAND_OVER_MS);
+      timeline.tell(() -> from + " hands the lead to " + successor);
+    }
+  }
+
+  private void elect() {
+    List<Host> candidates = voters.stream().filter(this::canLead).toList();
+    if (candidates.isEmpty()) {
+      electionEndsMs = Long.MAX_VALUE;
+    } else if (electionEndsMs == Long.MAX_VALUE) {
+      electionEndsMs = timeline.nowMs() + random.nextInt(SHORTEST_ELECTION_MS, LONGEST_ELECTION_MS);
+    } else if (timeline.nowMs() >= electionEndsMs) {
+      leader =
+          candidates.contains(successor)
+              ? successor
+              : candidates.get(random.nextInt(candidates.size()));
+      successor = null;
+      timeline.tell(() -> leader + " leads the log");
+    }
+  }
+
+  private boolean canLead(Host host) {
+    int votes = 0;
+    for (Host voter : voters) {
+      int delayMs = network.way(host, voter).delayMs + network.way(voter, host).delayMs;
+      votes += talk(host, voter) && delayMs < ELECTION_TIMEOUT_MS ? 1 : 0;
+    }
+    return votes > voters.size() / 2;
+  }
+
+  private boolean talk(Host one, Host other) {
+    return one.isRunning() && other.isRunning() && network.connects(one, other);
+  }
+
+  boolean follows(Host host) {
+    return leader != null && talk(host, leader);
+  }
+
+  private void replicate() {
+    replicas.forEach(
+        (host, replica) -> {
+          if (replica.offered < entries.size() && follows(host)) {
+            int size = entries.size();
+            replica.offered = size;
+            long lagMs = transitMs(leader, host) + random.nextInt(20);
+            host.after(lagMs, () -> replica.applyUpTo(entries, size));
+          }
+        });
+  }
+
+  /** One attempt. It may commit without a reply. */
+  void send(Host from, byte[] command, Consumer<byte[]> onReply) {
+    if (!follows(from)) {
+      return;
+    }
+    Host asked = leader;
+    timeline.after(
+        transitMs(from, asked) + roundToMajorityMs() + random.nextInt(2, 30),
+        () -> {
+          if (leader == asked && canLead(asked)) {
+            byte[] reply = commit(command);
+            if (follows(from) && random.nextInt(LOST_REPLIES_ONE_IN) > 0) {
+              from.after(transitMs(asked, from), () -> onReply.accept(reply));
+            }
+          }
+        });
+  }
+
+  byte[] commit(byte[] command) {
+    entries.add(command);
+    timeline.witness(Arrays.hashCode(command));
+    replicate();
+    return seen.commit(entries.size(), command);
+  }
+
+  private long roundToMajorityMs() {
+    return voters.stream()
+        .mapToLong(voter -> follows(voter) ? 2 * transitMs(leader, voter) : WATCH_MS)
+        .sorted()
+        .toArray()[voters.size() / 2];
+  }
+
+  private long transitMs(Host from, Host to) {
+    return from == to ? 0 : network.transitMs(network.way(from, to));
+  }
+}

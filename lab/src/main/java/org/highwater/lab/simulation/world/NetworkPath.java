@@ -1,0 +1,13 @@
+package org.highwater.lab.simulation.world;
+
+/** The way from one host to another, in one direction. Faults add to these and take away again. */
+public final class NetworkPath {
+  public int cuts;
+  public int delayMs;
+
+  /** The chance in a hundred that a segment must be retransmitted. */
+  public int lossPercent;
+
+  /** While positive, frames are repeated and change places. */
+  public int scrambles;
+}

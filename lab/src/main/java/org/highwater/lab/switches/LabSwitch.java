@@ -1,0 +1,76 @@
+package org.highwater.lab.switches;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.agent.SwitchSettings;
+import org.highwater.agent.process.SwitchProcess;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.launch.SwitchTraffic.Input;
+import org.highwater.lab.live.LiveFeed;
+import org.highwater.lab.traffic.Workload;
+import org.highwater.traffic.RecordSource;
+import org.highwater.traffic.Traces;
+import org.highwater.wire.tls.Credentials;
+
+/**
+ * The main class of a lab's switch process. Only {@code JvmCommands} writes its arguments, so it
+ * does without a parser that would take memory in each of 4,000 processes.
+ */
+public final class LabSwitch {
+  private interface SourceOpener {
+    RecordSource open(int id) throws IOException;
+  }
+
+  private LabSwitch() {}
+
+  public static void main(String[] args) {
+    Map<String, String> options = new HashMap<>();
+    for (int i = 0; i + 1 < args.length; i += 2) {
+      options.put(args[i], args[i + 1]);
+    }
+    System.exit(
+        SwitchProcess.run(() -> switches(options), Integer.parseInt(options.get("--threads"))));
+  }
+
+  private static List<SwitchSettings> switches(Map<String, String> options) throws IOException {
+    Path tls = Path.of(options.get("--tls"));
+    List<String> coordinators = List.of(options.get("--coordinators").split(","));
+    SourceOpener sources = sources(options);
+    List<SwitchSettings> switches = new ArrayList<>();
+    for (int id : DeviceSet.parse(options.get("--switches")).stream().toArray()) {
+      Credentials credentials =
+          new Credentials(
+              tls.resolve("ca.pem"),
+              tls.resolve("switch-" + id + ".pem"),
+              tls.resolve("switch-" + id + ".key"));
+      switches.add(new SwitchSettings(id, coordinators, credentials, sources.open(id)));
+    }
+    return switches;
+  }
+
+  private static SourceOpener sources(Map<String, String> options) throws IOException {
+    if (options.containsKey("--workload")) {
+      Workload workload = Workload.parse(options.get("--workload"));
+      Input input = Input.valueOf(options.getOrDefault("--input", Input.DIRECT.name()));
+      return input == Input.DIRECT
+          ? workload::source
+          : id -> LiveFeed.open(id, workload.source(id), input == Input.FLAWED_LIVE);
+    }
+    if (options.containsKey("--script")) {
+      return id -> new ScriptedSource(Path.of(options.get("--script")), id);
+    }
+    Path directory = Path.of(options.get("--traces"));
+    Map<Integer, Path> traces = TraceFiles.in(directory);
+    long shiftMs = Long.parseLong(options.get("--shift-ms"));
+    return id -> {
+      if (!traces.containsKey(id)) {
+        throw new IOException(directory + ": no trace for switch " + id);
+      }
+      return Traces.open(traces.get(id), shiftMs);
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** The process that runs a lab's switches, and its sources of traffic. */
+package org.highwater.lab.switches;

@@ -1,0 +1,262 @@
+package org.highwater.lab.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.history.Entry;
+import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Body;
+import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.Entry.Heartbeat;
+import org.highwater.lab.history.Entry.Sighting;
+import org.highwater.lab.history.Fault;
+import org.highwater.lab.history.RecordFiles;
+import org.highwater.lab.history.Recording;
+import org.highwater.lab.history.Run;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A faultless record of an idle network is spoiled in one way at a time. */
+class CheckerTest {
+  private static final List<String> COORDINATORS = List.of("a", "b", "c");
+  private static final long EPOCH = 1_000;
+  private static final long CLOSE_MS = Epochs.closeMs(EPOCH);
+  private static final JsonNode QUERY =
+      json(
+          "{'name': 'n', 'key': ['proto'], 'measure': 'bytes', 'threshold': {'share': 0.1}, 'epsilon': 0.1}");
+  private static final String ANSWER =
+      ("{'query': 'q-1', 'epoch': 1000, 'revision': 0, 'status': 'ok', 'published_at_ms': 5005100,"
+          + " 'contributors': '0-1', 'missing': '', 'total': 0, 'threshold': 0, 'epsilon': 0,"
+          + " 'delta': 1e-6, 'keys': []}");
+  private static final String SAVED =
+      "{'id': 'q-1', 'first_epoch': 1000, 'envelope': {'total': 1, 'busiest_switch': 1}}";
+  private static final String PARTIAL =
+      ANSWER.replace("'0-1', 'missing': ''", "'0', 'missing': '1'");
+
+  @TempDir Path directory;
+
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Fault> faults = new ArrayList<>();
+  private boolean live;
+
+  @BeforeEach
+  void submitAndCancel() {
+    call(Ask.SUBMIT, "a", "n", CLOSE_MS - 8_000, 201, SAVED);
+    call(Ask.CANCEL, "a", "q-1", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
+    for (String coordinator : COORDINATORS) {
+      call(Ask.FOLLOW, coordinator, coordinator, CLOSE_MS - 9_000, 200, "{}");
+      for (long atMs = CLOSE_MS - 5_000; atMs < CLOSE_MS; atMs += 250) {
+        entries.add(new Heartbeat(coordinator, atMs));
+      }
+    }
+  }
+
+  @Test
+  void aFaultlessRecordPasses() throws IOException {
+    publish(1, ANSWER, 100, 100, 3_000);
+    assertThat(check().passed()).isTrue();
+  }
+
+  @Test
+  void aMissingAnswer() throws IOException {
+    assertThat(check().broken()).containsOnlyKeys(Promise.EVERY_EPOCH);
+  }
+
+  @Test
+  void aLostQuery() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.LIST, "b", "", CLOSE_MS, 200, "{'queries': []}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.QUERY_KEPT);
+  }
+
+  @Test
+  void aRetryThatMakesASecondQuery() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.SUBMIT, "b", "n", CLOSE_MS - 7_000, 201, SAVED.replace("q-1", "q-2"));
+    assertThat(check().broken()).containsOnlyKeys(Promise.IDEMPOTENT);
+  }
+
+  @Test
+  void onlyTheFailedCoordinatorMayBeLateAndOnlyUntilItIsReady() throws IOException {
+    publish(1, ANSWER, 100, 100, 3_001);
+    faults.add(new Fault(1, "pause", CLOSE_MS - 900, CLOSE_MS - 800, List.of("c"), null, null));
+    call(Ask.READY, "c", "", CLOSE_MS + 10, 200, "{}");
+    assertThat(check().passed()).isTrue();
+
+    call(Ask.READY, "c", "", CLOSE_MS - 700, 200, "{}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.DEADLINE);
+  }
+
+  @Test
+  void aFalse404() throws IOException {
+    publish(1, ANSWER, 100, 100, 900);
+    call(Ask.READ, "c", "q-1/answers/1000?revision=0", CLOSE_MS + 200, 404, "{'status': 404}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.NO_FALSE_404);
+  }
+
+  @Test
+  void aSoundCoordinatorThatWillNotServe() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.READ, "c", "q-1/answers/1000?revision=0", CLOSE_MS + 3_001, 503, "{'status': 503}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.READABLE);
+  }
+
+  @Test
+  void anAnswerWithoutAMajority() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    faults.add(
+        new Fault(1, "no-majority", CLOSE_MS - 4_000, CLOSE_MS + 9_000, COORDINATORS, null, null));
+    assertThat(check().broken()).containsOnlyKeys(Promise.NO_MAJORITY);
+  }
+
+  @Test
+  void aRefusalWithoutItsBudget() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.SUBMIT, "b", "greedy", CLOSE_MS, 422, "{'status': 422}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.EXPLAINED);
+  }
+
+  @Test
+  void aChangedAnswer() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    publish(2, ANSWER.replace("5005100", "5005101"), 200, 200, 200);
+    assertThat(check().broken()).containsOnlyKeys(Promise.FINAL);
+  }
+
+  @Test
+  void aRevisionThatAddsNobody() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    publish(2, ANSWER.replace("'revision': 0", "'revision': 1"), 200, 200, 200);
+    assertThat(check().broken()).containsOnlyKeys(Promise.REVISIONS);
+  }
+
+  @Test
+  void aHealthySwitchLeftOut() throws IOException {
+    publish(1, PARTIAL, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.CONTRIBUTORS, Promise.LATE_REPORTS);
+  }
+
+  @Test
+  void noOutageExcusesAnAnswerThatIsDegradedInsideItsEnvelope() throws IOException {
+    faults.add(
+        new Fault(1, "kill-all", CLOSE_MS - 4_000, CLOSE_MS + 1_000, COORDINATORS, null, null));
+    String degraded = "'degraded', 'reason': 'switch 1 was short'";
+    publish(
+        1,
+        ANSWER.replace("'ok'", degraded).replace("'epsilon': 0,", "'epsilon': 0.2,"),
+        2_000,
+        2_000,
+        2_000);
+    assertThat(check().broken()).containsOnlyKeys(Promise.ENVELOPE);
+  }
+
+  @Test
+  void anEnvelopeThatShrinks() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    String list =
+        "{'queries': [{'id': 'q-1', 'name': 'n', 'first_epoch': 1000,"
+            + " 'envelope': {'total': %d, 'busiest_switch': 1, 'from_epoch': 1000}}]}";
+    call(Ask.LIST, "a", "", CLOSE_MS - 7_000, 200, list.formatted(3));
+    assertThat(check().passed()).isTrue();
+
+    call(Ask.LIST, "b", "", CLOSE_MS - 6_000, 200, list.formatted(2));
+    assertThat(check().broken()).containsOnlyKeys(Promise.ENVELOPE_KEPT);
+  }
+
+  @Test
+  void aSwitchOnFlowExportsThatIsNeverRevisedIn() throws IOException {
+    live = true;
+    publish(1, ANSWER.replace("'0-1', 'missing': ''", "'1', 'missing': '0'"), 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.EXPORTS);
+  }
+
+  @Test
+  void anAnswerThatIsReadBeforeItWasProposed() throws IOException {
+    publish(1, ANSWER.replace("5005100", "5005400"), 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.PUBLISHED_AT);
+  }
+
+  @Test
+  void anOverdueAnswerThatDawdles() throws IOException {
+    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    publish(1, ANSWER, 14_100, 14_100, 14_100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.OVERDUE);
+  }
+
+  @Test
+  void noLaterOutageExcusesASwitchThatNeverHeardOfAQuery() throws IOException {
+    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    String older = SAVED.replace("q-1", "q-0").replace("1000", "999");
+    call(Ask.SUBMIT, "a", "older", CLOSE_MS - 13_000, 201, older);
+    call(Ask.CANCEL, "a", "q-0", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
+    publish(1, ANSWER.replace("q-1", "q-0").replace("': 1000", "': 999"), 2_000, 2_000, 2_000);
+    publish(2, ANSWER.replace("q-1", "q-0"), 2_000, 2_000, 2_000);
+    publish(3, PARTIAL, 2_000, 2_000, 2_000);
+    assertThat(check().broken()).containsKey(Promise.NEW_QUERY).doesNotContainKey(Promise.OVERDUE);
+  }
+
+  @Test
+  void aGapInAStream() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.FOLLOW, "a", "roaming", CLOSE_MS, 200, "{}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.STREAM);
+  }
+
+  @Test
+  void trafficThatNeverWas() throws IOException {
+    String key = "[{'key': [6], 'estimate': 0, 'lower': 0, 'upper': 0}]";
+    publish(
+        1,
+        ANSWER
+            .replace("'total': 0, 'threshold': 0", "'total': 10, 'threshold': 1")
+            .replace("[]", key.replace(": 0", ": 10")),
+        100,
+        100,
+        100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.EXACT_TOTAL, Promise.BOUND);
+  }
+
+  private void loseTheMajorityUntil(long endMs) {
+    faults.add(new Fault(1, "kill-all", CLOSE_MS - 6_000, endMs, COORDINATORS, null, null));
+    COORDINATORS.forEach(coordinator -> call(Ask.READY, coordinator, "", endMs, 200, "{}"));
+  }
+
+  private void publish(long digest, String answer, long... waitsMs) {
+    entries.add(new Body(digest, json(answer).toString()));
+    for (int i = 0; i < waitsMs.length; i++) {
+      String at = COORDINATORS.get(i);
+      entries.add(new Sighting(at, at, CLOSE_MS + waitsMs[i], "id-" + digest, digest));
+    }
+  }
+
+  private void call(Ask ask, String at, String subject, long sentMs, int status, String reply) {
+    entries.add(new Call(ask, at, subject, QUERY, sentMs, sentMs + 1, status, json(reply)));
+  }
+
+  private Verdict check() throws IOException {
+    RecordFiles files = new RecordFiles(directory);
+    try (Recording recording = new Recording(files)) {
+      entries.forEach(recording::add);
+    }
+    for (Fault fault : faults) {
+      files.append(fault);
+    }
+    files.write(new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, CLOSE_MS + 40_000, live));
+    return Checker.check(files, Integer.MAX_VALUE);
+  }
+
+  private static JsonNode json(String text) {
+    try {
+      return RecordFiles.JSON.readTree(text.replace('\'', '"'));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package org.highwater.state.machine;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.QueryIds;
+import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.SavedAlerts;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.StoredQuery;
+
+/** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */
+public final class AlertState {
+  private static final int MAX_RULES_OF_AN_OPERATOR = 100;
+
+  private final Map<String, AlertDestination> destinations = new ConcurrentSkipListMap<>();
+  private final Map<Long, AlertRule> rules = new ConcurrentSkipListMap<>();
+  private final Map<Long, AlertProgress> progress = new ConcurrentSkipListMap<>();
+  private long lastNumber;
+
+  AlertState(SavedAlerts saved) {
+    lastNumber = saved.getLastNumber();
+    saved.getDestinationsList().forEach(this::put);
+    saved.getRulesList().forEach(rule -> rules.put(rule.getNumber(), rule));
+    saved.getProgressList().forEach(one -> progress.put(one.getRule(), one));
+  }
+
+  public static String idOf(long ruleNumber) {
+    return "a-" + ruleNumber;
+  }
+
+  public static boolean isStanding(AlertRule rule) {
+    return rule.getLastEpoch() == PlannedQuery.STANDING;
+  }
+
+  public static boolean isBehind(AlertProgress one, AlertProgress other) {
+    return one.getNextEpoch() < other.getNextEpoch() || one.getPosition() < other.getPosition();
+  }
+
+  /** By name. */
+  public List<AlertDestination> destinations() {
+    return List.copyOf(destinations.values());
+  }
+
+  /** By number, with removed ones that still have alerts to resolve. */
+  public List<AlertRule> rules() {
+    return List.copyOf(rules.values());
+  }
+
+  public long firingCount() {
+    return progress.values().stream()
+        .flatMap(one -> one.getTracksList().stream())
+        .filter(AlertTrack::getFiring)
+        .count();
+  }
+
+  public AlertProgress progressOf(AlertRule rule) {
+    AlertProgress saved = progress.get(rule.getNumber());
+    return saved != null
+        ? saved
+        : AlertProgress.newBuilder()
+            .setRule(rule.getNumber())
+            .setNextEpoch(rule.getFirstEpoch())
+            .build();
+  }
+
+  void put(AlertDestination destination) {
+    destinations.put(destination.getName(), destination);
+  }
+
+  /** Takes with it the removed rules that were still waiting for it to accept their last alerts. */
+  void removeDestination(String name, QueryState queries) {
+    List<AlertRule> users =
+        rules.values().stream().filter(rule -> rule.getDestination().equals(name)).toList();
+    for (AlertRule rule : users) {
+      if (isStanding(rule)
+          && queries.find(rule.getQuery()).filter(StoredQuery::isStanding).isPresent()) {
+        throw new CommandRejectedException(
+            Code.CONFLICT, "the alert rule " + idOf(rule.getNumber()) + " still sends to " + name);
+      }
+    }
+    users.forEach(rule -> forget(rule.getNumber()));
+    destinations.remove(name);
+  }
+
+  /** Asking for the same rule again gives the same one. */
+  AlertRule add(AlertRule asked, Token token, QueryState queries, long nextEpoch) {
+    StoredQuery query =
+        queries
+            .find(asked.getQuery())
+            .filter(StoredQuery::isStanding)
+            .orElseThrow(
+                () ->
+                    new CommandRejectedException(
+                        Code.NOT_FOUND, "no standing query " + QueryIds.of(asked.getQuery())));
+    if (!destinations.containsKey(asked.getDestination())) {
+      throw new CommandRejectedException(
+          Code.NOT_FOUND,
+          "no destination " + asked.getDestination() + "; an administrator sets those up");
+    }
+    AlertRule wanted =
+        asked.toBuilder().setOwner(token.getOwner()).setLastEpoch(PlannedQuery.STANDING).build();
+    List<AlertRule> owned =
+        rules.values().stream().filter(rule -> rule.getOwner().equals(token.getOwner())).toList();
+    for (AlertRule rule : owned) {
+      if (rule.toBuilder().clearNumber().clearFirstEpoch().build().equals(wanted)) {
+        return rule;
+      }
+    }
+    if (!token.getUnlimited() && owned.size() >= MAX_RULES_OF_AN_OPERATOR) {
+      throw new CommandRejectedException(
+          Code.OVER_QUOTA,
+          token.getOwner() + " may have at most " + MAX_RULES_OF_AN_OPERATOR + " alert rules");
+    }
+    long firstEpoch = Math.max(nextEpoch, query.planned().firstEpoch());
+    lastNumber++;
+    rules.put(
+        lastNumber, wanted.toBuilder().setNumber(lastNumber).setFirstEpoch(firstEpoch).build());
+    return rules.get(lastNumber);
+  }
+
+  /** The rule stays until its alerts have been resolved. */
+  void remove(long number, Token token, long lastEpoch) {
+    AlertRule rule = rules.get(number);
+    if (rule == null && number > lastNumber) {
+      throw new CommandRejectedException(Code.NOT_FOUND, "no alert rule " + idOf(number));
+    }
+    if (rule == null) {
+      return;
+    }
+    if (token.getRole() != Role.ADMINISTRATOR && !token.getOwner().equals(rule.getOwner())) {
+      throw new CommandRejectedException(
+          Code.FORBIDDEN, idOf(number) + " belongs to " + rule.getOwner());
+    }
+    if (isStanding(rule)) {
+      rules.put(number, rule.toBuilder().setLastEpoch(lastEpoch).build());
+    }
+  }
+
+  /** A former leader's news may arrive after its successor's, and must not undo it. */
+  void delivered(AlertProgress news) {
+    AlertRule rule = rules.get(news.getRule());
+    if (news.getFinished()) {
+      forget(news.getRule());
+    } else if (rule != null && !isBehind(news, progressOf(rule))) {
+      progress.put(news.getRule(), news);
+    }
+  }
+
+  /** Restored rules start afresh: what was firing fires again, as a new incident. */
+  void restore(SavedAlerts backup, long firstEpoch) {
+    backup.getDestinationsList().forEach(one -> destinations.putIfAbsent(one.getName(), one));
+    lastNumber = Math.max(lastNumber, backup.getLastNumber());
+    backup.getRulesList().stream()
+        .filter(AlertState::isStanding)
+        .forEach(
+            rule ->
+                rules.put(rule.getNumber(), rule.toBuilder().setFirstEpoch(firstEpoch).build()));
+  }
+
+  SavedAlerts save() {
+    return SavedAlerts.newBuilder()
+        .setLastNumber(lastNumber)
+        .addAllDestinations(destinations.values())
+        .addAllRules(rules.values())
+        .addAllProgress(progress.values())
+        .build();
+  }
+
+  private void forget(long number) {
+    rules.remove(number);
+    progress.remove(number);
+  }
+}

@@ -1,0 +1,81 @@
+package org.highwater.state.machine;
+
+import com.github.luben.zstd.Zstd;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.state.message.AnswerHead;
+import org.highwater.state.message.Bundle;
+
+/** Answers as they travel through the log: rendered once, by their merge, and compressed. */
+public final class AnswerBatchCodec {
+  /** A bundle ends with the answer that takes its JSON past this size. */
+  private static final int FULL_BYTES = 1 << 20;
+
+  private static final int ZSTD_LEVEL = 1;
+
+  private AnswerBatchCodec() {}
+
+  /** Loads the code that the first answers would otherwise wait for, the compressor's above all. */
+  public static void warmUp() {
+    DeviceSet none = DeviceSet.EMPTY;
+    Answer empty =
+        new Answer(
+            1,
+            0,
+            0,
+            Answer.Status.NO_DATA,
+            null,
+            0,
+            false,
+            none,
+            none,
+            null,
+            0.5,
+            0.5,
+            0.5,
+            List.of());
+    unpack(pack(List.of(empty)).get(0));
+  }
+
+  public static List<Bundle> pack(List<Answer> answers) {
+    List<Bundle> bundles = new ArrayList<>();
+    for (int next = 0; next < answers.size(); ) {
+      Bundle.Builder bundle = Bundle.newBuilder();
+      Map<String, Integer> sets = new LinkedHashMap<>();
+      ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
+      while (next < answers.size() && json.size() < FULL_BYTES) {
+        Answer answer = answers.get(next++);
+        byte[] rendered = AnswerJson.write(answer);
+        json.writeBytes(rendered);
+        bundle.addHeads(
+            AnswerHead.newBuilder()
+                .setQuery(answer.query())
+                .setEpoch(answer.epoch())
+                .setRevision(answer.revision())
+                .setContributors(
+                    sets.computeIfAbsent(answer.contributors().toString(), set -> sets.size()))
+                .setJsonBytes(rendered.length));
+      }
+      byte[] packed = Zstd.compress(json.toByteArray(), ZSTD_LEVEL);
+      bundles.add(
+          bundle
+              .addAllContributorSets(sets.keySet())
+              .setPackedJson(UnsafeByteOperations.unsafeWrap(packed))
+              .build());
+    }
+    return bundles;
+  }
+
+  /** Every answer's JSON, back to back in the order of the heads. */
+  static byte[] unpack(Bundle bundle) {
+    int size = bundle.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum();
+    return Zstd.decompress(bundle.getPackedJson().toByteArray(), size);
+  }
+}

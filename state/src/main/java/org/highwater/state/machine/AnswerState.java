@@ -1,0 +1,286 @@
+package org.highwater.state.machine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AnswerHead;
+import org.highwater.state.message.Bundle;
+import org.highwater.state.message.EpochSpan;
+import org.highwater.state.message.Publish;
+import org.highwater.state.message.SavedAnswers;
+import org.highwater.state.model.StoredQuery;
+import org.highwater.state.model.StreamEvent;
+import org.highwater.state.store.Changes;
+import org.highwater.state.store.Keys;
+import org.highwater.state.store.Table;
+import org.highwater.state.store.Tables;
+
+/**
+ * The published answers, by key and in the order of the stream, until their retention ends. Any
+ * thread may call the public methods.
+ */
+public final class AnswerState {
+  /** An epoch stays open to revisions for this long after its close, and after its last answer. */
+  private static final long SETTLE_MS = 61_000;
+
+  /** So that a tick from a clock that is wildly wrong can neither settle nor drop much. */
+  private static final int EPOCHS_PER_TICK = 4;
+
+  private static final int KEYS_PER_READ = 2_048;
+
+  /** Which answers a stream wants. */
+  public interface Selection {
+    boolean includes(long query, long epoch);
+  }
+
+  /** The selected events up to and including a position. */
+  public record Page(List<StreamEvent> events, long throughPosition) {}
+
+  private final Tables store;
+  private volatile RecentEvents tail;
+  private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
+  private volatile long lastPosition;
+  private volatile long goneThroughPosition;
+  private volatile long droppedThroughPosition;
+  private volatile long oldestEpoch;
+  private volatile long highestEpoch;
+  final Revisions revisions;
+
+  AnswerState(Tables store, SavedAnswers saved) {
+    this.store = store;
+    lastPosition = saved.getLastPosition();
+    goneThroughPosition = saved.getGoneThroughPosition();
+    droppedThroughPosition = saved.getDroppedThroughPosition();
+    oldestEpoch = saved.getOldestEpoch();
+    highestEpoch = saved.getHighestEpoch();
+    saved.getSpansList().forEach(span -> spans.put(span.getEpoch(), span));
+    revisions = new Revisions(saved);
+    tail = new RecentEvents(lastPosition + 1);
+  }
+
+  /** Answers of earlier epochs are past retention. Rises before anything is deleted. */
+  public long oldestEpoch() {
+    return oldestEpoch;
+  }
+
+  /** The newest epoch with any answer; 0 if there has been none. */
+  public long highestEpoch() {
+    return highestEpoch;
+  }
+
+  public long lastPosition() {
+    return lastPosition;
+  }
+
+  /** Every event after this position is still kept. Rises before anything is deleted. */
+  public long goneThroughPosition() {
+    return goneThroughPosition;
+  }
+
+  /** A position before every answer, past or future, of this epoch and later ones. */
+  public long positionBefore(long epoch) {
+    long position = lastPosition;
+    for (EpochSpan span : spans.tailMap(epoch).values()) {
+      position = Math.min(position, span.getFirstPosition() - 1);
+    }
+    return position;
+  }
+
+  /** Null if there is none. Reads the disk. */
+  public byte[] read(long query, long epoch, long revision) {
+    return epoch < oldestEpoch ? null : store.get(Table.ANSWERS, Keys.of(epoch, query, revision));
+  }
+
+  /** Null if there is none. Reads the disk. */
+  public byte[] readLatest(long query, long epoch) {
+    byte[] latest = null;
+    byte[] next;
+    for (int revision = 0; (next = read(query, epoch, revision)) != null; revision++) {
+      latest = next;
+    }
+    return latest;
+  }
+
+  /** From memory, or else from disk. Ends where it began if what follows is past retention. */
+  public Page after(long position, Selection selection, int maxBytes) {
+    Page recent = recentAfter(position, selection, maxBytes);
+    return recent.throughPosition() > position || position >= lastPosition
+        ? recent
+        : storedAfter(position, selection, maxBytes).orElse(recent);
+  }
+
+  /** From memory. Ends where it began if nothing is new, or if what follows is only on disk. */
+  public Page recentAfter(long position, Selection selection, int maxBytes) {
+    List<StreamEvent> events = new ArrayList<>();
+    long last = lastPosition;
+    StreamEvent event;
+    for (long bytes = 0; position < last && bytes < maxBytes; position++) {
+      if ((event = tail.at(position + 1)) == null) {
+        break;
+      }
+      if (selection.includes(event.query(), event.epoch())) {
+        events.add(event);
+        bytes += event.json().length;
+      }
+    }
+    return new Page(events, position);
+  }
+
+  /** From disk. Empty if an event that may have been wanted is past retention. */
+  public Optional<Page> storedAfter(long position, Selection selection, int maxBytes) {
+    long last = lastPosition;
+    NavigableMap<Long, byte[]> keys = new TreeMap<>();
+    store.scan(
+        Table.POSITIONS,
+        Keys.of(position + 1),
+        (row, key) -> keys.put(Keys.part(row, 0), key) == null && keys.size() < KEYS_PER_READ);
+    if (position < droppedThroughPosition) {
+      return Optional.empty();
+    }
+    List<StreamEvent> events = new ArrayList<>();
+    long bytes = 0;
+    for (Map.Entry<Long, byte[]> row : keys.headMap(last, true).entrySet()) {
+      long epoch = Keys.part(row.getValue(), 0);
+      long query = Keys.part(row.getValue(), 1);
+      if (selection.includes(query, epoch)) {
+        byte[] json = read(query, epoch, Keys.part(row.getValue(), 2));
+        if (json == null) {
+          return Optional.empty();
+        }
+        events.add(new StreamEvent(row.getKey(), query, epoch, json));
+        if ((bytes += json.length) >= maxBytes) {
+          return Optional.of(new Page(events, row.getKey()));
+        }
+      }
+    }
+    long through = keys.size() < KEYS_PER_READ ? last : Math.min(last, keys.lastKey());
+    return Optional.of(new Page(events, through));
+  }
+
+  /** Keeps the answers that the rules allow, and says how many those were. */
+  int publish(Publish publish, QueryState queries, long nowMs) {
+    List<StreamEvent> events = new ArrayList<>();
+    Changes changes = new Changes();
+    Map<String, DeviceSet> sets = new HashMap<>();
+    for (Bundle bundle : publish.getBundlesList()) {
+      byte[] unpacked = null;
+      int end = 0;
+      for (AnswerHead head : bundle.getHeadsList()) {
+        int start = end;
+        end += head.getJsonBytes();
+        DeviceSet contributors =
+            sets.computeIfAbsent(
+                bundle.getContributorSets(head.getContributors()), DeviceSet::parse);
+        StoredQuery query = queries.find(head.getQuery()).orElse(null);
+        if (query != null && revisions.accept(query.planned(), head, contributors)) {
+          // Only now, since a repeated merge's copy is usually turned down whole.
+          unpacked = unpacked == null ? AnswerBatchCodec.unpack(bundle) : unpacked;
+          byte[] json = Arrays.copyOfRange(unpacked, start, end);
+          long position = lastPosition + events.size() + 1;
+          byte[] key = Keys.of(head.getEpoch(), head.getQuery(), head.getRevision());
+          changes.put(Table.ANSWERS, key, json).put(Table.POSITIONS, Keys.of(position), key);
+          events.add(new StreamEvent(position, head.getQuery(), head.getEpoch(), json));
+        }
+      }
+    }
+    if (!events.isEmpty()) {
+      store.write(changes);
+      events.forEach(event -> note(event, nowMs));
+      lastPosition += events.size();
+    }
+    return events.size();
+  }
+
+  /** Closes epochs to revisions, but never one that still lacks an answer. */
+  void settle(Plan plan, long nowMs) {
+    long limit = Math.min(Epochs.at(nowMs - SETTLE_MS), revisions.firstUnpublishedEpoch(plan));
+    long settled = revisions.settledBelowEpoch();
+    limit = Math.min(limit, Math.max(highestEpoch + 1, settled + EPOCHS_PER_TICK));
+    revisions.settleBelow(firstWrittenSince(nowMs - SETTLE_MS, settled, limit));
+  }
+
+  /** Drops the settled epochs that closed, and got their last answer, before this time. */
+  void expire(long beforeMs) {
+    long limit = Math.min(Epochs.at(beforeMs), revisions.settledBelowEpoch());
+    long spared = spans.keySet().stream().skip(EPOCHS_PER_TICK).findFirst().orElse(limit);
+    oldestEpoch = firstWrittenSince(beforeMs, oldestEpoch, Math.min(limit, spared));
+    Map<Long, EpochSpan> expired = spans.headMap(oldestEpoch);
+    if (!expired.isEmpty()) {
+      for (EpochSpan span : expired.values()) {
+        goneThroughPosition = Math.max(goneThroughPosition, span.getLastPosition());
+      }
+      expired.clear();
+      droppedThroughPosition = Math.min(goneThroughPosition, positionBefore(oldestEpoch));
+      store.write(
+          new Changes()
+              .dropBelow(Table.ANSWERS, oldestEpoch)
+              .dropBelow(Table.POSITIONS, droppedThroughPosition + 1));
+    }
+  }
+
+  /** A lost cluster may have published earlier epochs, so this one never will. */
+  void restartAt(long epoch) {
+    revisions.settleBelow(epoch);
+    oldestEpoch = Math.max(oldestEpoch, epoch);
+  }
+
+  /**
+   * Puts every position of an earlier history in the past, where a client that resumes is told of
+   * the gap. Positions stay below 2^53, which browsers can count to.
+   */
+  void skipPositions(long nowMs) {
+    long position = Math.max(lastPosition, nowMs * 1000);
+    tail = new RecentEvents(position + 1);
+    lastPosition = position;
+    goneThroughPosition = position;
+  }
+
+  SavedAnswers save() {
+    SavedAnswers.Builder saved =
+        SavedAnswers.newBuilder()
+            .setLastPosition(lastPosition)
+            .setGoneThroughPosition(goneThroughPosition)
+            .setDroppedThroughPosition(droppedThroughPosition)
+            .setOldestEpoch(oldestEpoch)
+            .setHighestEpoch(highestEpoch)
+            .addAllSpans(spans.values());
+    revisions.saveTo(saved);
+    return saved.build();
+  }
+
+  /** The first epoch in {@code [from, limit)} that got an answer since then, or else the end. */
+  private long firstWrittenSince(long sinceMs, long from, long limit) {
+    if (limit <= from) {
+      return from;
+    }
+    return spans.subMap(from, limit).values().stream()
+        .filter(span -> span.getLastWrittenMs() >= sinceMs)
+        .mapToLong(EpochSpan::getEpoch)
+        .findFirst()
+        .orElse(limit);
+  }
+
+  private void note(StreamEvent event, long nowMs) {
+    EpochSpan before = spans.get(event.epoch());
+    spans.put(
+        event.epoch(),
+        EpochSpan.newBuilder()
+            .setEpoch(event.epoch())
+            .setFirstPosition(before == null ? event.position() : before.getFirstPosition())
+            .setLastPosition(event.position())
+            .setLastWrittenMs(before == null ? nowMs : Math.max(nowMs, before.getLastWrittenMs()))
+            .build());
+    highestEpoch = Math.max(highestEpoch, event.epoch());
+    tail.add(event);
+  }
+}

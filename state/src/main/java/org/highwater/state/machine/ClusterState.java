@@ -1,0 +1,235 @@
+package org.highwater.state.machine;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.highwater.consensus.ReplicatedState;
+import org.highwater.core.catalog.AnswerLog.Published;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.state.message.Backup;
+import org.highwater.state.message.Bundle;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Publish;
+import org.highwater.state.message.Snapshot;
+import org.highwater.state.store.Tables;
+
+/**
+ * The state that the log's commands build. The log's thread applies; any thread may read, and sees
+ * only what is committed, though perhaps not all of it yet.
+ */
+public final class ClusterState implements ReplicatedState {
+  public static final int BACKUP_FORMAT = 1;
+
+  private static final String SNAPSHOT_FILE = "ledger.pb";
+  private static final byte[] NO_REPLY = {};
+
+  private final Tables store;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Counter kept;
+  private final Counter turnedDown;
+  private final Timer applying;
+  private final Timer saving;
+  private volatile StateParts books;
+  private volatile Catalog catalog = Catalog.EMPTY;
+
+  public ClusterState(Tables store, MeterRegistry metrics) {
+    this.store = store;
+    books = new StateParts(Snapshot.getDefaultInstance(), store);
+    kept =
+        Counter.builder("highwater.answers.published")
+            .description("Answers and revisions that the log kept")
+            .register(metrics);
+    turnedDown =
+        Counter.builder("highwater.answers.turned.down")
+            .description("Proposed answers that came second, or outside their query's lifetime")
+            .register(metrics);
+    applying =
+        Timer.builder("highwater.ledger.apply").description("Applying a command").register(metrics);
+    saving =
+        Timer.builder("highwater.ledger.snapshot")
+            .description("Writing a snapshot, during which nothing is applied")
+            .register(metrics);
+    Gauge.builder("highwater.plan.queries", () -> catalog.plan().queries().size())
+        .description("Queries in the plan, with those cancelled in about the last minute")
+        .register(metrics);
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public boolean isFormed() {
+    return catalog != Catalog.EMPTY;
+  }
+
+  public QueryState queries() {
+    return books.queries;
+  }
+
+  /** The switches that have a name, by rising id. */
+  public Map<Integer, String> deviceNames() {
+    return books.cluster.deviceNames();
+  }
+
+  public AnswerState answers() {
+    return books.answers;
+  }
+
+  public TokenState tokens() {
+    return books.tokens;
+  }
+
+  public AuditLog audit() {
+    return books.audit;
+  }
+
+  public AlertState alerts() {
+    return books.alerts;
+  }
+
+  /** Why commands cannot be applied, if they cannot. */
+  public Optional<String> trouble() {
+    return store.trouble();
+  }
+
+  /** The oldest epoch that any query lacks an answer for; {@code Long.MAX_VALUE} if none will. */
+  public long firstUnpublishedEpoch() {
+    return books.answers.revisions.firstUnpublishedEpoch(catalog.plan());
+  }
+
+  public long firstUnpublishedEpoch(long number) {
+    StateParts current = books;
+    return current
+        .queries
+        .find(number)
+        .map(query -> current.answers.revisions.firstUnpublishedEpoch(query.planned()))
+        .orElse(Long.MAX_VALUE);
+  }
+
+  public Published latest(long query, long epoch) {
+    return books.answers.revisions.latest(query, epoch);
+  }
+
+  /** Calls the listener whenever there may be new answers, on the log's thread: keep it short. */
+  public void onPublished(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  public synchronized Backup backup() {
+    return books.backup();
+  }
+
+  @Override
+  public synchronized byte[] apply(long index, byte[] bytes) {
+    Timer.Sample sample = Timer.start();
+    try {
+      return apply(Command.parseFrom(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException("entry " + index + " of the log is not a command", e);
+    } finally {
+      sample.stop(applying);
+    }
+  }
+
+  private byte[] apply(Command command) {
+    if (!books.isFormed()) {
+      if (!command.hasForm()) {
+        return new CommandRejectedException(Outcome.Code.CONFLICT, "not formed yet")
+            .outcome()
+            .toByteArray();
+      }
+      books = StateParts.formed(command.getForm(), command.getStampMs(), store);
+      refreshCatalog();
+    }
+    books.timeMs = Math.max(books.timeMs, command.getStampMs());
+    switch (command.getKindCase()) {
+      case FORM -> {}
+      case PUBLISH -> publish(command.getPublish(), command.getStampMs());
+      case ALERTS_DELIVERED ->
+          command.getAlertsDelivered().getProgressList().forEach(books.alerts::delivered);
+      case TICK -> {
+        books.tick(command.getStampMs(), command.getTick().getRetentionMs());
+        refreshCatalog();
+      }
+      case RAISE_ENVELOPES -> {
+        new RequestApplier(books).raiseEnvelopes(command);
+        refreshCatalog();
+      }
+      case ROTATE_SECRET -> {
+        new RequestApplier(books).rotateSecret(command);
+        refreshCatalog();
+      }
+      // Skipping it would leave this replica different from the others.
+      case KIND_NOT_SET -> throw new IllegalStateException("a command of a newer version: upgrade");
+      default -> {
+        Outcome outcome = new RequestApplier(books).apply(command);
+        refreshCatalog();
+        return outcome.toByteArray();
+      }
+    }
+    return NO_REPLY;
+  }
+
+  private void publish(Publish publish, long stampMs) {
+    int count = books.answers.publish(publish, books.queries, stampMs);
+    if (count > 0) {
+      listeners.forEach(Runnable::run);
+    }
+    kept.increment(count);
+    turnedDown.increment(
+        publish.getBundlesList().stream().mapToInt(Bundle::getHeadsCount).sum() - count);
+  }
+
+  @Override
+  public synchronized void saveTo(Path directory) throws IOException {
+    Timer.Sample sample = Timer.start();
+    Files.createDirectories(directory.toAbsolutePath().getParent());
+    store.checkpointTo(directory);
+    try (FileOutputStream file = new FileOutputStream(directory.resolve(SNAPSHOT_FILE).toFile());
+        FileChannel folder = FileChannel.open(directory)) {
+      file.write(books.save().toByteArray());
+      file.getFD().sync();
+      folder.force(true);
+    }
+    sample.stop(saving);
+  }
+
+  @Override
+  public synchronized void loadFrom(Path directory) throws IOException {
+    Snapshot snapshot = Snapshot.parseFrom(Files.readAllBytes(directory.resolve(SNAPSHOT_FILE)));
+    store.loadCheckpoint(directory);
+    books = new StateParts(snapshot, store);
+    refreshCatalog();
+    listeners.forEach(Runnable::run);
+  }
+
+  /** Nothing that the lost history may have given out is given out again with a new meaning. */
+  @Override
+  public synchronized void beginHistory(long unixMs) {
+    if (books.isFormed()) {
+      books.queries.rebase(unixMs);
+      books.answers.skipPositions(unixMs);
+      refreshCatalog();
+    }
+  }
+
+  /** Keeps the old object if nothing changed, since a new one sets others to work. */
+  private void refreshCatalog() {
+    Catalog fresh = books.isFormed() ? books.cluster.catalog(books.queries.plan()) : Catalog.EMPTY;
+    if (!fresh.equals(catalog)) {
+      catalog = fresh;
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package org.highwater.state.machine;
+
+import org.highwater.state.message.Outcome;
+
+/** A book's "no", thrown before it has changed anything. */
+final class CommandRejectedException extends RuntimeException {
+  private final transient Outcome outcome;
+
+  CommandRejectedException(Outcome.Code code, String detail) {
+    this(Outcome.newBuilder().setCode(code).setDetail(detail).build());
+  }
+
+  CommandRejectedException(Outcome outcome) {
+    super(outcome.getDetail(), null, false, false);
+    this.outcome = outcome;
+  }
+
+  Outcome outcome() {
+    return outcome;
+  }
+}

@@ -1,0 +1,154 @@
+package org.highwater.state.machine;
+
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.plan.Plan;
+import org.highwater.state.message.DeviceName;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.SavedCluster;
+import org.highwater.state.message.SavedMember;
+
+/** Who belongs: coordinators, switches, and the certificates that no longer do. */
+public final class MembershipState {
+  private final SortedMap<String, SavedMember> members = new TreeMap<>();
+  private final SortedSet<BigInteger> revokedSerials = new TreeSet<>();
+  private DeviceSet enrolled;
+
+  /** Replaced at each change, so that any thread may read it. */
+  private volatile Map<Integer, String> deviceNames = Map.of();
+
+  MembershipState(SavedCluster saved) {
+    saved.getMembersList().forEach(member -> members.put(member.getName(), member));
+    restore(saved);
+  }
+
+  /** The members stay, since a restored cluster may run on other machines. */
+  void restore(SavedCluster saved) {
+    enrolled = DeviceSet.parse(saved.getEnrolled());
+    deviceNames = Map.of();
+    name(saved.getDeviceNamesList());
+    saved.getRevokedSerialsList().forEach(this::revoke);
+  }
+
+  DeviceSet enrolled() {
+    return enrolled;
+  }
+
+  int coordinators() {
+    return members.size();
+  }
+
+  Map<Integer, String> deviceNames() {
+    return deviceNames;
+  }
+
+  /** A switch keeps its name while it is retired, and may get one before it is enrolled. */
+  void name(List<DeviceName> changes) {
+    SortedMap<Integer, String> next = new TreeMap<>(deviceNames);
+    changes.forEach(change -> next.put(change.getId(), change.getName()));
+    next.values().removeIf(String::isEmpty);
+    Map<String, Integer> ids = new HashMap<>();
+    next.forEach(
+        (id, name) -> {
+          Integer other = ids.put(name, id);
+          if (other != null) {
+            throw new CommandRejectedException(
+                Code.CONFLICT, "switches " + other + " and " + id + " would both be named " + name);
+          }
+        });
+    deviceNames = Collections.unmodifiableSortedMap(next);
+  }
+
+  void enrol(String ids) {
+    enrolled = enrolled.plus(DeviceSet.parse(ids));
+  }
+
+  void retire(String ids) {
+    enrolled = enrolled.minus(DeviceSet.parse(ids));
+  }
+
+  void revoke(String serial) {
+    revokedSerials.add(new BigInteger(serial, 16));
+  }
+
+  void put(SavedMember member) {
+    if (!member.getVoter()) {
+      requireVoterBesides(member.getName());
+    }
+    for (SavedMember other : members.values()) {
+      if (!other.getName().equals(member.getName()) && other.getLog().equals(member.getLog())) {
+        throw new CommandRejectedException(
+            Code.CONFLICT, other.getName() + " already has " + member.getLog());
+      }
+    }
+    members.put(member.getName(), member);
+  }
+
+  void remove(String name) {
+    requireVoterBesides(name);
+    members.remove(name);
+  }
+
+  Catalog catalog(Plan plan) {
+    return new Catalog(
+        plan,
+        enrolled,
+        members.values().stream().map(MembershipState::member).toList(),
+        Set.copyOf(revokedSerials));
+  }
+
+  SavedCluster save() {
+    return SavedCluster.newBuilder()
+        .setEnrolled(enrolled.toString())
+        .addAllDeviceNames(
+            deviceNames.entrySet().stream()
+                .map(
+                    named ->
+                        DeviceName.newBuilder()
+                            .setId(named.getKey())
+                            .setName(named.getValue())
+                            .build())
+                .toList())
+        .addAllMembers(members.values())
+        .addAllRevokedSerials(revokedSerials.stream().map(serial -> serial.toString(16)).toList())
+        .build();
+  }
+
+  public static SavedMember saved(Member member) {
+    return SavedMember.newBuilder()
+        .setName(member.name())
+        .setLog(member.logAddress())
+        .setPeer(member.peerAddress())
+        .setSwitches(member.switchAddress())
+        .setApi(member.api())
+        .setVoter(member.voter())
+        .build();
+  }
+
+  private static Member member(SavedMember saved) {
+    return new Member(
+        saved.getName(),
+        saved.getLog(),
+        saved.getPeer(),
+        saved.getSwitches(),
+        saved.getApi(),
+        saved.getVoter());
+  }
+
+  private void requireVoterBesides(String name) {
+    if (members.values().stream().noneMatch(one -> one.getVoter() && !one.getName().equals(name))) {
+      throw new CommandRejectedException(Code.CONFLICT, name + " is the last voter");
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package org.highwater.state.machine;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.highwater.core.list.ListLimits;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.StoredList;
+
+/**
+ * The prefix lists. A change adds a version, which takes effect at the start of an epoch that is
+ * late enough for every switch to have it. The version before stays until no answer by it can
+ * change. The {@link QueryState} owns this book, since lists are part of the plan. Any thread may
+ * call the public methods.
+ */
+public final class PrefixListState {
+  /** For an owner with a quota, so that one cannot take every list that there can be. */
+  private static final int MAX_LISTS_AN_OWNER = 8;
+
+  /**
+   * When a change is made, and to how large a cluster.
+   *
+   * @param earliestEpoch the first that has surely not begun
+   * @param noticeEndMs when every switch will have heard of a plan made now
+   */
+  record Circumstances(
+      long nowMs, long earliestEpoch, long noticeEndMs, int switches, int coordinators) {}
+
+  /** By rising id. Replaced at each change. */
+  private volatile List<StoredList> versions;
+
+  PrefixListState(List<SavedList> saved) {
+    versions = saved.stream().map(StoredList::load).toList();
+  }
+
+  /** The newest version of each list, by name. */
+  public List<StoredList> all() {
+    return versions.stream()
+        .filter(list -> list.version().isStanding())
+        .sorted(Comparator.comparing(list -> list.version().name()))
+        .toList();
+  }
+
+  /** Its newest version. */
+  public Optional<StoredList> find(String name) {
+    return all().stream().filter(list -> list.version().name().equals(name)).findAny();
+  }
+
+  List<ListVersion> planned() {
+    return versions.stream().map(StoredList::version).toList();
+  }
+
+  /**
+   * Returns whether anything changed, which it does not if the list has this content already.
+   *
+   * @param id for the new version
+   */
+  boolean put(SavedList request, Token token, long id, Circumstances when) {
+    String name = request.getName();
+    PrefixList content = PrefixList.decode(request.getContent().toByteArray());
+    Optional<StoredList> standing = find(name);
+    standing.ifPresent(list -> requireOwner(list, token));
+    if (standing.isPresent()
+        && standing.get().version().content().encoded().equals(content.encoded())) {
+      return false;
+    }
+    int bytes = request.getContent().size();
+    long firstEpoch = firstEpoch(name, bytes, when);
+    int number = 1 + versionsOf(name).mapToInt(ListVersion::number).max().orElse(0);
+    String owner = standing.map(StoredList::owner).orElse(token.getOwner());
+    List<StoredList> next = endingWith(name, firstEpoch - 1);
+    next.add(
+        new StoredList(
+            new ListVersion(id, name, number, firstEpoch, PlannedQuery.STANDING, bytes, content),
+            owner,
+            when.nowMs()));
+    if (standing.isEmpty()
+        && !token.getUnlimited()
+        && all().stream().filter(list -> list.owner().equals(owner)).count()
+            >= MAX_LISTS_AN_OWNER) {
+      throw new CommandRejectedException(
+          Code.OVER_QUOTA, owner + " has " + MAX_LISTS_AN_OWNER + " prefix lists already");
+    }
+    requireRoom(next.stream().map(StoredList::version).toList(), Epochs.at(when.nowMs()));
+    versions = List.copyOf(next);
+    return true;
+  }
+
+  /** Versions that have yet to take effect are still being sent, and go first. */
+  private long firstEpoch(String name, int bytes, Circumstances when) {
+    long queuedBytes =
+        planned().stream()
+            .filter(list -> Epochs.startMs(list.firstEpoch()) > when.nowMs())
+            .mapToLong(ListVersion::bytes)
+            .sum();
+    long sentMs =
+        when.noticeEndMs()
+            + ListLimits.sendingMs(queuedBytes + bytes, when.switches(), when.coordinators());
+    long afterOthers =
+        versionsOf(name)
+            .mapToLong(list -> list.isStanding() ? list.firstEpoch() : list.lastEpoch() + 1)
+            .max()
+            .orElse(0);
+    return Math.max(Math.max(Epochs.at(sentMs - 1) + 1, when.earliestEpoch()), afterOthers);
+  }
+
+  private static void requireRoom(List<ListVersion> all, long epoch) {
+    List<ListVersion> standing = all.stream().filter(ListVersion::isStanding).toList();
+    requireAtMost(
+        standing.size(),
+        ListLimits.MAX_LISTS,
+        "There would be %,d prefix lists, and a switch can hold %,d. Remove one.");
+    requireAtMost(
+        standing.stream().mapToLong(list -> list.content().size()).sum(),
+        ListLimits.MAX_PREFIXES_IN_ALL,
+        "The lists would have %,d prefixes in all, and a switch can hold %,d.");
+    requireAtMost(
+        all.stream().filter(list -> list.lastEpoch() >= epoch).mapToLong(ListVersion::bytes).sum(),
+        ListLimits.MAX_BYTES_IN_ALL,
+        "The lists in force and those waiting to be would take %,d bytes, and a switch can hold %,d. Wait for earlier changes to take effect, or shorten the labels.");
+  }
+
+  private static void requireAtMost(long amount, long limit, String sentence) {
+    if (amount > limit) {
+      throw new CommandRejectedException(
+          Code.REFUSED, String.format(Locale.ROOT, sentence, amount, limit));
+    }
+  }
+
+  /**
+   * @param users the plan's queries that use it
+   */
+  void remove(String name, Token token, List<PlannedQuery> users, long currentEpoch) {
+    requireOwner(
+        find(name)
+            .orElseThrow(
+                () -> new CommandRejectedException(Code.NOT_FOUND, "no prefix list " + name)),
+        token);
+    long lastEpoch = currentEpoch;
+    for (PlannedQuery user : users) {
+      if (user.lastEpoch() == PlannedQuery.STANDING) {
+        throw new CommandRejectedException(
+            Code.CONFLICT, QueryIds.of(user.number()) + " uses " + name + ": cancel it first");
+      }
+      lastEpoch = Math.max(lastEpoch, user.lastEpoch());
+    }
+    versions = List.copyOf(endingWith(name, lastEpoch));
+  }
+
+  /** The epoch from which the list is in force without a break. */
+  long inForceFrom(String name) {
+    long from =
+        find(name)
+            .orElseThrow(
+                () ->
+                    new CommandRejectedException(
+                        Code.CONFLICT, "the prefix list " + name + " has been removed"))
+            .version()
+            .firstEpoch();
+    List<ListVersion> oldestFirst = versionsOf(name).toList();
+    for (int i = oldestFirst.size() - 2;
+        i >= 0 && oldestFirst.get(i).lastEpoch() == from - 1;
+        i--) {
+      from = oldestFirst.get(i).firstEpoch();
+    }
+    return from;
+  }
+
+  void forgetBefore(long epoch) {
+    versions = versions.stream().filter(list -> list.version().lastEpoch() >= epoch).toList();
+  }
+
+  /**
+   * The newest versions of a backup, in force from this epoch.
+   *
+   * @throws IllegalArgumentException if one is damaged
+   */
+  static PrefixListState restored(List<SavedList> saved, long firstEpoch) {
+    PrefixListState book =
+        new PrefixListState(
+            saved.stream()
+                .filter(list -> list.getLastEpoch() == PlannedQuery.STANDING)
+                .map(list -> list.toBuilder().setFirstEpoch(firstEpoch).build())
+                .toList());
+    requireRoom(book.planned(), firstEpoch);
+    book.planned().forEach(list -> list.content().entries());
+    return book;
+  }
+
+  void replaceBy(PrefixListState other) {
+    versions = other.versions;
+  }
+
+  List<SavedList> save() {
+    return versions.stream().map(StoredList::save).toList();
+  }
+
+  private Stream<ListVersion> versionsOf(String name) {
+    return planned().stream().filter(list -> list.name().equals(name));
+  }
+
+  /** Every version, with this list's cut off after an epoch. One that is left no epoch goes. */
+  private List<StoredList> endingWith(String name, long lastEpoch) {
+    List<StoredList> next = new ArrayList<>();
+    for (StoredList list : versions) {
+      ListVersion version = list.version();
+      if (!version.name().equals(name) || version.lastEpoch() <= lastEpoch) {
+        next.add(list);
+      } else if (version.firstEpoch() <= lastEpoch) {
+        next.add(new StoredList(version.endingWith(lastEpoch), list.owner(), list.savedAtMs()));
+      }
+    }
+    return next;
+  }
+
+  private static void requireOwner(StoredList list, Token token) {
+    if (token.getRole() != Role.ADMINISTRATOR && !list.owner().equals(token.getOwner())) {
+      throw new CommandRejectedException(
+          Code.FORBIDDEN, list.version().name() + " belongs to " + list.owner());
+    }
+  }
+}

@@ -1,0 +1,412 @@
+package org.highwater.state.machine;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.RaiseEnvelopes;
+import org.highwater.state.message.Receipt;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.message.SavedQueries;
+import org.highwater.state.message.Submit;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.model.QuotaUse;
+import org.highwater.state.model.StoredQuery;
+
+/** The queries, and the plan that follows from them. Any thread may call the public methods. */
+public final class QueryState {
+  /** A lost cluster may have given out ids that this state never saw. None may be reused. */
+  private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
+
+  private static final int MAX_REFUSED_KEYS = 10_000;
+
+  /** A query's first epoch starts within 10 s of its acknowledgement. */
+  private static final long LATEST_START_MS = 9_500;
+
+  /** Thousands of ordinary queries, or dozens with the longest filters. */
+  private static final long MAX_BYTES_OF_AN_OWNER = 4 << 20;
+
+  private record RetryKey(String owner, String idempotencyKey) {
+    static RetryKey of(Receipt receipt) {
+      return new RetryKey(receipt.getOwner(), receipt.getIdempotencyKey());
+    }
+  }
+
+  private final Map<Long, StoredQuery> byNumber = new ConcurrentSkipListMap<>();
+  private final Map<RetryKey, Long> byRetryKey = new ConcurrentHashMap<>();
+
+  /** An earlier attempt may still be on its way, as in a paused coordinator's socket. */
+  private final Map<RetryKey, Receipt> refused = new LinkedHashMap<>();
+
+  public final SecretRotation rotation;
+  private final PrefixListState lists;
+  private long version;
+  private long baseVersion;
+  private long validFromEpoch;
+  private int switches;
+  private volatile long lastNumber;
+  private Plan plan;
+
+  QueryState(SavedQueries saved, int switches) {
+    this.switches = switches;
+    rotation = new SecretRotation(saved);
+    version = saved.getVersion();
+    baseVersion = saved.getBaseVersion();
+    validFromEpoch = saved.getValidFromEpoch();
+    lastNumber = saved.getLastNumber();
+    lists = new PrefixListState(saved.getListsList());
+    saved.getRefusedList().forEach(receipt -> refused.put(RetryKey.of(receipt), receipt));
+    saved.getQueriesList().forEach(query -> put(StoredQuery.load(query)));
+    replan();
+  }
+
+  public PrefixListState lists() {
+    return lists;
+  }
+
+  public Optional<StoredQuery> find(long number) {
+    return Optional.ofNullable(byNumber.get(number));
+  }
+
+  public Optional<StoredQuery> submittedWith(String owner, String idempotencyKey) {
+    return Optional.ofNullable(byRetryKey.get(new RetryKey(owner, idempotencyKey)))
+        .flatMap(this::find);
+  }
+
+  /** Whether a query with this number is cancelled and past retention. */
+  public boolean isForgotten(long number) {
+    return number <= lastNumber && !byNumber.containsKey(number);
+  }
+
+  /** Whether a refusal that rests on this version of the plan may be out of date. */
+  public boolean hasFreedRoomSince(long planVersion) {
+    return byNumber.values().stream()
+        .anyMatch(query -> !query.isStanding() && query.planned().changedVersion() > planVersion);
+  }
+
+  /** By rising number, with the cancelled ones that are still kept. */
+  public List<StoredQuery> all() {
+    return List.copyOf(byNumber.values());
+  }
+
+  public QuotaUse quotaUseOf(String owner) {
+    int queries = 0;
+    double share = 0;
+    for (StoredQuery query : byNumber.values()) {
+      if (query.isStanding() && query.receipt().getOwner().equals(owner)) {
+        queries++;
+        share += query.receipt().getShare();
+      }
+    }
+    return new QuotaUse(queries, share);
+  }
+
+  /** Why this token may not add a query that books this share; empty if it may. */
+  public Optional<String> quotaObjection(Token token, double share) {
+    return token.getUnlimited()
+        ? Optional.empty()
+        : quotaUseOf(token.getOwner()).objection(token, share);
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  /** Returns the earlier query if this is a retry. */
+  StoredQuery submit(Submit submit, Token token, long firstEpoch, long nowMs) {
+    Query query = QueryJson.parse(submit.getQueryJson().toByteArray());
+    Receipt receipt =
+        submit.getReceipt().toBuilder().setOwner(token.getOwner()).setSubmittedAtMs(nowMs).build();
+    Optional<StoredQuery> earlier = submittedWith(token.getOwner(), receipt.getIdempotencyKey());
+    if (earlier.isPresent()) {
+      if (!earlier.get().planned().query().equals(query)) {
+        throw new CommandRejectedException(
+            Code.CONFLICT, "this Idempotency-Key was used for a different query");
+      }
+      return earlier.get();
+    }
+    boolean refusedBefore = refused.containsKey(RetryKey.of(receipt));
+    if (submit.getRefused() && !refusedBefore) {
+      if (hasFreedRoomSince(submit.getAssessedPlanVersion())) {
+        throw new CommandRejectedException(Code.OVERBOOKED, "room has been freed");
+      }
+      refused.put(RetryKey.of(receipt), receipt);
+      if (refused.size() > MAX_REFUSED_KEYS) {
+        refused.remove(refused.keySet().iterator().next());
+      }
+    }
+    if (submit.getRefused() || refusedBefore) {
+      throw new CommandRejectedException(
+          Outcome.newBuilder()
+              .setCode(Code.REFUSED)
+              .setDetail(
+                  "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
+              .setLackedBudget(refused.get(RetryKey.of(receipt)).getLackedBudget())
+              .build());
+    }
+    Optional<String> objection = quotaObjection(token, receipt.getShare());
+    if (objection.isPresent()) {
+      throw new CommandRejectedException(Code.OVER_QUOTA, objection.get());
+    }
+    if (!token.getUnlimited() && bytesKeptFor(token.getOwner()) > MAX_BYTES_OF_AN_OWNER) {
+      throw new CommandRejectedException(
+          Code.OVER_QUOTA,
+          token.getOwner()
+              + " has too many queries on record: cancelled ones count until their answers expire");
+    }
+    if (!AdmissionCodec.of(submit).holds(plan, other -> byNumber.get(other).cost())) {
+      throw new CommandRejectedException(Code.OVERBOOKED, "other queries took the room");
+    }
+    long listsFromEpoch = listsInForceFrom(query, firstEpoch, nowMs);
+    long number = lastNumber + 1;
+    raiseVersion(nowMs);
+    PlannedQuery planned =
+        new PlannedQuery(
+            number,
+            query,
+            Planner.measurementFor(query, submit.getLossyFilter(), number, plan),
+            new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch())
+                .withSpread(submit.getEnvelopeSpread())
+                .withEpsilonPart(submit.getEpsilonPart())
+                .withReservation(submit.getReservedCounters(), submit.getReservedUplinkBytes()),
+            Math.max(listsFromEpoch, validFromEpoch),
+            PlannedQuery.STANDING,
+            version,
+            version);
+    StoredQuery stored = new StoredQuery(planned, receipt, 0);
+    put(stored);
+    // Only now, or a reader could take the new query for a forgotten one.
+    lastNumber = number;
+    List<PlannedQuery> queries = new ArrayList<>(plan.queries());
+    queries.add(planned);
+    setPlan(queries);
+    return stored;
+  }
+
+  /**
+   * The first epoch, from the given one on, in which all of the query's prefix lists are in force.
+   */
+  private long listsInForceFrom(Query query, long firstEpoch, long nowMs) {
+    long all = firstEpoch;
+    for (String name : query.effectiveFilter().listNames()) {
+      long from = lists.inForceFrom(name);
+      long tooLateMs = Epochs.startMs(from) - nowMs - LATEST_START_MS;
+      if (from > firstEpoch && tooLateMs > 0) {
+        throw new CommandRejectedException(
+            Code.CONFLICT,
+            "the prefix list "
+                + name
+                + " is still being sent to the switches: submit the query again in "
+                + (tooLateMs / 1_000 + 1)
+                + " s");
+      }
+      all = Math.max(all, from);
+    }
+    return all;
+  }
+
+  void putList(SavedList request, Token token, PrefixListState.Circumstances when) {
+    if (lists.put(request, token, nextVersion(when.nowMs()), when)) {
+      raiseVersion(when.nowMs());
+      replan();
+    }
+  }
+
+  void removeList(String name, Token token, long currentEpoch, long nowMs) {
+    lists.remove(
+        name,
+        token,
+        plan.queries().stream().filter(query -> query.uses(name)).toList(),
+        currentEpoch);
+    raiseVersion(nowMs);
+    replan();
+  }
+
+  private long bytesKeptFor(String owner) {
+    return byNumber.values().stream()
+        .filter(query -> query.receipt().getOwner().equals(owner))
+        .mapToLong(StoredQuery::approximateBytes)
+        .sum();
+  }
+
+  StoredQuery cancel(long number, Token token, long lastEpoch, long nowMs) {
+    StoredQuery query = byNumber.get(number);
+    String id = QueryIds.of(number);
+    if (query == null) {
+      throw isForgotten(number)
+          ? new CommandRejectedException(Code.GONE, id + " was cancelled and is past retention")
+          : new CommandRejectedException(Code.NOT_FOUND, "no query " + id);
+    }
+    String owner = query.receipt().getOwner();
+    if (token.getRole() != Role.ADMINISTRATOR && !owner.equals(token.getOwner())) {
+      throw new CommandRejectedException(Code.FORBIDDEN, id + " belongs to " + owner);
+    }
+    if (query.isStanding()) {
+      raiseVersion(nowMs);
+      long notBefore = Math.max(query.planned().firstEpoch() - 1, validFromEpoch);
+      query = query.cancelled(Math.max(lastEpoch, notBefore), version, nowMs);
+      put(query);
+      replan();
+    }
+    return query;
+  }
+
+  /** Does nothing if the room has been taken since. The leader then proposes it again. */
+  void raise(RaiseEnvelopes raise, long fromEpoch, long nowMs) {
+    if (!AdmissionCodec.of(raise).holds(plan, other -> byNumber.get(other).cost())) {
+      return;
+    }
+    raiseVersion(nowMs);
+    for (RaiseEnvelopes.Raised each : raise.getQueriesList()) {
+      StoredQuery query = byNumber.get(each.getNumber());
+      if (query != null && query.isStanding()) {
+        Envelope larger =
+            new Envelope(each.getTotal(), each.getBusiestSwitch()).withSpread(each.getSpread());
+        put(query.raised(larger, fromEpoch, version));
+      }
+    }
+    replan();
+  }
+
+  void setSwitches(int count, long nowMs) {
+    if (count != switches) {
+      switches = count;
+      raiseVersion(nowMs);
+      replan();
+    }
+  }
+
+  void rotateSecret(long secret, long earliestEpoch, long settledBelowEpoch, long nowMs) {
+    raiseVersion(nowMs);
+    rotation.rotate(secret, version, earliestEpoch, settledBelowEpoch);
+    setPlan(plan.queries());
+  }
+
+  /**
+   * Takes out of the plan the cancelled queries and former lists whose answers can no longer
+   * change.
+   */
+  void retireBelow(long settledBelowEpoch, long nowMs) {
+    LongStream.concat(
+            plan.queries().stream().mapToLong(PlannedQuery::lastEpoch),
+            plan.lists().stream().mapToLong(ListVersion::lastEpoch))
+        .filter(last -> last < settledBelowEpoch)
+        .max()
+        .ifPresent(
+            last -> {
+              validFromEpoch = last + 1;
+              raiseVersion(nowMs);
+              replan();
+            });
+  }
+
+  /** Forgets the cancelled queries that have no answer left, with their idempotency keys. */
+  void forget(long oldestEpoch, long cancelledBeforeMs) {
+    refused.values().removeIf(receipt -> receipt.getSubmittedAtMs() < cancelledBeforeMs);
+    for (StoredQuery query : byNumber.values()) {
+      if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
+          && query.cancelledAtMs() < cancelledBeforeMs) {
+        byNumber.remove(query.number());
+        byRetryKey.remove(RetryKey.of(query.receipt()));
+      }
+    }
+  }
+
+  void requireUnused() {
+    if (lastNumber != 0) {
+      throw new CommandRejectedException(
+          Code.CONFLICT, "a backup can only go into a cluster that has had no query");
+    }
+  }
+
+  /** The backup's standing queries start again, under their old ids, in a plan of a new base. */
+  void restore(
+      SavedQueries saved,
+      List<StoredQuery> queries,
+      PrefixListState savedLists,
+      long firstEpoch,
+      long nowMs) {
+    lists.replaceBy(savedLists);
+    version = Math.max(version, saved.getVersion());
+    queries.stream()
+        .filter(StoredQuery::isStanding)
+        .forEach(query -> put(query.rebased(firstEpoch, version)));
+    lastNumber = saved.getLastNumber();
+    rebase(nowMs);
+  }
+
+  /** Makes switches fetch the whole plan, since theirs may hold changes that were lost. */
+  void rebase(long nowMs) {
+    raiseVersion(nowMs);
+    baseVersion = version;
+    all().forEach(query -> put(query.rebased(query.planned().firstEpoch(), version)));
+    lastNumber += NUMBERS_SKIPPED_AFTER_LOSS;
+    replan();
+  }
+
+  SavedQueries save() {
+    return rotation
+        .addTo(SavedQueries.newBuilder())
+        .setVersion(version)
+        .setBaseVersion(baseVersion)
+        .setValidFromEpoch(validFromEpoch)
+        .setLastNumber(lastNumber)
+        .addAllRefused(refused.values())
+        .addAllLists(lists.save())
+        .addAllQueries(byNumber.values().stream().map(StoredQuery::save).toList())
+        .build();
+  }
+
+  private void put(StoredQuery query) {
+    byNumber.put(query.number(), query);
+    if (!query.receipt().getIdempotencyKey().isEmpty()) {
+      byRetryKey.put(RetryKey.of(query.receipt()), query.number());
+    }
+  }
+
+  private void raiseVersion(long nowMs) {
+    version = nextVersion(nowMs);
+  }
+
+  private long nextVersion(long nowMs) {
+    return Math.max(version + 1, nowMs);
+  }
+
+  private void replan() {
+    lists.forgetBefore(validFromEpoch);
+    setPlan(
+        byNumber.values().stream()
+            .map(StoredQuery::planned)
+            .filter(query -> query.lastEpoch() >= validFromEpoch)
+            .toList());
+  }
+
+  private void setPlan(List<PlannedQuery> planned) {
+    plan =
+        new Plan(
+            version,
+            baseVersion,
+            validFromEpoch,
+            rotation.secrets(),
+            switches,
+            planned,
+            lists.planned());
+  }
+}

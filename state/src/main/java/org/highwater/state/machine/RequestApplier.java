@@ -1,0 +1,251 @@
+package org.highwater.state.machine;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AuditEntry;
+import org.highwater.state.message.Backup;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.RotateSecret;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.StoredQuery;
+import org.highwater.wire.codec.BadFrameException;
+
+/**
+ * Applies the commands that people give: each once, with the rights that its token has at that
+ * point of the log, and with an entry in the audit log.
+ */
+final class RequestApplier {
+  /** How long a new query's plan has to reach every switch. */
+  private static final long NOTICE_MS = 2_500;
+
+  private static final long STALEST_LIST_STAMP_MS = 60_000;
+
+  /** After each of these, a node that has been sent the hash secrets may be a stranger. */
+  private static final Set<Command.KindCase> EXPOSE_THE_SECRET =
+      EnumSet.of(
+          Command.KindCase.REVOKE_CERTIFICATE,
+          Command.KindCase.RETIRE,
+          Command.KindCase.REMOVE_MEMBER,
+          Command.KindCase.RESTORE);
+
+  private final StateParts books;
+
+  RequestApplier(StateParts books) {
+    this.books = books;
+  }
+
+  Outcome apply(Command command) {
+    Outcome outcome = decide(command);
+    return books
+        .queries
+        .find(outcome.getNumber())
+        .map(query -> outcome.toBuilder().setQuery(query.save()).build())
+        .orElse(outcome);
+  }
+
+  /**
+   * Nobody asks for this, so it has no token and no outcome. Switches need a new query's notice.
+   */
+  void raiseEnvelopes(Command command) {
+    books.queries.raise(command.getRaiseEnvelopes(), firstEpoch(command), books.timeMs);
+  }
+
+  private Outcome decide(Command command) {
+    Caller caller = command.getCaller();
+    Outcome outcome = books.outcomeOf(caller.getRequest());
+    if (outcome != null) {
+      return outcome;
+    }
+    Token token = books.tokens.withId(caller.getToken()).orElse(null);
+    try {
+      authorise(token, command);
+      outcome = carryOut(command, token);
+    } catch (CommandRejectedException refusal) {
+      outcome = refusal.outcome();
+    } catch (IllegalArgumentException | BadFrameException e) {
+      // Every replica gets the same exception, and would get it again at each restart.
+      outcome =
+          new CommandRejectedException(Code.CONFLICT, "not a valid command: " + e.getMessage())
+              .outcome();
+    }
+    outcome = outcome.toBuilder().setRequest(caller.getRequest()).build();
+    books.remember(outcome);
+    if (outcome.getCode() != Code.OVERBOOKED && outcome.getCode() != Code.REFUSED) {
+      books.audit.add(
+          AuditEntry.newBuilder()
+              .setTimeMs(books.timeMs)
+              .setOwner(token == null ? "" : token.getOwner())
+              .setToken(caller.getToken())
+              .setAddress(caller.getAddress())
+              .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))
+              .setSubject(subject(command, outcome))
+              .setCode(outcome.getCode()));
+    }
+    return outcome;
+  }
+
+  private void authorise(Token token, Command command) {
+    if (token == null || !TokenState.isValid(token, command.getStampMs())) {
+      throw new CommandRejectedException(
+          Code.UNAUTHENTICATED, "this token is revoked or has expired");
+    }
+    Role needed =
+        switch (command.getKindCase()) {
+          case SUBMIT, CANCEL, ADD_ALERT_RULE, REMOVE_ALERT_RULE, PUT_LIST, REMOVE_LIST ->
+              Role.OPERATOR;
+          default -> Role.ADMINISTRATOR;
+        };
+    if (token.getRole().compareTo(needed) < 0) {
+      throw new CommandRejectedException(
+          Code.FORBIDDEN, "this needs the role " + needed.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  private Outcome carryOut(Command command, Token token) {
+    long nowMs = books.timeMs;
+    switch (command.getKindCase()) {
+      case SUBMIT -> {
+        return about(books.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs));
+      }
+      case CANCEL -> {
+        return about(books.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
+      }
+      case ADD_ALERT_RULE -> {
+        long nextEpoch = books.answers.highestEpoch() + 1;
+        return Outcome.newBuilder()
+            .setAlertRule(
+                books.alerts.add(command.getAddAlertRule(), token, books.queries, nextEpoch))
+            .build();
+      }
+      case REMOVE_ALERT_RULE ->
+          books.alerts.remove(command.getRemoveAlertRule(), token, books.answers.highestEpoch());
+      case PUT_LIST -> {
+        return putList(command, token);
+      }
+      case REMOVE_LIST ->
+          books.queries.removeList(command.getRemoveList(), token, lastEpoch(command), nowMs);
+      case NAME_DEVICES -> books.cluster.name(command.getNameDevices().getNamesList());
+      case PUT_DESTINATION -> books.alerts.put(command.getPutDestination());
+      case REMOVE_DESTINATION ->
+          books.alerts.removeDestination(command.getRemoveDestination(), books.queries);
+      case ISSUE_TOKEN -> books.tokens.issue(command.getIssueToken());
+      case REVOKE_TOKEN -> books.tokens.revoke(command.getRevokeToken(), nowMs);
+      case ENROL -> books.cluster.enrol(command.getEnrol());
+      case RETIRE -> books.cluster.retire(command.getRetire());
+      case PUT_MEMBER -> books.cluster.put(command.getPutMember());
+      case REMOVE_MEMBER -> books.cluster.remove(command.getRemoveMember());
+      case REVOKE_CERTIFICATE -> books.cluster.revoke(command.getRevokeCertificate());
+      case RESTORE -> restore(command.getRestore(), firstEpoch(command));
+      default -> throw new IllegalStateException("not a request: " + command.getKindCase());
+    }
+    if (EXPOSE_THE_SECRET.contains(command.getKindCase())) {
+      books.queries.rotation.expose();
+    }
+    books.queries.setSwitches(books.cluster.enrolled().size(), nowMs);
+    return Outcome.getDefaultInstance();
+  }
+
+  private Outcome putList(Command command, Token token) {
+    String name = command.getPutList().getName();
+    boolean created = books.queries.lists().find(name).isEmpty();
+    // A change that comes too late costs standing queries their contributors. So, unlike for a new
+    // query, the ledger's time is followed far past a stale stamp.
+    long presentMs = Math.min(books.timeMs, command.getStampMs() + STALEST_LIST_STAMP_MS);
+    books.queries.putList(
+        command.getPutList(),
+        token,
+        new PrefixListState.Circumstances(
+            books.timeMs,
+            firstEpoch(command),
+            presentMs + NOTICE_MS,
+            books.cluster.enrolled().size(),
+            books.cluster.coordinators()));
+    return Outcome.newBuilder()
+        .setList(books.queries.lists().find(name).orElseThrow().head())
+        .setListCreated(created)
+        .build();
+  }
+
+  /** Nobody asks for this command, but it needs the same notice as a new query. */
+  void rotateSecret(Command command) {
+    RotateSecret rotate = command.getRotateSecret();
+    if (books.queries.rotation.accepts(rotate, Epochs.at(command.getStampMs()))) {
+      long settledBelowEpoch = books.answers.revisions.settledBelowEpoch();
+      books.queries.rotateSecret(
+          rotate.getSecret(), firstEpoch(command), settledBelowEpoch, books.timeMs);
+    }
+  }
+
+  private void restore(Backup backup, long firstEpoch) {
+    books.queries.requireUnused();
+    List<StoredQuery> queries =
+        backup.getQueries().getQueriesList().stream().map(StoredQuery::load).toList();
+    PrefixListState lists =
+        PrefixListState.restored(backup.getQueries().getListsList(), firstEpoch);
+    books.cluster.restore(backup.getCluster());
+    books.tokens.restore(backup.getTokensList());
+    books.alerts.restore(backup.getAlerts(), firstEpoch);
+    books.answers.restartAt(firstEpoch);
+    books.queries.restore(backup.getQueries(), queries, lists, firstEpoch, books.timeMs);
+  }
+
+  /** The first to start after the notice, and never one that is known to have begun. */
+  private long firstEpoch(Command command) {
+    long afterNotice = Epochs.at(presentMs(command) + NOTICE_MS - 1) + 1;
+    return Math.max(
+        Math.max(afterNotice, books.answers.highestEpoch() + 2),
+        books.answers.revisions.settledBelowEpoch());
+  }
+
+  private long lastEpoch(Command command) {
+    return Math.max(Epochs.at(presentMs(command)), books.answers.highestEpoch());
+  }
+
+  /**
+   * The ledger's time, which corrects a command that was slow to commit. It is followed only so far
+   * that one stamp from a fast clock cannot put first epochs more than 10 s away.
+   */
+  private long presentMs(Command command) {
+    return Math.min(books.timeMs, command.getStampMs() + 2_000);
+  }
+
+  private static Outcome about(StoredQuery query) {
+    return Outcome.newBuilder().setNumber(query.number()).build();
+  }
+
+  private static String subject(Command command, Outcome outcome) {
+    return switch (command.getKindCase()) {
+      case SUBMIT -> outcome.getNumber() == 0 ? "" : QueryIds.of(outcome.getNumber());
+      case CANCEL -> QueryIds.of(command.getCancel());
+      case ISSUE_TOKEN -> {
+        Token issued = command.getIssueToken();
+        String role = issued.getRole().name().toLowerCase(Locale.ROOT);
+        yield issued.getId() + " for " + issued.getOwner() + " as " + role;
+      }
+      case REVOKE_TOKEN -> command.getRevokeToken();
+      case ENROL -> command.getEnrol();
+      case RETIRE -> command.getRetire();
+      case PUT_MEMBER -> command.getPutMember().getName();
+      case REMOVE_MEMBER -> command.getRemoveMember();
+      case REVOKE_CERTIFICATE -> command.getRevokeCertificate();
+      case RESTORE -> "the backup of " + command.getRestore().getTakenAtMs();
+      case ADD_ALERT_RULE ->
+          outcome.hasAlertRule() ? AlertState.idOf(outcome.getAlertRule().getNumber()) : "";
+      case REMOVE_ALERT_RULE -> AlertState.idOf(command.getRemoveAlertRule());
+      case PUT_LIST -> command.getPutList().getName();
+      case REMOVE_LIST -> command.getRemoveList();
+      case NAME_DEVICES -> command.getNameDevices().getNamesCount() + " switches";
+      case PUT_DESTINATION -> command.getPutDestination().getName();
+      case REMOVE_DESTINATION -> command.getRemoveDestination();
+      default -> "";
+    };
+  }
+}

@@ -1,0 +1,118 @@
+package org.highwater.state.machine;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.AnswerLog.Published;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.state.message.AnswerHead;
+import org.highwater.state.message.SavedAnswers;
+
+/**
+ * The rule that makes answers final, and what it needs to remember: the newest revision of every
+ * answer in the epochs that are not yet settled. A settled epoch takes nothing more.
+ */
+final class Revisions {
+  private final ConcurrentNavigableMap<Long, Map<Long, Published>> byEpoch =
+      new ConcurrentSkipListMap<>();
+
+  /** For the queries that have an answer; any other still waits for its first epoch. */
+  private final Map<Long, Long> firstUnpublished = new ConcurrentHashMap<>();
+
+  private volatile long settledBelowEpoch;
+
+  Revisions(SavedAnswers saved) {
+    settledBelowEpoch = saved.getSettledBelowEpoch();
+    firstUnpublished.putAll(saved.getFirstUnpublishedMap());
+    List<DeviceSet> sets = saved.getContributorSetsList().stream().map(DeviceSet::parse).toList();
+    for (AnswerHead head : saved.getHeadsList()) {
+      put(head, sets.get(head.getContributors()));
+    }
+  }
+
+  /** Null if there is none, or if the epoch is settled. */
+  Published latest(long query, long epoch) {
+    Map<Long, Published> answers = byEpoch.get(epoch);
+    return answers == null ? null : answers.get(query);
+  }
+
+  long firstUnpublishedEpoch(PlannedQuery query) {
+    long first = firstUnpublished.getOrDefault(query.number(), query.firstEpoch());
+    return Math.max(first, settledBelowEpoch);
+  }
+
+  /** The oldest epoch that any query lacks an answer for; {@code Long.MAX_VALUE} if none ever. */
+  long firstUnpublishedEpoch(Plan plan) {
+    long oldest = Long.MAX_VALUE;
+    for (PlannedQuery query : plan.queries()) {
+      long first = firstUnpublishedEpoch(query);
+      if (first <= query.lastEpoch()) {
+        oldest = Math.min(oldest, first);
+      }
+    }
+    return oldest;
+  }
+
+  long settledBelowEpoch() {
+    return settledBelowEpoch;
+  }
+
+  /** Records the answer as the newest, if the rule allows it. */
+  boolean accept(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
+    if (head.getEpoch() < settledBelowEpoch || !query.isActiveIn(head.getEpoch())) {
+      return false;
+    }
+    Published before = latest(head.getQuery(), head.getEpoch());
+    boolean follows =
+        before == null
+            ? head.getRevision() == 0
+            : head.getRevision() == before.revision() + 1
+                && contributors.isStrictSupersetOf(before.contributors());
+    if (follows) {
+      put(head, contributors);
+      long first = firstUnpublishedEpoch(query);
+      while (latest(query.number(), first) != null) {
+        first++;
+      }
+      firstUnpublished.put(query.number(), first);
+    }
+    return follows;
+  }
+
+  void settleBelow(long epoch) {
+    settledBelowEpoch = Math.max(settledBelowEpoch, epoch);
+    byEpoch.headMap(settledBelowEpoch).clear();
+    firstUnpublished.values().removeIf(first -> first < settledBelowEpoch);
+  }
+
+  void saveTo(SavedAnswers.Builder saved) {
+    Map<String, Integer> sets = new LinkedHashMap<>();
+    for (Map.Entry<Long, Map<Long, Published>> epoch : byEpoch.entrySet()) {
+      for (Map.Entry<Long, Published> answer : new TreeMap<>(epoch.getValue()).entrySet()) {
+        String contributors = answer.getValue().contributors().toString();
+        saved.addHeads(
+            AnswerHead.newBuilder()
+                .setEpoch(epoch.getKey())
+                .setQuery(answer.getKey())
+                .setRevision(answer.getValue().revision())
+                .setContributors(sets.computeIfAbsent(contributors, set -> sets.size())));
+      }
+    }
+    saved
+        .addAllContributorSets(sets.keySet())
+        .putAllFirstUnpublished(new TreeMap<>(firstUnpublished))
+        .setSettledBelowEpoch(settledBelowEpoch);
+  }
+
+  private void put(AnswerHead head, DeviceSet contributors) {
+    byEpoch
+        .computeIfAbsent(head.getEpoch(), epoch -> new ConcurrentHashMap<>())
+        .put(head.getQuery(), new Published(head.getRevision(), contributors));
+  }
+}

@@ -1,0 +1,80 @@
+package org.highwater.state.machine;
+
+import java.util.List;
+import org.highwater.core.plan.HashSecrets;
+import org.highwater.state.message.RotateSecret;
+import org.highwater.state.message.SavedQueries;
+import org.highwater.state.message.SavedSecret;
+
+/**
+ * Decides when the hash secret changes. The next secret is announced a minute ahead, as soon as the
+ * last has taken effect, so every switch has it in good time. When a node that knows the schedule
+ * is revoked or removed, a new secret takes effect with the notice of a new query instead.
+ *
+ * <p>That secret comes in a command of its own, after the revocation: a revoked coordinator still
+ * receives the entry that revokes it. Any thread may call {@link #isDue} and {@link #exposures}.
+ */
+public final class SecretRotation {
+  private static final int EPOCHS_PER_SECRET = 12;
+
+  private volatile HashSecrets secrets;
+  private volatile long exposures;
+  private volatile long exposuresAnswered;
+
+  SecretRotation(SavedQueries saved) {
+    List<HashSecrets.Secret> schedule =
+        saved.getSecretsList().stream()
+            .map(
+                one ->
+                    new HashSecrets.Secret(one.getVersion(), one.getFirstEpoch(), one.getValue()))
+            .toList();
+    secrets = schedule.isEmpty() ? HashSecrets.of(saved.getSecret()) : new HashSecrets(schedule);
+    exposures = saved.getExposures();
+    exposuresAnswered = saved.getExposuresAnswered();
+  }
+
+  HashSecrets secrets() {
+    return secrets;
+  }
+
+  public long exposures() {
+    return exposures;
+  }
+
+  /** Notes that someone who is no longer trusted may know every secret so far. */
+  void expose() {
+    exposures++;
+  }
+
+  public boolean isDue(long presentEpoch) {
+    return exposures > exposuresAnswered || !secrets.changesAfter(presentEpoch);
+  }
+
+  /** Whether the command is wanted: a second copy is not, nor one from before an exposure. */
+  boolean accepts(RotateSecret command, long presentEpoch) {
+    return command.getExposures() == exposures && isDue(presentEpoch);
+  }
+
+  /**
+   * @param version of the plan that will carry the new secret
+   * @param earliestEpoch the first that every switch can hear of in time
+   * @param oldestEpoch the first whose answers can still change
+   */
+  void rotate(long value, long version, long earliestEpoch, long oldestEpoch) {
+    long firstEpoch = earliestEpoch + (exposures > exposuresAnswered ? 0 : EPOCHS_PER_SECRET - 1);
+    secrets = secrets.with(new HashSecrets.Secret(version, firstEpoch, value), oldestEpoch);
+    exposuresAnswered = exposures;
+  }
+
+  SavedQueries.Builder addTo(SavedQueries.Builder saved) {
+    saved.setExposures(exposures).setExposuresAnswered(exposuresAnswered);
+    for (HashSecrets.Secret secret : secrets.schedule()) {
+      saved.addSecrets(
+          SavedSecret.newBuilder()
+              .setVersion(secret.version())
+              .setFirstEpoch(secret.firstEpoch())
+              .setValue(secret.value()));
+    }
+    return saved;
+  }
+}

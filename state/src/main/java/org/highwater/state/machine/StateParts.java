@@ -1,0 +1,130 @@
+package org.highwater.state.machine;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Backup;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.SavedAnswers;
+import org.highwater.state.message.SavedQueries;
+import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Token;
+import org.highwater.state.store.Tables;
+
+/** The whole of the ledger's state. Loading a snapshot replaces this object. */
+final class StateParts {
+  /** Copies of a command follow it within seconds; this many requests take far longer. */
+  private static final int OUTCOMES_KEPT = 20_000;
+
+  final MembershipState cluster;
+  final QueryState queries;
+  final AnswerState answers;
+  final TokenState tokens;
+  final AuditLog audit;
+  final AlertState alerts;
+  private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
+
+  /** The latest stamp of any command. */
+  long timeMs;
+
+  StateParts(Snapshot saved, Tables store) {
+    timeMs = saved.getTimeMs();
+    cluster = new MembershipState(saved.getCluster());
+    queries = new QueryState(saved.getQueries(), cluster.enrolled().size());
+    answers = new AnswerState(store, saved.getAnswers());
+    tokens = new TokenState(saved.getTokensList());
+    audit = new AuditLog(store, saved.getAuditSequence());
+    alerts = new AlertState(saved.getAlerts());
+    saved.getOutcomesList().forEach(this::remember);
+  }
+
+  static StateParts formed(Form form, long stampMs, Tables store) {
+    long minuteAgo = Epochs.at(stampMs - 60_000);
+    Snapshot first =
+        Snapshot.newBuilder()
+            .setTimeMs(stampMs)
+            .setCluster(form.getCluster())
+            .setQueries(
+                SavedQueries.newBuilder()
+                    .setSecret(form.getSecret())
+                    .setVersion(stampMs)
+                    .setBaseVersion(stampMs)
+                    .setValidFromEpoch(minuteAgo))
+            .setAnswers(SavedAnswers.newBuilder().setSettledBelowEpoch(minuteAgo))
+            .addTokens(
+                Token.newBuilder()
+                    .setId(TokenState.idFor(form.getAdminTokenSha256()))
+                    .setSha256(form.getAdminTokenSha256())
+                    .setOwner("admin")
+                    .setRole(Role.ADMINISTRATOR)
+                    .setUnlimited(true)
+                    .setCreatedAtMs(stampMs))
+            .build();
+    StateParts books = new StateParts(first, store);
+    books.answers.skipPositions(stampMs);
+    return books;
+  }
+
+  boolean isFormed() {
+    return queries.plan().version() != 0;
+  }
+
+  /** Null if this request is new. */
+  Outcome outcomeOf(String request) {
+    return outcomes.get(request);
+  }
+
+  void remember(Outcome outcome) {
+    outcomes.put(outcome.getRequest(), outcome);
+    if (outcomes.size() > OUTCOMES_KEPT) {
+      outcomes.remove(outcomes.keySet().iterator().next());
+    }
+  }
+
+  void tick(long nowMs, long retentionMs) {
+    answers.settle(queries.plan(), nowMs);
+    queries.retireBelow(answers.revisions.settledBelowEpoch(), timeMs);
+    answers.expire(nowMs - retentionMs);
+    queries.forget(answers.oldestEpoch(), nowMs - retentionMs);
+  }
+
+  Snapshot save() {
+    return Snapshot.newBuilder()
+        .setTimeMs(timeMs)
+        .setCluster(cluster.save())
+        .setQueries(queries.save())
+        .setAnswers(answers.save())
+        .addAllTokens(tokens.all())
+        .addAllOutcomes(outcomes.values())
+        .setAlerts(alerts.save())
+        .setAuditSequence(audit.lastSequence())
+        .build();
+  }
+
+  Backup backup() {
+    SavedQueries saved = queries.save();
+    return Backup.newBuilder()
+        .setFormat(ClusterState.BACKUP_FORMAT)
+        .setTakenAtMs(timeMs)
+        .setAlerts(alerts.save().toBuilder().clearProgress())
+        .setCluster(cluster.save())
+        .setQueries(
+            saved.toBuilder()
+                .clearSecrets()
+                .clearLists()
+                .addAllLists(
+                    saved.getListsList().stream()
+                        .filter(list -> list.getLastEpoch() == PlannedQuery.STANDING)
+                        .toList())
+                .clearQueries()
+                .addAllQueries(
+                    saved.getQueriesList().stream()
+                        .filter(query -> query.getCancelledAtMs() == 0)
+                        .toList()))
+        .addAllTokens(tokens.all())
+        .build();
+  }
+}

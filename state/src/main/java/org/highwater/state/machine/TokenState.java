@@ -1,0 +1,84 @@
+package org.highwater.state.machine;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.Token;
+
+/** The API's tokens, as hashes. Any thread may call the public methods. */
+public final class TokenState {
+  private final Map<String, Token> byId = new ConcurrentHashMap<>();
+  private final Map<String, Token> byHash = new ConcurrentHashMap<>();
+
+  TokenState(List<Token> saved) {
+    saved.forEach(this::put);
+  }
+
+  /** Revoked and expired ones too. */
+  public Optional<Token> withHash(String sha256) {
+    return Optional.ofNullable(byHash.get(sha256));
+  }
+
+  /** Oldest first, revoked and expired ones too. */
+  public List<Token> all() {
+    return byId.values().stream()
+        .sorted(Comparator.comparingLong(Token::getCreatedAtMs).thenComparing(Token::getId))
+        .toList();
+  }
+
+  public static boolean isValid(Token token, long nowMs) {
+    return token.getRevokedAtMs() == 0
+        && (token.getExpiresAtMs() == 0 || nowMs < token.getExpiresAtMs());
+  }
+
+  /** A token's public name, which reveals nothing useful about a token of 256 random bits. */
+  public static String idFor(String sha256) {
+    return "t-" + sha256.substring(0, 12);
+  }
+
+  public Optional<Token> withId(String id) {
+    return Optional.ofNullable(byId.get(id));
+  }
+
+  void issue(Token token) {
+    if (byId.containsKey(token.getId())) {
+      throw new CommandRejectedException(
+          Code.CONFLICT, "there is already a token " + token.getId());
+    }
+    put(token);
+  }
+
+  void revoke(String id, long nowMs) {
+    Token token =
+        withId(id)
+            .orElseThrow(() -> new CommandRejectedException(Code.NOT_FOUND, "no token " + id));
+    if (isLastingAdministrator(token)
+        && byId.values().stream().filter(TokenState::isLastingAdministrator).count() == 1) {
+      throw new CommandRejectedException(
+          Code.CONFLICT, "this is the last administrator's token without an expiry; issue another");
+    }
+    if (token.getRevokedAtMs() == 0) {
+      put(token.toBuilder().setRevokedAtMs(nowMs).build());
+    }
+  }
+
+  /** Tokens of this cluster stay as they are, so that whoever restores is not locked out. */
+  void restore(List<Token> saved) {
+    saved.stream().filter(token -> !byId.containsKey(token.getId())).forEach(this::put);
+  }
+
+  private static boolean isLastingAdministrator(Token token) {
+    return token.getRole() == Role.ADMINISTRATOR
+        && token.getRevokedAtMs() == 0
+        && token.getExpiresAtMs() == 0;
+  }
+
+  private void put(Token token) {
+    byId.put(token.getId(), token);
+    byHash.put(token.getSha256(), token);
+  }
+}

@@ -1,0 +1,112 @@
+package org.highwater.state.model;
+
+import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.RaiseEnvelopes;
+import org.highwater.state.message.Receipt;
+import org.highwater.state.message.Submit;
+
+/** How an admitted query travels through the log. */
+public final class AdmissionCodec {
+  private AdmissionCodec() {}
+
+  /**
+   * @param idempotencyKey empty for none
+   * @param share counts against its owner's quota
+   */
+  public static Command.Builder submit(
+      Query query, Verdict.Admitted verdict, String idempotencyKey, double share) {
+    return Command.newBuilder()
+        .setSubmit(
+            Submit.newBuilder()
+                .setQueryJson(json(query))
+                .setReceipt(
+                    Receipt.newBuilder()
+                        .setIdempotencyKey(idempotencyKey)
+                        .addAllCost(amounts(verdict.cost()))
+                        .setShare(share))
+                .setLossyFilter(Planner.wantsLossyFilter(query))
+                .setEnvelopeTotal(verdict.envelope().total())
+                .setEnvelopeBusiestSwitch(verdict.envelope().busiestSwitch())
+                .setEpsilonPart(verdict.envelope().epsilonPart())
+                .setEnvelopeSpread(verdict.envelope().spread())
+                .setReservedCounters(verdict.envelope().reserved().counters())
+                .setReservedUplinkBytes(verdict.envelope().reserved().uplinkBytes())
+                .setAssessedPlanVersion(verdict.booking().planVersion())
+                .addAllRoomLeft(amounts(verdict.booking().roomLeft())));
+  }
+
+  /**
+   * Makes a refusal final for its key, unless another attempt with that key got in first, or room
+   * has been freed since that version of the plan.
+   */
+  public static Command.Builder refuse(
+      Query query, String idempotencyKey, Budget lacking, long planVersion) {
+    return Command.newBuilder()
+        .setSubmit(
+            Submit.newBuilder()
+                .setQueryJson(json(query))
+                .setReceipt(
+                    Receipt.newBuilder()
+                        .setIdempotencyKey(idempotencyKey)
+                        .setLackedBudget(lacking.label()))
+                .setAssessedPlanVersion(planVersion)
+                .setRefused(true));
+  }
+
+  /** A command that a coordinator gives by itself. */
+  public static Command.Builder raise(EnvelopeIncrease raise) {
+    RaiseEnvelopes.Builder command =
+        RaiseEnvelopes.newBuilder()
+            .setAssessedPlanVersion(raise.booking().planVersion())
+            .addAllRoomLeft(amounts(raise.booking().roomLeft()));
+    raise
+        .envelopes()
+        .forEach(
+            (number, envelope) ->
+                command.addQueries(
+                    RaiseEnvelopes.Raised.newBuilder()
+                        .setNumber(number)
+                        .setTotal(envelope.total())
+                        .setBusiestSwitch(envelope.busiestSwitch())
+                        .setSpread(envelope.spread())));
+    return Command.newBuilder().setRaiseEnvelopes(command);
+  }
+
+  public static CapacityClaim of(RaiseEnvelopes raise) {
+    return new CapacityClaim(
+        raise.getAssessedPlanVersion(), Cost.NONE, cost(raise.getRoomLeftList()));
+  }
+
+  private static ByteString json(Query query) {
+    return ByteString.copyFrom(QueryJson.write(query).toString(), StandardCharsets.UTF_8);
+  }
+
+  public static CapacityClaim of(Submit submit) {
+    return new CapacityClaim(
+        submit.getAssessedPlanVersion(),
+        cost(submit.getReceipt().getCostList()),
+        cost(submit.getRoomLeftList()));
+  }
+
+  /** A budget that did not exist when the amounts were saved counts as 0. */
+  static Cost cost(List<Long> amounts) {
+    long[] saved = amounts.stream().mapToLong(Long::longValue).toArray();
+    return Cost.of(Arrays.copyOf(saved, Cost.NONE.toArray().length));
+  }
+
+  private static List<Long> amounts(Cost cost) {
+    return Arrays.stream(cost.toArray()).boxed().toList();
+  }
+}

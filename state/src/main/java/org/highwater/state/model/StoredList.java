@@ -1,0 +1,47 @@
+package org.highwater.state.model;
+
+import com.google.protobuf.UnsafeByteOperations;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.state.message.SavedList;
+
+/**
+ * One version of a prefix list.
+ *
+ * @param owner who first saved a list of this name
+ */
+public record StoredList(ListVersion version, String owner, long savedAtMs) {
+  public static StoredList load(SavedList saved) {
+    PrefixList content = PrefixList.decode(saved.getContent().toByteArray());
+    return new StoredList(
+        new ListVersion(
+            saved.getId(),
+            saved.getName(),
+            saved.getNumber(),
+            saved.getFirstEpoch(),
+            saved.getLastEpoch(),
+            saved.getContent().size(),
+            content),
+        saved.getOwner(),
+        saved.getSavedAtMs());
+  }
+
+  public SavedList save() {
+    return head().toBuilder()
+        .setContent(UnsafeByteOperations.unsafeWrap(version.content().encoded()))
+        .build();
+  }
+
+  /** Without its content. */
+  public SavedList head() {
+    return SavedList.newBuilder()
+        .setId(version.id())
+        .setName(version.name())
+        .setNumber(version.number())
+        .setFirstEpoch(version.firstEpoch())
+        .setLastEpoch(version.lastEpoch())
+        .setOwner(owner)
+        .setSavedAtMs(savedAtMs)
+        .build();
+  }
+}

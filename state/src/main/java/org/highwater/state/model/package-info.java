@@ -1,0 +1,2 @@
+/** The values that the saved state holds. */
+package org.highwater.state.model;

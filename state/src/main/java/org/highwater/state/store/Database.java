@@ -1,0 +1,106 @@
+package org.highwater.state.store;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.AbstractNativeReference;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+/**
+ * One open RocksDB, with its tuning. Its memory is capped at about 110 MB: the cache, which also
+ * holds the indexes, and three write buffers for each table.
+ */
+final class Database implements AutoCloseable {
+  private static final long MB = 1 << 20;
+
+  private final List<AbstractNativeReference> settings = new ArrayList<>();
+  private final List<ColumnFamilyHandle> families = new ArrayList<>();
+  final RocksDB rocks;
+
+  /** The replicated log is the write-ahead log. */
+  final WriteOptions unlogged = owned(new WriteOptions().setDisableWAL(true));
+
+  Database(Path directory) throws RocksDBException {
+    Cache cache = owned(new LRUCache(48 * MB));
+    List<ColumnFamilyDescriptor> descriptors = new ArrayList<>();
+    for (Table table : Table.values()) {
+      descriptors.add(
+          new ColumnFamilyDescriptor(
+              table.name().getBytes(StandardCharsets.US_ASCII),
+              tuned(cache, table == Table.ANSWERS ? 16 * MB : 2 * MB)
+                  // Each snapshot adds a tiny file to the audit log, and only this style joins
+                  // them.
+                  .setCompactionStyle(
+                      table == Table.AUDIT ? CompactionStyle.UNIVERSAL : CompactionStyle.LEVEL)
+                  // A file can be dropped only once it has left level 0.
+                  .setLevel0FileNumCompactionTrigger(table == Table.AUDIT ? 4 : 1)));
+    }
+    descriptors.add(new ColumnFamilyDescriptor(RocksDB.DEFAULT_COLUMN_FAMILY, tuned(cache, MB)));
+    DBOptions options =
+        owned(new DBOptions())
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            // The directory is thrown away at the next start.
+            .setAvoidFlushDuringShutdown(true)
+            .setAllowFAllocate(false)
+            .setMaxOpenFiles(512)
+            .setMaxManifestFileSize(4 * MB)
+            .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+            .setMaxLogFileSize(MB)
+            .setKeepLogFileNum(2);
+    rocks = RocksDB.open(options, directory.toString(), descriptors, families);
+  }
+
+  /**
+   * Unpacks RocksDB's native code here and not in the temporary folder, where every crash would
+   * leave a copy behind. Call it before the first database is made.
+   */
+  static void loadLibrary(Path directory) throws IOException {
+    NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+    RocksDB.loadLibrary();
+  }
+
+  ColumnFamilyHandle family(Table table) {
+    return families.get(table.ordinal());
+  }
+
+  private ColumnFamilyOptions tuned(Cache cache, long writeBufferBytes) {
+    return owned(new ColumnFamilyOptions())
+        .setWriteBufferSize(writeBufferBytes)
+        .setMaxWriteBufferNumber(3)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setTargetFileSizeBase(2 * MB)
+        .setTableFormatConfig(
+            new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setBlockSize(16 * 1024)
+                .setCacheIndexAndFilterBlocks(true));
+  }
+
+  private <T extends AbstractNativeReference> T owned(T setting) {
+    settings.add(setting);
+    return setting;
+  }
+
+  @Override
+  public void close() {
+    families.forEach(ColumnFamilyHandle::close);
+    rocks.close();
+    settings.forEach(AbstractNativeReference::close);
+  }
+}

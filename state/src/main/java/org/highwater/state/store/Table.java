@@ -1,0 +1,11 @@
+package org.highwater.state.store;
+
+/** The store's tables. Every key is a row of non-negative numbers, and sorts as that row does. */
+public enum Table {
+  /** (epoch, query, revision) to the answer's JSON. Epoch first, so that expiry is one range. */
+  ANSWERS,
+  /** (stream position) to the answer's key. Small, so that a narrowed stream reads little. */
+  POSITIONS,
+  /** (sequence) to an entry of the audit log. */
+  AUDIT
+}

@@ -1,0 +1,21 @@
+package org.highwater.state.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+
+/** What the ledger needs of a {@link Store}, so that its rules also run in a simulation. */
+public interface Tables {
+  byte[] get(Table table, byte[] key);
+
+  void scan(Table table, byte[] first, BiPredicate<byte[], byte[]> visitor);
+
+  void write(Changes changes);
+
+  Optional<String> trouble();
+
+  void checkpointTo(Path target) throws IOException;
+
+  void loadCheckpoint(Path source) throws IOException;
+}

@@ -1,0 +1,2 @@
+/** Sorted tables on disk, in RocksDB. */
+package org.highwater.state.store;

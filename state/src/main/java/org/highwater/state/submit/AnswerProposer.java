@@ -1,0 +1,206 @@
+package org.highwater.state.submit;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongSupplier;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.catalog.AnswerLog;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.state.machine.AnswerBatchCodec;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Bundle;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Publish;
+
+/**
+ * The way of answers into the log. A proposal goes out at once if there is room; those that find
+ * none wait and go out together, so that a burst costs few writes and a lone proposal no delay.
+ */
+public final class AnswerProposer implements AnswerLog {
+  private static final int MAX_IN_FLIGHT = 4;
+  private static final int MAX_COMMAND_BYTES = 1 << 20;
+  private static final int MAX_WAITING_BYTES = 32 << 20;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  private record Waiting(Bundle bundle, CompletableFuture<Void> decided) {
+    int bytes() {
+      return bundle.getSerializedSize();
+    }
+  }
+
+  private final ClusterState ledger;
+  private final ReplicatedLog log;
+  private final LongSupplier clusterTimeMs;
+  private final Executor sender;
+  private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final Timer commits;
+  private final Counter sentBytes;
+  private final Counter unknown;
+  private final Counter dropped;
+  private volatile long waitingBytes;
+  private int inFlight;
+
+  /**
+   * @param sender sends what had to wait, and completes the futures
+   */
+  public AnswerProposer(
+      ClusterState ledger,
+      ReplicatedLog log,
+      LongSupplier clusterTimeMs,
+      Executor sender,
+      MeterRegistry metrics) {
+    this.ledger = ledger;
+    this.log = log;
+    this.sender = sender;
+    sender.execute(AnswerBatchCodec::warmUp);
+    this.clusterTimeMs = clusterTimeMs;
+    commits =
+        Timer.builder("highwater.proposals.commit")
+            .description("From sending answers to the log until it has decided")
+            .register(metrics);
+    sentBytes =
+        Counter.builder("highwater.proposals.sent")
+            .description("Compressed answers sent to the log")
+            .baseUnit("bytes")
+            .register(metrics);
+    unknown =
+        Counter.builder("highwater.proposals.undecided")
+            .description("Proposals that the log did not decide in time")
+            .register(metrics);
+    dropped =
+        Counter.builder("highwater.proposals.dropped")
+            .description("Proposals given up because too many were waiting")
+            .register(metrics);
+    Gauge.builder("highwater.proposals.waiting", () -> waitingBytes)
+        .description("Compressed answers waiting to be sent to the log")
+        .baseUnit("bytes")
+        .register(metrics);
+  }
+
+  @Override
+  public Catalog catalog() {
+    return ledger.catalog();
+  }
+
+  @Override
+  public boolean caughtUp() {
+    return log.recovered() && ledger.isFormed();
+  }
+
+  @Override
+  public boolean inTouch() {
+    return log.inTouch();
+  }
+
+  @Override
+  public void yieldLead() {
+    log.yieldLead();
+  }
+
+  @Override
+  public long firstUnpublishedEpoch(long query) {
+    return ledger.firstUnpublishedEpoch(query);
+  }
+
+  @Override
+  public Published latest(long query, long epoch) {
+    return ledger.latest(query, epoch);
+  }
+
+  @Override
+  public CompletableFuture<Void> propose(List<Answer> answers) {
+    List<Waiting> parts =
+        AnswerBatchCodec.pack(answers).stream()
+            .map(bundle -> new Waiting(bundle, new CompletableFuture<>()))
+            .toList();
+    synchronized (this) {
+      if (waitingBytes > MAX_WAITING_BYTES) {
+        dropped.increment();
+        return CompletableFuture.failedFuture(
+            new RejectedExecutionException("too many answers are waiting for the log"));
+      }
+      waiting.addAll(parts);
+      waitingBytes += parts.stream().mapToLong(Waiting::bytes).sum();
+    }
+    sendWhatFits();
+    return CompletableFuture.allOf(
+        parts.stream().map(Waiting::decided).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void sendWhatFits() {
+    for (List<Waiting> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
+      send(batch);
+    }
+  }
+
+  private synchronized List<Waiting> takeBatch() {
+    List<Waiting> batch = new ArrayList<>();
+    if (inFlight < MAX_IN_FLIGHT && !waiting.isEmpty()) {
+      inFlight++;
+      long bytes = 0;
+      do {
+        bytes += waiting.element().bytes();
+        batch.add(waiting.remove());
+      } while (!waiting.isEmpty() && bytes + waiting.element().bytes() <= MAX_COMMAND_BYTES);
+      waitingBytes -= bytes;
+    }
+    return batch;
+  }
+
+  private void send(List<Waiting> batch) {
+    Publish.Builder publish = Publish.newBuilder();
+    batch.stream().map(Waiting::bundle).filter(this::hasNews).forEach(publish::addBundles);
+    CompletableFuture<byte[]> appended =
+        publish.getBundlesCount() == 0 ? CompletableFuture.completedFuture(null) : append(publish);
+    // On another thread, so that neither the log's thread nor this stack carries the next batch.
+    appended.whenCompleteAsync(
+        (reply, failure) -> {
+          synchronized (this) {
+            inFlight--;
+          }
+          sendWhatFits();
+          for (Waiting part : batch) {
+            if (failure == null) {
+              part.decided().complete(null);
+            } else {
+              unknown.increment();
+              part.decided().completeExceptionally(failure);
+            }
+          }
+        },
+        sender);
+  }
+
+  private CompletableFuture<byte[]> append(Publish.Builder publish) {
+    byte[] command =
+        Command.newBuilder()
+            .setStampMs(clusterTimeMs.getAsLong())
+            .setPublish(publish)
+            .build()
+            .toByteArray();
+    sentBytes.increment(command.length);
+    Timer.Sample sample = Timer.start();
+    return log.append(command, TIMEOUT).whenComplete((reply, failure) -> sample.stop(commits));
+  }
+
+  /** False if another merge got there while this bundle waited. */
+  private boolean hasNews(Bundle bundle) {
+    return bundle.getHeadsList().stream()
+        .anyMatch(
+            head -> {
+              Published latest = ledger.latest(head.getQuery(), head.getEpoch());
+              return latest == null || latest.revision() < head.getRevision();
+            });
+  }
+}

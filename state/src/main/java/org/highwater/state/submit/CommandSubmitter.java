@@ -1,0 +1,141 @@
+package org.highwater.state.submit;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+
+/** The API's way into the log. Every future here fails with {@link NoQuorumException} alone. */
+public final class CommandSubmitter {
+  /** Well inside a new query's notice, so that a command that commits has a stamp fit to use. */
+  private static final Duration ATTEMPT = Duration.ofMillis(1_500);
+
+  private static final int ATTEMPTS = 2;
+
+  /** An election is over in about this many pauses. After that, another coordinator is quicker. */
+  private static final int PAUSES = 20;
+
+  private static final long PAUSE_MS = 50;
+  private static final Duration CATCH_UP = Duration.ofSeconds(1);
+
+  private final ReplicatedLog log;
+  private final LongSupplier clusterTimeMs;
+  private final ScheduledExecutorService timer;
+  private final Counter retries;
+  private boolean catchingUp;
+  private CompletableFuture<Void> nextCatchUp;
+
+  public CommandSubmitter(
+      ReplicatedLog log,
+      LongSupplier clusterTimeMs,
+      ScheduledExecutorService timer,
+      MeterRegistry metrics) {
+    this.log = log;
+    this.clusterTimeMs = clusterTimeMs;
+    this.timer = timer;
+    retries =
+        Counter.builder("highwater.requests.retries")
+            .description("Changes that were stamped and sent to the log again")
+            .register(metrics);
+  }
+
+  /** Has a person's command applied at most once, however often it has to be sent. */
+  public CompletableFuture<Outcome> request(Command.Builder command, String token, String address) {
+    command.setCaller(
+        Caller.newBuilder()
+            .setRequest(UUID.randomUUID().toString())
+            .setToken(token)
+            .setAddress(address));
+    CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    attempt(command, outcome, 0, 0);
+    return outcome;
+  }
+
+  /**
+   * Completes when this node has applied everything committed before the call. Callers that arrive
+   * during one round with the leader share the next.
+   */
+  public CompletableFuture<Void> catchUp() {
+    CompletableFuture<Void> done;
+    synchronized (this) {
+      if (nextCatchUp == null) {
+        nextCatchUp = new CompletableFuture<>();
+      }
+      done = nextCatchUp;
+      if (catchingUp) {
+        return done;
+      }
+      catchingUp = true;
+    }
+    startCatchUp();
+    return done;
+  }
+
+  private void startCatchUp() {
+    CompletableFuture<Void> done;
+    synchronized (this) {
+      done = nextCatchUp;
+      nextCatchUp = null;
+      catchingUp = done != null;
+    }
+    if (done != null) {
+      log.catchUp(CATCH_UP)
+          .whenComplete(
+              (nothing, failure) -> {
+                if (failure == null) {
+                  done.complete(null);
+                } else {
+                  done.completeExceptionally(outOfTouch("this coordinator may be behind"));
+                }
+                timer.execute(this::startCatchUp);
+              });
+    }
+  }
+
+  private void attempt(
+      Command.Builder command, CompletableFuture<Outcome> outcome, int sent, int paused) {
+    if (sent == ATTEMPTS || paused == PAUSES) {
+      outcome.completeExceptionally(
+          outOfTouch(sent == 0 ? "nothing was saved" : "it is not known whether this was saved"));
+    } else if (!log.inTouch()) {
+      // Sent now, it might commit much later, with a stale stamp.
+      timer.schedule(
+          () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
+    } else {
+      retries.increment(sent == 0 ? 0 : 1);
+      log.append(command.setStampMs(clusterTimeMs.getAsLong()).build().toByteArray(), ATTEMPT)
+          .thenApply(CommandSubmitter::parse)
+          .whenComplete(
+              (reply, failure) -> {
+                if (failure == null) {
+                  outcome.complete(reply);
+                } else {
+                  attempt(command, outcome, sent + 1, paused);
+                }
+              });
+    }
+  }
+
+  private NoQuorumException outOfTouch(String consequence) {
+    return new NoQuorumException(
+        consequence + ": " + log.waitingFor().orElse("the log did not reply in time"));
+  }
+
+  private static Outcome parse(byte[] reply) {
+    try {
+      return Outcome.parseFrom(reply);
+    } catch (InvalidProtocolBufferException e) {
+      throw new CompletionException(e);
+    }
+  }
+}

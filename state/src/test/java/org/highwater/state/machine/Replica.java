@@ -1,0 +1,141 @@
+package org.highwater.state.machine;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.language.QueryText;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Publish;
+import org.highwater.state.message.SavedCluster;
+import org.highwater.state.message.Tick;
+import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.model.StoredQuery;
+import org.highwater.state.store.Store;
+
+/** A ledger driven directly, in virtual time. It keeps the commands for others to replay. */
+public final class Replica implements AutoCloseable {
+  static final long START_MS = 1_800_000_000_000L;
+  public static final long RETENTION_MS = 300_000;
+  private static final String ADMIN_HASH = "ab".repeat(32);
+
+  final List<byte[]> commands = new ArrayList<>();
+  public final ClusterState ledger;
+  private final Store store;
+  public long nowMs = START_MS;
+
+  public Replica(Path directory) throws IOException {
+    store = new Store(directory, new SimpleMeterRegistry());
+    ledger = new ClusterState(store, new SimpleMeterRegistry());
+  }
+
+  public Replica formed(long secret) {
+    apply(
+        Command.newBuilder()
+            .setForm(
+                Form.newBuilder()
+                    .setSecret(secret)
+                    .setAdminTokenSha256(ADMIN_HASH)
+                    .setCluster(SavedCluster.newBuilder().setEnrolled("0-15"))));
+    return this;
+  }
+
+  public Outcome apply(Command.Builder command) {
+    return replay(command.setStampMs(nowMs).build().toByteArray());
+  }
+
+  Outcome replay(byte[] command) {
+    commands.add(command);
+    try {
+      return Outcome.parseFrom(ledger.apply(commands.size(), command));
+    } catch (InvalidProtocolBufferException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  Outcome request(Command.Builder command) {
+    return apply(
+        command.setCaller(
+            Caller.newBuilder()
+                .setRequest("r" + commands.size())
+                .setToken(TokenState.idFor(ADMIN_HASH))));
+  }
+
+  /** Assessed against the present plan, at a cost of 10 counters. */
+  Command.Builder submission(String key, long countersLeft) {
+    CapacityClaim booking =
+        new CapacityClaim(
+            ledger.catalog().plan().version(),
+            Cost.of(counters(10)),
+            Cost.of(counters(countersLeft)));
+    return AdmissionCodec.submit(
+        QueryText.parse("SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%"),
+        new Verdict.Admitted(new Envelope(1e6, 1e5), booking),
+        key,
+        0);
+  }
+
+  public PlannedQuery submit() {
+    return StoredQuery.load(request(submission("", 1_000)).getQuery()).planned();
+  }
+
+  /** Assessed against the present plan, with no room left. */
+  Command.Builder raising(long number, Envelope envelope) {
+    CapacityClaim booking =
+        new CapacityClaim(ledger.catalog().plan().version(), Cost.NONE, Cost.NONE);
+    return AdmissionCodec.raise(new EnvelopeIncrease(Map.of(number, envelope), booking));
+  }
+
+  PlannedQuery cancel(long number) {
+    return StoredQuery.load(request(Command.newBuilder().setCancel(number)).getQuery()).planned();
+  }
+
+  void publish(Answer... answers) {
+    apply(
+        Command.newBuilder()
+            .setPublish(
+                Publish.newBuilder().addAllBundles(AnswerBatchCodec.pack(List.of(answers)))));
+  }
+
+  void tick() {
+    apply(Command.newBuilder().setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS)));
+  }
+
+  /** Lets epochs close, each with its answers and its tick. */
+  public void run(int epochs) {
+    for (int i = 0; i < epochs; i++) {
+      long closing = Epochs.at(nowMs);
+      nowMs = Epochs.closeMs(closing) + 100;
+      publish(
+          ledger.catalog().plan().activeIn(closing).stream()
+              .map(query -> Samples.answer(query.number(), closing, 0, "0-14"))
+              .toArray(Answer[]::new));
+      tick();
+    }
+  }
+
+  private static long[] counters(long amount) {
+    long[] amounts = Cost.NONE.toArray();
+    amounts[0] = amount;
+    return amounts;
+  }
+
+  @Override
+  public void close() throws IOException {
+    store.close();
+  }
+}

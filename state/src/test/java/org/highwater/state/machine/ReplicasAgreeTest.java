@@ -1,0 +1,93 @@
+package org.highwater.state.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Snapshot;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica that goes through snapshots ends exactly as one that never stopped. */
+class ReplicasAgreeTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void afterAnyHistory(long seed) throws IOException {
+    Random random = new Random(seed);
+    try (Replica steady = new Replica(directory.resolve("steady")).formed(seed);
+        Replica restarted = new Replica(directory.resolve("restarted"))) {
+      for (int step = 0; step < 1_500; step++) {
+        act(steady, random);
+      }
+      assertThat(steady.ledger.answers().goneThroughPosition())
+          .as("the history reaches past the retention")
+          .isGreaterThan(Replica.START_MS * 1000);
+      for (int i = 0; i < steady.commands.size(); i++) {
+        restarted.replay(steady.commands.get(i));
+        if (random.nextInt(300) == 0) {
+          Path snapshot = directory.resolve("snapshot-" + i);
+          restarted.ledger.saveTo(snapshot);
+          restarted.tick(); // Something that loading must undo.
+          restarted.ledger.loadFrom(snapshot);
+        }
+      }
+      assertThat(restarted.ledger.catalog()).isEqualTo(steady.ledger.catalog());
+      assertThat(snapshotOf(restarted, "a")).isEqualTo(snapshotOf(steady, "b"));
+      assertThat(stream(restarted)).isNotEmpty().isEqualTo(stream(steady));
+      assertThat(restarted.ledger.audit().after(0, 10_000))
+          .isEqualTo(steady.ledger.audit().after(0, 10_000));
+    }
+  }
+
+  private static void act(Replica replica, Random random) {
+    List<PlannedQuery> queries = replica.ledger.catalog().plan().queries();
+    long some = queries.isEmpty() ? 0 : queries.get(random.nextInt(queries.size())).number();
+    switch (queries.isEmpty() ? 0 : random.nextInt(8)) {
+      case 0 -> replica.submit();
+      case 1 -> replica.cancel(some);
+      case 2 -> replica.run(1);
+      case 3 -> replica.replay(replica.commands.get(random.nextInt(replica.commands.size())));
+      case 4 -> replica.request(Command.newBuilder().setEnrol("" + random.nextInt(40)));
+      case 7 -> replica.apply(replica.raising(some, new Envelope(random.nextInt(1 << 22), 2e5)));
+      default ->
+          replica.publish(
+              Samples.answer(
+                  some,
+                  Epochs.at(replica.nowMs) - 1 - random.nextInt(16),
+                  random.nextInt(3),
+                  "0-" + (13 + random.nextInt(4))));
+    }
+  }
+
+  private Snapshot snapshotOf(Replica replica, String name) throws IOException {
+    replica.ledger.saveTo(directory.resolve(name));
+    return Snapshot.parseFrom(Files.readAllBytes(directory.resolve(name).resolve("ledger.pb")));
+  }
+
+  private static List<String> stream(Replica replica) {
+    AnswerState answers = replica.ledger.answers();
+    List<String> events = new ArrayList<>();
+    for (long position = answers.goneThroughPosition(); position < answers.lastPosition(); ) {
+      AnswerState.Page page =
+          answers.storedAfter(position, (query, epoch) -> true, 10_000).orElseThrow();
+      page.events()
+          .forEach(event -> events.add(event.position() + ":" + Arrays.hashCode(event.json())));
+      position = page.throughPosition();
+    }
+    assertThat((long) events.size())
+        .isEqualTo(answers.lastPosition() - answers.goneThroughPosition());
+    return events;
+  }
+}

@@ -1,0 +1,31 @@
+package org.highwater.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.highwater.lab.chaos.Chaos;
+import org.highwater.lab.chaos.FaultKind;
+import org.highwater.lab.check.Checker;
+import org.highwater.lab.check.Verdict;
+import org.highwater.lab.traffic.Profile;
+import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short chaos run of the faults that need no root, small enough for two cores. */
+class ChaosIT {
+  @TempDir Path directory;
+
+  @Test
+  void everyPromiseHoldsThroughPausesAndALostDisk() throws Exception {
+    List<FaultKind> kinds =
+        List.of(FaultKind.PAUSE_LEADER, FaultKind.PAUSE_SWITCH, FaultKind.EMPTY_DISK);
+    Workload traffic = Workload.of(Profile.DEMO, 1).withSwitches(5).withLoad(0.25);
+    Chaos chaos = new Chaos(directory, 1, 3, traffic, 4, 25, kinds, kinds.size(), false, false);
+
+    Verdict verdict = Checker.check(chaos.run(line -> {}), Integer.MAX_VALUE);
+
+    assertThat(verdict.passed()).as(verdict.report()).isTrue();
+  }
+}

@@ -1,0 +1,118 @@
+package org.highwater.system.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.highwater.client.ClientSettings;
+import org.highwater.client.HighwaterClient;
+import org.highwater.lab.mix.Examples;
+import org.highwater.system.support.Reader;
+import org.highwater.system.support.Shell;
+import org.highwater.system.support.SteadyTrace;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** docs/how-to/deploy.md, with the shipped examples, and one port range for each machine. */
+class DeployIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path etc;
+
+  private final List<Shell> services = new ArrayList<>();
+
+  @AfterEach
+  void stop() {
+    services.forEach(service -> service.process().destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void fromCertificatesToTheFirstAnswerOverHttps() throws Exception {
+    String printed = Shell.highwater("cert", "authority", "--dir", etc).succeeds();
+    String hashLine =
+        printed.lines().filter(line -> line.startsWith("admin_token")).findAny().orElseThrow();
+    Shell.highwater("cert", "issue", "--dir", etc, "--switches", "0").succeeds();
+    List<Integer> ports = freePorts(12);
+    List<URI> apis = new ArrayList<>();
+    for (int n = 1; n <= 3; n++) {
+      String name = "hw" + n;
+      Shell.highwater("cert", "issue", "--dir", etc, "--coordinator", name, "--host", "localhost")
+          .succeeds();
+      int apiPort = ports.get(4 * (n - 1));
+      Path config = etc.resolve(name + ".yaml");
+      Files.writeString(
+          config,
+          example("coordinator.yaml", ports)
+              .replaceAll("(?m)^name: hw1", "name: " + name)
+              .replaceAll("hw1(\\.pem|\\.key)", name + "$1")
+              .replace("0.0.0.0:8400", "127.0.0.1:" + apiPort)
+              .replace("0.0.0.0", "127.0.0.1")
+              .replace("/var/lib/highwater", name)
+              .replaceAll("(?m)^admin_token.*", hashLine));
+      Shell.highwater("coordinator", "init", "--config", config).succeeds();
+      services.add(Shell.highwater("coordinator", "--config", config));
+      apis.add(URI.create("https://localhost:" + apiPort));
+    }
+    String source =
+        SteadyTrace.write(etc.resolve("trace")) + "\n  shift_ms: " + System.currentTimeMillis();
+    Path config = etc.resolve("switch.yaml");
+    Files.writeString(config, example("switch.yaml", ports).replaceAll("ipfix://.*", source));
+    services.add(Shell.highwater("switch", "--config", config));
+
+    ClientSettings settings =
+        ClientSettings.of(apis, Files.readString(etc.resolve("admin.token")).strip())
+            .withAuthority(etc.resolve("ca.pem"))
+            .withPatience(Duration.ofMinutes(2));
+    try (HighwaterClient client = HighwaterClient.connect(settings)) {
+      Shell.await("the switch", () -> client.devices().get(0).path("connected").asBoolean());
+      Reader reader = new Reader(client, client.submit(Examples.HEAVY_PREFIXES));
+      assertThat(reader.answer(reader.nextEpoch()).total()).isEqualTo(SteadyTrace.BYTES_PER_EPOCH);
+    }
+    assertThat(
+            Shell.highwater("coordinator", "init", "--config", etc.resolve("hw1.yaml")).endsWith(1))
+        .contains("already holds");
+  }
+
+  @Test
+  void aBadConfigurationGetsOneLineWithItsPosition() throws Exception {
+    Path file = Files.writeString(etc.resolve("bad.yaml"), "# A typing mistake.\ntsl: {}\n");
+    for (String role : List.of("switch", "coordinator")) {
+      assertThat(Shell.highwater(role, "--config", file).endsWith(2).lines())
+          .singleElement()
+          .asString()
+          .startsWith("highwater: " + file + ":2:1: unknown key \"tsl\"");
+    }
+  }
+
+  private static String example(String name, List<Integer> ports) throws IOException {
+    String text = Files.readString(Shell.ROOT.resolve("deploy/examples").resolve(name));
+    for (int i = 0; i < ports.size(); i++) {
+      text =
+          text.replace(
+              "hw" + (1 + i / 4) + ".example.net:840" + i % 4, "localhost:" + ports.get(i));
+    }
+    return text;
+  }
+
+  /** Below both the labs' and the ephemeral ones. */
+  private static List<Integer> freePorts(int count) {
+    int first = 10_000 + (int) (ProcessHandle.current().pid() % 300) * 20;
+    return Stream.iterate(first, port -> port + 1).filter(DeployIT::isFree).limit(count).toList();
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket probe = new ServerSocket(port)) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}

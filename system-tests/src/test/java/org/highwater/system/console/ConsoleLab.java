@@ -1,0 +1,75 @@
+package org.highwater.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.SavedQuery;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.mix.Examples;
+import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real coordinators and switches under a flood, one query, and a browser that is signed in. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class ConsoleLab {
+  static final String VICTIM = "203.0.113.0/24";
+
+  Browser browser;
+  Cluster cluster;
+  HighwaterClient client;
+  SavedQuery heavy;
+
+  @BeforeAll
+  void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
+    browser = new Browser();
+    Workload workload = Workload.parse("demo,seed=5,switches=4,flood");
+    cluster =
+        Cluster.up(
+            new LabSpec(directory, new SwitchTraffic.Generated(workload)).switchesPerProcess(2));
+    client = HighwaterClient.connect(cluster.apis(), cluster.token());
+    heavy = client.submit(Examples.HEAVY_PREFIXES);
+    // From its first answer on, admission knows the traffic.
+    browser.await("an answer", () -> client.answer(heavy.id(), heavy.firstEpoch()).isPresent());
+  }
+
+  @BeforeEach
+  void signIn() {
+    browser.open(cluster.apis().get(0) + "/#token=" + cluster.token());
+    browser.awaitText("h1", "Queries");
+  }
+
+  @AfterEach
+  void noScriptFailed() {
+    assertThat(browser.scriptErrors()).isEmpty();
+  }
+
+  @AfterAll
+  void stop() throws IOException {
+    try (Browser first = browser;
+        Cluster second = cluster;
+        HighwaterClient third = client) {
+      // Closes those that were started, even if one fails.
+    }
+  }
+
+  /** Waits until the page shows the answer of this epoch or a later one, and says which. */
+  long awaitEpoch(long least) {
+    browser.await("epoch " + least, () -> shownEpoch() >= least);
+    return shownEpoch();
+  }
+
+  long shownEpoch() {
+    return (Long)
+        browser.run("return Number(document.querySelector('h2[data-epoch]')?.dataset.epoch ?? 0)");
+  }
+}

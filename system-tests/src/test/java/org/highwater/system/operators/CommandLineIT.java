@@ -1,0 +1,149 @@
+package org.highwater.system.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.highwater.cli.remote.ExitCodes;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.launch.Cluster;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operators' and administrators' commands, against three coordinators. */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class CommandLineIT {
+  @TempDir static Path directory;
+  static Cluster cluster;
+
+  @BeforeAll
+  static void up() throws IOException {
+    cluster = RotatingPortTraffic.up(directory, 3);
+  }
+
+  @AfterAll
+  static void down() throws IOException {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  private static Run run(String words, Object... more) {
+    return Run.on(cluster, words, more);
+  }
+
+  private static String tokenOf(String owner, String options) throws IOException {
+    String token = run("token issue " + owner + " " + options).ok().out();
+    return "--token-file=" + Files.writeString(directory.resolve(owner), token);
+  }
+
+  @Test
+  void tokensCarryRolesAndQuotasUntilRevoked() throws IOException {
+    String ana = tokenOf("ana", "--max-queries 1 --expires-in 1h");
+    run("query add -n anas", RotatingPortTraffic.QUERY, ana).ok();
+    run("query add", RotatingPortTraffic.QUERY, ana).exits(ExitCodes.REFUSED);
+    run("query cancel anas", tokenOf("bo", "--role operator")).exits(ExitCodes.DENIED);
+    run("query cancel anas", ana).ok();
+    run("query show anas").exits(ExitCodes.NOT_FOUND);
+
+    run("token revoke", run("token whoami --json", ana).json().path("id").asText()).ok();
+    run("query list", ana).exits(ExitCodes.DENIED);
+    assertThat(run("token list").ok().out()).contains("ana", "bo");
+    assertThat(run("audit").ok().out()).containsPattern("bo .* cancel +forbidden");
+  }
+
+  @Test
+  void applyMakesQueriesMatchAFileWithoutAGap() throws IOException {
+    String ci = tokenOf("ci", "--unlimited");
+    Path file = directory.resolve("queries.sql");
+    Files.writeString(
+        file,
+        RotatingPortTraffic.QUERY + " NAMED 'one';\n" + RotatingPortTraffic.QUERY + " NAMED 'two'");
+    run("query apply --dry-run", ci, "-f", file).exits(ExitCodes.ATTENTION);
+    run("query apply", ci, "-f", file).ok();
+    run("query apply --dry-run", ci, "-f", file).ok();
+    String old = run("query show one --json").json().path("id").asText();
+    run("alert destination set nowhere --webhook http://127.0.0.1:1/").ok();
+    run("alert add one --to nowhere --on degraded", ci).ok();
+
+    Files.writeString(file, RotatingPortTraffic.QUERY.replace("20%", "30%") + " NAMED 'one'");
+    assertThat(run("query apply --prune --json", ci, "-f", file).json().findValuesAsText("action"))
+        .containsExactly("replace", "cancel");
+    JsonNode successor = run("query show one --json").json();
+    assertThat(run("query show --json", old).json().path("last_epoch").asLong())
+        .isGreaterThanOrEqualTo(successor.path("first_epoch").asLong() - 1);
+    assertThat(run("alert list --json").json().findValues("query")).contains(successor.path("id"));
+  }
+
+  @Test
+  void administratorsChangeTheFleetAndTakeBackups() throws IOException {
+    assertThat(run("devices enrol 7").ok().out()).contains("0-1,7");
+    assertThat(run("status").exits(ExitCodes.ATTENTION).out())
+        .contains("1 switch is not connected");
+    assertThat(run("devices --disconnected --csv").ok().out().lines().skip(1))
+        .singleElement()
+        .asString()
+        .startsWith("7,,false");
+    run("devices retire 7").ok();
+    assertThat(run("members list").ok().out()).contains("coordinator-2");
+    assertThat(run("cert revoke 0A:BC").ok().out()).contains("abc");
+
+    Path backup = directory.resolve("backup.json");
+    run(
+            "query add",
+            RotatingPortTraffic.QUERY.replace(
+                "HAVING", "WHERE src_port IN (1, 3, 5, 7, 9, 11) HAVING"))
+        .ok();
+    assertThat(run("query list").ok().out()).contains("IN (1, 3, 5, 7 and 2 more)");
+    run("backup save", backup).ok();
+    run("backup restore", backup).exits(1);
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void watchingGoesOnWhenItsCoordinatorFreezesAndHistoryAgrees() throws Exception {
+    assertThat(run("query explain", RotatingPortTraffic.QUERY).ok().out()).contains("It fits");
+    long first =
+        run("query add --json -n ports", RotatingPortTraffic.QUERY)
+            .json()
+            .path("first_epoch")
+            .asLong();
+    var watching =
+        CompletableFuture.supplyAsync(
+            () -> run("query watch ports --json --epochs 2 --from-epoch", first));
+    run("query watch ports --epochs 1 --from-epoch", first).ok();
+    cluster.pause("coordinator-0");
+
+    List<JsonNode> watched =
+        watching.get().documents().stream().filter(a -> a.path("revision").asInt() == 0).toList();
+    assertThat(watching.get().err()).contains("Lost " + cluster.apis().get(0));
+    assertThat(watched)
+        .extracting(answer -> answer.at("/keys/0/key/0").asInt())
+        .containsExactly(RotatingPortTraffic.portOf(first), RotatingPortTraffic.portOf(first + 1));
+    assertThat(run("query history ports --first --json --to-epoch", first + 1).documents())
+        .isEqualTo(watched);
+    assertThat(run("query history ports --csv --key", RotatingPortTraffic.portOf(first)).ok().out())
+        .contains("," + first + ",0,ok,1000,");
+    Instant start = Instant.ofEpochMilli(Epochs.startMs(first));
+    assertThat(run("query history ports --from", start, "--to", start).ok().out())
+        .containsOnlyOnce("1 key over 1.6 kbps")
+        .containsPattern(RotatingPortTraffic.portOf(first) + " +3.2 kbps");
+    assertThat(run("query history ports --to 1h").exits(ExitCodes.NOT_FOUND).err())
+        .contains("no answer for that time");
+    assertThat(run("query show ports").ok().out()).contains("on each switch", "3.2 kbps");
+    assertThat(run("status").exits(ExitCodes.ATTENTION).out())
+        .contains("coordinator-0 is unreachable");
+  }
+}

@@ -1,0 +1,141 @@
+package org.highwater.system.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLConnection;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.highwater.client.Request;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.system.support.Installed;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Holds the shipped rules and dashboard to what the real Prometheus scrapes from a coordinator. */
+@Timeout(180)
+class MonitoringIT {
+  private static final Path DEPLOY = Path.of("../deploy").toAbsolutePath().normalize();
+  private static final Path RULES = DEPLOY.resolve("prometheus/highwater.rules.yml");
+  private static final Path CONFIG = DEPLOY.resolve("prometheus/prometheus.yml");
+  private static final String TOKEN_FILE = "highwater-viewer.token";
+  private static final Pattern METRIC = Pattern.compile("\\b(?:highwater|jvm|process)_\\w+");
+  private static final byte[] NO_INPUT = {};
+
+  @TempDir Path directory;
+
+  @Test
+  void promtoolAcceptsTheRulesAndTheyFireWhenTheyShould() throws Exception {
+    Path config = Files.copy(CONFIG, directory.resolve("prometheus.yml"));
+    Files.copy(RULES, directory.resolve(RULES.getFileName()));
+    Files.writeString(directory.resolve(TOKEN_FILE), "a-token");
+    Program.run(NO_INPUT, "promtool", "check", "config", config.toString());
+    Program.run(NO_INPUT, "promtool", "test", "rules", "src/test/resources/rules.test.yml");
+  }
+
+  @Test
+  void everyRuleAndPanelWorksOnMetricsThatExist() throws Exception {
+    Installed.program("prometheus");
+    try (Cluster cluster = RotatingPortTraffic.up(directory, 1);
+        Program prometheus = scrape(cluster)) {
+      for (String measure :
+          List.of("SUM(bytes) > 1 kbps", "SUM(packets) > 2 pps", "COUNT(DISTINCT src_ip) > 10")) {
+        Run.on(cluster, "query add -n hosts", "SELECT dst_ip HAVING " + measure + " WITHIN 20%")
+            .ok();
+      }
+      Run.on(cluster, "devices retire 1").ok();
+      Run.on(cluster, "devices enrol 7").ok();
+      awaitSeries(prometheus, "highwater_answers_total{status='ok'} > 0");
+      awaitSeries(prometheus, "highwater_switches_refused_total{reason='not_enrolled'}");
+      awaitSeries(prometheus, "ALERTS{alertname='HighwaterSwitchesDisconnected'}");
+      awaitSeries(prometheus, "ALERTS{alertname='HighwaterSwitchesMissingFromAnswers'}");
+
+      List<String> scraped =
+          prometheus
+              .await("/api/v1/label/__name__/values", reply -> true)
+              .path("data")
+              .valueStream()
+              .map(JsonNode::asText)
+              .toList();
+      for (String expression : shippedExpressions()) {
+        assertThat(scraped)
+            .containsAll(METRIC.matcher(expression).results().map(MatchResult::group).toList());
+        // Prometheus replies with an error, which is thrown, to what it cannot evaluate.
+        Program.fetch(
+            prometheus.address().resolve(queryPath(expression.replace("$__rate_interval", "1m"))));
+      }
+      Program.run(
+          Program.fetch(cluster.apis().get(0).resolve("/metrics")), "promtool", "check", "metrics");
+      checkTheTrafficDashboard(cluster, prometheus);
+    }
+  }
+
+  /** Switch 0 alone sees 1,000 bytes an epoch, which is 1.6 kbps. */
+  private static void checkTheTrafficDashboard(Cluster cluster, Program prometheus)
+      throws Exception {
+    awaitSeries(prometheus, "highwater_key_bps{name='hosts',dst_ip='0.0.0.1'} == 1600");
+    for (String expression : expressionsOf("highwater-traffic.json")) {
+      awaitSeries(
+          prometheus,
+          expression
+              .replace("$query", "hosts")
+              .replace("$key", "0.0.0.1")
+              .replace("$top", "10")
+              .replaceAll("\\$__\\w+", "1m"));
+    }
+    URLConnection answers =
+        cluster.apis().get(0).resolve("/v1/answers/metrics").toURL().openConnection();
+    answers.setRequestProperty("Authorization", "Bearer " + cluster.token());
+    try (InputStream text = answers.getInputStream()) {
+      Program.run(text.readAllBytes(), "promtool", "check", "metrics");
+    }
+  }
+
+  /** With the shipped configuration and a viewer's token, but over plain HTTP and more often. */
+  private Program scrape(Cluster cluster) throws IOException {
+    Files.writeString(
+        directory.resolve(TOKEN_FILE),
+        Run.on(cluster, "token issue prometheus --role viewer").ok().out());
+    Files.copy(RULES, directory.resolve(RULES.getFileName()));
+    Files.writeString(
+        directory.resolve("prometheus.yml"),
+        Files.readString(CONFIG)
+            .replace("https", "http")
+            .replaceAll("interval: \\d+s", "interval: 1s")
+            .replaceFirst(
+                "targets: .*", "targets: ['" + cluster.apis().get(0).getAuthority() + "']"));
+    return Program.serve(
+        "prometheus", directory, "--config.file=prometheus.yml", "--storage.tsdb.path=tsdb");
+  }
+
+  private static List<String> shippedExpressions() throws IOException {
+    List<String> expressions =
+        new ArrayList<>(new YAMLMapper().readTree(RULES.toFile()).findValuesAsText("expr"));
+    expressions.addAll(expressionsOf("highwater.json"));
+    return expressions;
+  }
+
+  private static List<String> expressionsOf(String dashboard) throws IOException {
+    return new JsonMapper()
+        .readTree(DEPLOY.resolve("grafana/" + dashboard).toFile())
+        .findValuesAsText("expr");
+  }
+
+  private static void awaitSeries(Program prometheus, String expression)
+      throws InterruptedException {
+    prometheus.await(queryPath(expression), reply -> !reply.at("/data/result").isEmpty());
+  }
+
+  private static String queryPath(String expression) {
+    return "/api/v1/query?query=" + Request.escape(expression);
+  }
+}

@@ -1,0 +1,140 @@
+package org.highwater.traffic.live;
+
+import java.util.Arrays;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.traffic.decode.Counter;
+
+/** Remembers what recent epochs lost, and how they were sampled. Its owner guards it. */
+public final class EpochLossTracker {
+  /** Ten minutes: far longer than a switch may trail and still be of use. */
+  private static final int REMEMBERED_EPOCHS = 120;
+
+  /** A quiet agent may lose so many samples, however few arrived, and still contribute. */
+  private static final int FEW_SAMPLES = 150;
+
+  private static final class Entry {
+    final long epoch;
+    Counter gap;
+    int rate;
+    long jumboBytes;
+    long samples;
+    long lostSamples;
+    Counter lossCause;
+
+    Entry(long epoch) {
+      this.epoch = epoch;
+    }
+  }
+
+  private final Entry[] ring = new Entry[2 * REMEMBERED_EPOCHS];
+  private long incompleteThrough;
+  private Counter lastingGap;
+  private int lastRate = 1;
+
+  /**
+   * @param startEpoch the one in which the source was opened, and which it saw only in part
+   */
+  public EpochLossTracker(long startEpoch) {
+    Arrays.fill(ring, new Entry(Long.MIN_VALUE));
+    incompleteThrough = startEpoch;
+    lastingGap = Counter.EXPORTER_ARRIVALS;
+  }
+
+  public void markIncomplete(long first, long last, Counter why) {
+    if (last - first > REMEMBERED_EPOCHS) {
+      markIncompleteThrough(last, why);
+      return;
+    }
+    for (long epoch = first; epoch <= last; epoch++) {
+      Entry entry = entry(epoch);
+      entry.gap = entry.gap == null ? why : entry.gap;
+    }
+  }
+
+  void markIncompleteThrough(long last, Counter why) {
+    if (last > incompleteThrough) {
+      incompleteThrough = last;
+      lastingGap = why;
+    }
+  }
+
+  /**
+   * Notes one record, or one epoch's part of it.
+   *
+   * @param jumboBytes its bytes after scaling, if it may have had a jumbo packet; otherwise 0
+   */
+  void record(long epoch, int rate, long jumboBytes) {
+    Entry entry = entry(epoch);
+    entry.rate = Math.max(entry.rate, rate);
+    entry.jumboBytes += Math.min(jumboBytes, Long.MAX_VALUE / 2 - entry.jumboBytes);
+    entry.samples++;
+    lastRate = rate;
+  }
+
+  void loseSamples(long first, long last, long samples, Counter why) {
+    for (long epoch = Math.max(first, last - REMEMBERED_EPOCHS); epoch <= last; epoch++) {
+      Entry entry = entry(epoch);
+      entry.lostSamples = Math.min(Integer.MAX_VALUE, entry.lostSamples + samples);
+      entry.lossCause = why;
+    }
+  }
+
+  /** Why the switch cannot contribute to the epoch; null if it can. */
+  public Counter gap(long epoch) {
+    Entry entry = find(epoch);
+    if (entry.gap != null) {
+      return entry.gap;
+    }
+    if (epoch <= incompleteThrough) {
+      return lastingGap;
+    }
+    // A wide gap in the bound would cost the other switches' traffic its accuracy too.
+    boolean unbounded =
+        entry.lostSamples > 0
+            && (samplingRate(epoch) == 1 || (lostMuch(entry) && entry.lostSamples > FEW_SAMPLES));
+    return unbounded ? entry.lossCause : null;
+  }
+
+  InputSampling sampling(long epoch, int largestPacketBytes) {
+    int rate = samplingRate(epoch);
+    if (rate == 1) {
+      return InputSampling.NONE;
+    }
+    Entry entry = find(epoch);
+    long lostPackets = entry.lostSamples * rate;
+    long lostJumboBytes =
+        lostMuch(entry) ? (long) Math.min(0x1p61, (double) lostPackets * largestPacketBytes) : 0;
+    return new InputSampling(
+        rate, largestPacketBytes, entry.jumboBytes + lostJumboBytes, lostPackets);
+  }
+
+  private static boolean lostMuch(Entry entry) {
+    return entry.lostSamples > InputSampling.MAX_LOST_PART * entry.samples;
+  }
+
+  /**
+   * The coarsest of late, not only of this epoch: a sampler that happened to pick nothing was still
+   * sampling, and its traffic belongs in the bound.
+   */
+  private int samplingRate(long epoch) {
+    int rate = 0;
+    for (long earlier = epoch - REMEMBERED_EPOCHS; earlier <= epoch; earlier++) {
+      rate = Math.max(rate, find(earlier).rate);
+    }
+    return rate == 0 ? lastRate : rate;
+  }
+
+  private Entry find(long epoch) {
+    Entry entry = ring[Math.floorMod(epoch, ring.length)];
+    return entry.epoch == epoch ? entry : new Entry(epoch);
+  }
+
+  private Entry entry(long epoch) {
+    int at = Math.floorMod(epoch, ring.length);
+    if (ring[at].epoch != epoch) {
+      markIncompleteThrough(ring[at].epoch, Counter.LISTENER_STALLS);
+      ring[at] = new Entry(epoch);
+    }
+    return ring[at];
+  }
+}

@@ -1,0 +1,58 @@
+package org.highwater.wire.frame;
+
+import java.util.List;
+import org.highwater.core.flow.InputSampling;
+
+/**
+ * Ends a switch's frames for an epoch.
+ *
+ * @param planVersion of the plan that it measured the whole epoch by
+ * @param bytes its whole traffic, exactly
+ * @param sampling its rate is 1 if it saw every packet; 0 if it saw the epoch only in part, and
+ *     abstains
+ * @param lists the ids of the versions of prefix lists that it measured by. It ran no query that
+ *     uses any other list
+ * @param secretVersion names the hash secret that it sampled pairs by
+ */
+public record EpochTrailer(
+    long planVersion,
+    long planBaseVersion,
+    long bytes,
+    long packets,
+    InputSampling sampling,
+    List<Long> lists,
+    long secretVersion) {
+  /** Tells coordinators not to wait for this switch. */
+  public static final EpochTrailer ABSTAIN = new EpochTrailer(0, 0, 0, 0, 0);
+
+  /** With no sample lost, and packets of standard size. */
+  public EpochTrailer(
+      long planVersion, long planBaseVersion, long bytes, long packets, int samplingRate) {
+    this(
+        planVersion,
+        planBaseVersion,
+        bytes,
+        packets,
+        new InputSampling(
+            samplingRate, samplingRate > 1 ? InputSampling.STANDARD_PACKET_BYTES : 0, 0, 0),
+        List.of(),
+        0);
+  }
+
+  public EpochTrailer withLists(List<Long> ids) {
+    return new EpochTrailer(
+        planVersion, planBaseVersion, bytes, packets, sampling, ids, secretVersion);
+  }
+
+  public int samplingRate() {
+    return sampling.rate();
+  }
+
+  public EpochTrailer withSecret(long version) {
+    return new EpochTrailer(planVersion, planBaseVersion, bytes, packets, sampling, lists, version);
+  }
+
+  public boolean abstains() {
+    return samplingRate() == 0;
+  }
+}

@@ -1,0 +1,47 @@
+package org.highwater.wire.frame;
+
+import java.util.Arrays;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.Messages;
+
+/**
+ * A switch's frame, unchanged, on its way from its home to another of its holders:
+ *
+ * <pre>
+ * byte Messages.FRAME    varint device    8 bytes incarnation    varint number    the frame
+ * </pre>
+ *
+ * @param number rises with each copy for that peer, which acknowledges the last that it has
+ */
+public record ReplicatedFrame(
+    int device,
+    long incarnation,
+    long number,
+    @SuppressWarnings("ArrayRecordComponent") byte[] frame) {
+  public static byte[] write(int device, long incarnation, long number, byte[] frame) {
+    ByteSink head = new ByteSink().oneByte(Messages.FRAME).varint(device);
+    head.fixed(incarnation, 8).varint(number);
+    byte[] message = Arrays.copyOf(head.array(), head.size() + frame.length);
+    System.arraycopy(frame, 0, message, head.size(), frame.length);
+    return message;
+  }
+
+  public static ReplicatedFrame read(byte[] message) {
+    ByteSource source = new ByteSource(message);
+    source.skip(1);
+    int device = source.varintUpTo(DeviceSet.ID_LIMIT - 1);
+    long incarnation = source.fixed(8);
+    long number = source.varint();
+    if (source.remaining() > Messages.MAX_UPSTREAM_BYTES) {
+      throw new BadFrameException("a copy of a frame that no switch may send");
+    }
+    return new ReplicatedFrame(
+        device,
+        incarnation,
+        number,
+        Arrays.copyOfRange(message, source.position(), message.length));
+  }
+}
