@@ -17,7 +17,9 @@ public record BudgetLimits(
   /** And it takes at most this part of what is left, so that a cheaper one still fits after it. */
   public static final double PART_OF_RESERVE = 0.25;
 
-  /** A census takes so many counters for each row, with its flows, and for its sketches. */
+  /**
+   * A statistics message takes so many counters for each row, with its flows, and for its sketches.
+   */
   private static final double COUNTERS_A_ROW = 2.5;
 
   private static final int SKETCH_COUNTERS = 370;
@@ -71,10 +73,12 @@ public record BudgetLimits(
         * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? counters : 1);
   }
 
-  /** A switch's counters less those of its census, and of pairs that wait to be packed. */
+  /**
+   * A switch's counters less those of its statistics message, and of pairs that wait to be packed.
+   */
   private long counters() {
-    double census = SKETCH_COUNTERS + COUNTERS_A_ROW * Budgets.censusRows(Long.MAX_VALUE, switches);
-    return Budgets.COUNTERS - PairPacker.CAPACITY - (long) census;
+    double stats = SKETCH_COUNTERS + COUNTERS_A_ROW * Budgets.sampleSize(Long.MAX_VALUE, switches);
+    return Budgets.COUNTERS - PairPacker.CAPACITY - (long) stats;
   }
 
   /** With one coordinator down, the others must still do everything, and in time. */

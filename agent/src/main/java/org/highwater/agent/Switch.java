@@ -23,9 +23,9 @@ import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
@@ -82,7 +82,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final RevocationCheckingDialer revocations;
   private final Uplink uplink;
   private final Meter meter;
-  private final TrafficStatsReporter census;
+  private final TrafficStatsReporter stats;
   private final long incarnation;
 
   private Tuning tuning;
@@ -120,7 +120,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     uplink = new Uplink(id, coordinators, revocations, clock, random.split(), this, events);
     meter = new Meter(id, uplink::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
-    census =
+    stats =
         new TrafficStatsReporter(
             source, uplink, random.split(), startedMs, 700 + 3 * cadence.jitterMs);
     feed = new SourceCursor(this.source, this::measure, this::drop);
@@ -131,21 +131,21 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** Lets it start so many more threads, should its traffic call for them. Before any poll. */
   public void allowHelpers(int count) {
     helpers = count;
-    census.tellHelpers(count);
+    stats.tellHelpers(count);
   }
 
   /** Does what is due, and returns the milliseconds until it should be called again. */
   public long poll() {
     plan.notePoll();
     long pause = measure(clock.unixMs());
-    census.sendDue(clock.unixMs(), this::addCounters);
+    stats.sendDue(clock.unixMs(), this::addCounters);
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
   }
 
   private long measure(long now) {
     if (!open && !tryToOpen(now)) {
       if (plan.get() != Plan.NONE) {
-        census.glanceAhead(epoch, feed, plan.get().switches(), now);
+        stats.glanceAhead(epoch, feed, plan.get().switches(), now);
       }
       return readyMs <= now ? WAITING_POLL_MS : PollSchedule.toPoll(opensAtMs() - now);
     }
@@ -173,7 +173,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       seal();
       return Math.max(0, opensAtMs() - now);
     }
-    census.measuredUntil(feed.readUntilMs(), meter::census);
+    stats.measuredUntil(feed.readUntilMs(), meter::stats);
     boolean waiting = feed.isWaitingForLive(now);
     long restMs = waiting ? 0 : cadence.restMs(meter.records(), elapsedMs());
     long dueMs =
@@ -184,7 +184,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void measure(RecordBatch batch, int from, int to) {
-    census.sawRecord(batch.timeMs[from]);
+    stats.sawRecord(batch.timeMs[from]);
     meter.measure(batch, from, to, feed.selection());
     if (feed.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();
@@ -192,8 +192,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void drop(RecordBatch batch, int from, int to) {
-    events.count(
-        census.hasSealedAny() ? "records_out_of_order" : "records_before_start", to - from);
+    events.count(stats.hasSealedAny() ? "records_out_of_order" : "records_before_start", to - from);
   }
 
   private void observe() {
@@ -236,10 +235,10 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     events.count("epochs_by_unconfirmed_plan", plan.isWholeFor(epoch) ? 0 : 1);
     events.count("epochs_without_prefix_list", plan.hasListsFor(epoch) ? 0 : 1);
-    if (!census.hasSealedAny()) {
+    if (!stats.hasSealedAny()) {
       source.skipTo(feed.readUntilMs());
     }
-    census.open(epoch);
+    stats.open(epoch);
     backlog.open(plan.get(), meter.reportBytes());
     meter.open(epoch, plan.get(), plan.compile(epoch, id));
     if (readyMs - Epochs.startMs(epoch) > BEHIND_MS) {
@@ -281,8 +280,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     meter.seal(fidelity);
     events.count("epochs_incomplete", fidelity.complete() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;
-    census.sealed(
-        TrafficStatsCodec.put(fidelity.sampling(), meter.census())
+    stats.sealed(
+        TrafficStatsCodec.put(fidelity.sampling(), meter.stats())
             .setProblem(fidelity.complete() ? "" : source.problem())
             .setSourceDelayMs((int) sourceDelayMs));
     cadence.sealed(meter.records());
@@ -290,7 +289,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     epoch++;
   }
 
-  private void addCounters(Census.Builder due) {
+  private void addCounters(StatsMessage.Builder due) {
     RecordSource.Holding holding = source.holding();
     due.setBufferedBytes(holding.bufferedBytes()).setBufferLimitBytes(holding.limitBytes());
     due.setUpstreamBitsPerSecondPeak(8 * sockets.peakBytesPerSecond())

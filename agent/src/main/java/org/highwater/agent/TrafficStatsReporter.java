@@ -9,10 +9,13 @@ import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 
-/** Tells coordinators of a switch's traffic: a census of each epoch, and forecasts before one. */
+/**
+ * Tells coordinators of a switch's traffic: a statistics message of each epoch, and forecasts
+ * before one.
+ */
 final class TrafficStatsReporter {
   private final TrafficForecast forecast = new TrafficForecast();
   private final RecordSource source;
@@ -22,12 +25,13 @@ final class TrafficStatsReporter {
   private final int delayMs;
   private int helpers;
   private int countersPeak;
-  private Census.Builder dueCensus;
-  private Census.Builder dueForecast;
+  private StatsMessage.Builder dueStats;
+  private StatsMessage.Builder dueForecast;
   private StartupSample glance;
 
   /**
-   * @param delayMs how long after the close a census waits, to stay out of the answers' way
+   * @param delayMs how long after the close a statistics message waits, to stay out of the answers'
+   *     way
    */
   TrafficStatsReporter(
       RecordSource source, Uplink uplink, SplittableRandom random, long startedMs, int delayMs) {
@@ -66,33 +70,34 @@ final class TrafficStatsReporter {
     forecast.sawRecord(unixMs);
   }
 
-  void measuredUntil(long unixMs, Supplier<Census.Builder> soFar) {
+  void measuredUntil(long unixMs, Supplier<StatsMessage.Builder> soFar) {
     keep(forecast.due(unixMs, soFar));
   }
 
-  private void keep(Census.Builder newer) {
+  private void keep(StatsMessage.Builder newer) {
     dueForecast = newer == null ? dueForecast : newer;
   }
 
-  void sealed(Census.Builder census) {
-    countersPeak = Math.max(countersPeak, census.getCountersPeak());
-    dueCensus = census.setCountersPeakEver(countersPeak);
+  void sealed(StatsMessage.Builder stats) {
+    countersPeak = Math.max(countersPeak, stats.getCountersPeak());
+    dueStats = stats.setCountersPeakEver(countersPeak);
   }
 
   /**
-   * @param addCounters adds the switch's running counts, as they are when the census leaves
+   * @param addCounters adds the switch's running counts, as they are when the statistics message
+   *     leaves
    */
-  void sendDue(long nowMs, Consumer<Census.Builder> addCounters) {
-    if (dueCensus != null && nowMs > Epochs.closeMs(dueCensus.getEpoch()) + delayMs) {
-      addCounters.accept(dueCensus);
-      dueCensus = offer(dueCensus) ? null : dueCensus;
+  void sendDue(long nowMs, Consumer<StatsMessage.Builder> addCounters) {
+    if (dueStats != null && nowMs > Epochs.closeMs(dueStats.getEpoch()) + delayMs) {
+      addCounters.accept(dueStats);
+      dueStats = offer(dueStats) ? null : dueStats;
     }
     if (dueForecast != null && offer(TrafficStatsCodec.put(source.recentSampling(), dueForecast))) {
       dueForecast = null;
     }
   }
 
-  private boolean offer(Census.Builder census) {
-    return uplink.offer(Upstream.newBuilder().setCensus(census.setHelpers(helpers)).build());
+  private boolean offer(StatsMessage.Builder stats) {
+    return uplink.offer(Upstream.newBuilder().setStats(stats.setHelpers(helpers)).build());
   }
 }

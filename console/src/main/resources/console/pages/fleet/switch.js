@@ -5,7 +5,7 @@ import { html } from '../../view.js';
 import { COUNTERS, UPLINK_BITS, waitsForExports } from './gauges.js';
 
 export function SwitchCard({ device, trouble }) {
-  const { census } = device;
+  const { stats } = device;
   const [tone, text] = trouble ?? ['good', 'healthy'];
   const gauge = (name, value, limit, show) => html`
     <div><b>${name}</b><span>${show(value)} <small>of ${show(limit)}</small></span><${Meter} parts=${[['info', value / limit]]} /></div>
@@ -14,17 +14,17 @@ export function SwitchCard({ device, trouble }) {
     device.connected && device.problem && [waitsForExports(device) ? 'Delay' : 'Problem', device.problem],
     ['Reports to', device.home ?? 'nobody'],
     ['Clock offset', `${whole(device.clock_offset_ms)} ms`],
-    census && ['Last sealed', epochTime(census.epoch)],
-    census && ['Traffic', `${bitRate(census.bytes)}, ${packetRate(census.packets)}`],
-    census && ['Input', census.sampling_rate > 1 ? `sampled, 1 in ${whole(census.sampling_rate)}` : 'every packet'],
-    census && ['Reports', `${scaled(census.report_bytes, 'B')} an epoch`],
+    stats && ['Last sealed', epochTime(stats.epoch)],
+    stats && ['Traffic', `${bitRate(stats.bytes)}, ${packetRate(stats.packets)}`],
+    stats && ['Input', stats.sampling_rate > 1 ? `sampled, 1 in ${whole(stats.sampling_rate)}` : 'every packet'],
+    stats && ['Reports', `${scaled(stats.report_bytes, 'B')} an epoch`],
     ...Object.entries(device.events ?? {}).map(([name, count]) => [words(name), whole(count)]),
   ];
   return html`
     <${Card} title="Switch ${device.id}${device.name ? `: ${device.name}` : ''}" aside=${html`<${Badge} tone=${tone}>${text}<//>`}>
       <div class="stack">
         <div class="budgets">
-          ${census && gauge('Counters needed', census.counters_needed, COUNTERS, whole)}
+          ${stats && gauge('Counters needed', stats.counters_needed, COUNTERS, whole)}
           ${gauge('Counters at peak', device.counters_peak, COUNTERS, whole)}
           ${gauge('Uplink at peak', device.upstream_bits_per_second_peak, UPLINK_BITS, (bits) => scaled(bits, 'bps'))}
         </div>

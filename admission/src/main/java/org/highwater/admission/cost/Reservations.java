@@ -247,15 +247,15 @@ public final class Reservations {
       TrafficSnapshot survey, SwitchLoads expected, SwitchLoads ofPairs, SwitchLoads held) {
     SwitchLoads error = new SwitchLoads(survey);
     for (int at = 0; at < survey.switches(); at++) {
-      TrafficStats census = survey.newest[at];
-      if (census == null || census.forecast() || census.epoch() < survey.epoch - 1) {
+      TrafficStats stats = survey.newest[at];
+      if (stats == null || stats.forecast() || stats.epoch() < survey.epoch - 1) {
         continue;
       }
       // A table fills whatever it is lent, so only a switch that had to coarsen proves a need.
-      double counters = census.countersNeeded() - expected.at(Budget.COUNTERS, at);
-      error.counters[at] = census.throttled() > 0 ? Math.max(0, counters) : 0;
-      double uplink = census.reportBytes() - expected.uplinkBytes[at];
-      boolean typical = census.throttled() == 0 && census.records() > 0.8 * survey.records[at];
+      double counters = stats.countersNeeded() - expected.at(Budget.COUNTERS, at);
+      error.counters[at] = stats.throttled() > 0 ? Math.max(0, counters) : 0;
+      double uplink = stats.reportBytes() - expected.uplinkBytes[at];
+      boolean typical = stats.throttled() == 0 && stats.records() > 0.8 * survey.records[at];
       // In a large fleet some switch always has a bad epoch, and one full switch refuses
       // everything.
       double lasting = Math.max(0, survey.lastingReportBytes[at] - expected.uplinkBytes[at]);

@@ -1,6 +1,6 @@
 package org.highwater.admission.cost;
 
-import static org.highwater.core.plan.Budgets.FULL_AFTER_SWEEP;
+import static org.highwater.core.plan.Budgets.MAX_FILL_AFTER_EVICTION;
 
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.RecordWeights;
@@ -150,7 +150,7 @@ final class SumCost {
     double unswept = Math.min(present, unsweptKeys(at, mass, depth, floor));
     load.counters[at] =
         Math.max(
-            Math.min(present, (entries + margin * cells) / FULL_AFTER_SWEEP)
+            Math.min(present, (entries + margin * cells) / MAX_FILL_AFTER_EVICTION)
                 * Math.max(overflowing, Math.min(1, BROAD_PART * breadth / margin)),
             unswept * Math.max(overflowing, breadth));
 

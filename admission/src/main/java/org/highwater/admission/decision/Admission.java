@@ -37,7 +37,10 @@ import org.slf4j.LoggerFactory;
 public final class Admission implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
-  /** By then the censuses are in and the epoch's answers are out, so a study delays nothing. */
+  /**
+   * By then the statistics messages are in and the epoch's answers are out, so a study delays
+   * nothing.
+   */
   private static final int STUDY_AFTER_CLOSE_MS = 2_000;
 
   private static final int POLL_MS = 100;
@@ -52,7 +55,7 @@ public final class Admission implements AutoCloseable {
   private final StatsCoverage coverage = new StatsCoverage();
   private final RefreshSchedule schedule = new RefreshSchedule();
 
-  private volatile Map<Integer, String> outOfLine = Map.of();
+  private volatile Map<Integer, String> implausible = Map.of();
 
   /** Monotonic. Guarded by this. */
   private long trustedUntilMs = Long.MIN_VALUE;
@@ -128,11 +131,14 @@ public final class Admission implements AutoCloseable {
     return hasSurvey() ? assessor.raise(catalog) : Optional.empty();
   }
 
-  /** For each switch whose census or progress is not believed in full, a sentence that says why. */
-  public Map<Integer, String> outOfLine() {
-    Map<Integer, String> all = new TreeMap<>(outOfLine);
+  /**
+   * For each switch whose statistics message or progress is not believed in full, a sentence that
+   * says why.
+   */
+  public Map<Integer, String> implausible() {
+    Map<Integer, String> all = new TreeMap<>(implausible);
     fleet
-        .outOfLine()
+        .implausible()
         .forEach((device, why) -> all.merge(device, why, (one, other) -> one + " " + other));
     return all;
   }
@@ -153,34 +159,34 @@ public final class Admission implements AutoCloseable {
     }
   }
 
-  private List<TrafficStats> believed(List<TrafficStats> censuses) {
-    OutlierLimit limit = new OutlierLimit(censuses, catalog.get().enrolled(), trustedSwitches);
+  private List<TrafficStats> believed(List<TrafficStats> recentStats) {
+    OutlierLimit limit = new OutlierLimit(recentStats, catalog.get().enrolled(), trustedSwitches);
     limit
-        .outOfLine()
+        .implausible()
         .forEach(
             (device, why) -> {
-              if (!outOfLine.containsKey(device)) {
+              if (!implausible.containsKey(device)) {
                 LOG.warn("{}", why);
               }
             });
-    outOfLine = limit.outOfLine();
+    implausible = limit.implausible();
     return limit.believed();
   }
 
-  private void studyIfDue(List<TrafficStats> censuses) {
+  private void studyIfDue(List<TrafficStats> recentStats) {
     long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
-    double weight = weight(censuses);
+    double weight = weight(recentStats);
     long startMs = nowMs();
     if (schedule.isDue(round, weight, startMs)) {
-      assessor.study(censuses, catalog.get());
+      assessor.study(recentStats, catalog.get());
       schedule.studied(weight, startMs, nowMs());
     }
   }
 
   /** Flows, on which most costs depend, in each switch's busiest epoch. */
-  private static double weight(List<TrafficStats> censuses) {
-    Int2LongOpenHashMap peaks = new Int2LongOpenHashMap(censuses.size());
-    censuses.forEach(census -> peaks.mergeLong(census.device(), census.flows(), Math::max));
+  private static double weight(List<TrafficStats> recentStats) {
+    Int2LongOpenHashMap peaks = new Int2LongOpenHashMap(recentStats.size());
+    recentStats.forEach(stats -> peaks.mergeLong(stats.device(), stats.flows(), Math::max));
     return peaks.values().longStream().asDoubleStream().sum();
   }
 

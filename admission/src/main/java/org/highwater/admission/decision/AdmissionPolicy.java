@@ -65,11 +65,11 @@ public final class AdmissionPolicy {
     AdmissionCheck fit = new AdmissionCheck(query, standing, model, limits(catalog));
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
-      CapacityClaim booking =
+      CapacityClaim claim =
           new CapacityClaim(standing.plan.version(), fit.added.highest(), fit.roomLeft());
       Cost alone = fit.alone.highest();
       return new Verdict.Admitted(
-          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes()), booking);
+          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes()), claim);
     }
     CounterOffers offers = new CounterOffers(query, fit);
     OptionalDouble epsilon = offers.epsilon();
@@ -208,8 +208,8 @@ public final class AdmissionPolicy {
 
   private static long highest(TrafficSnapshot survey, ToLongFunction<TrafficStats> amount) {
     long highest = -1;
-    for (TrafficStats census : survey.newest) {
-      highest = census == null ? highest : Math.max(highest, amount.applyAsLong(census));
+    for (TrafficStats stats : survey.newest) {
+      highest = stats == null ? highest : Math.max(highest, amount.applyAsLong(stats));
     }
     return highest;
   }

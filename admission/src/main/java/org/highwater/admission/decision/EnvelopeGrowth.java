@@ -137,7 +137,7 @@ final class EnvelopeGrowth {
     }
     return raised.isEmpty()
         ? Optional.empty()
-        : Optional.of(new EnvelopeIncrease(raised, booking(before, standing, limits)));
+        : Optional.of(new EnvelopeIncrease(raised, claim(before, standing, limits)));
   }
 
   /**
@@ -149,7 +149,7 @@ final class EnvelopeGrowth {
     double most = Math.min(PLENTIFUL_PART, 1 / headroom) * limits.of(Budget.UPLINK);
     return Arrays.stream(survey.newest)
         .filter(Objects::nonNull)
-        .allMatch(census -> census.reportBytes() <= most);
+        .allMatch(stats -> stats.reportBytes() <= most);
   }
 
   /** Whether half of the headroom is used up, on a logarithmic scale. */
@@ -210,8 +210,7 @@ final class EnvelopeGrowth {
     return plan.withQueries(queries);
   }
 
-  private static CapacityClaim booking(
-      Reservations before, Reservations after, BudgetLimits limits) {
+  private static CapacityClaim claim(Reservations before, Reservations after, BudgetLimits limits) {
     long[] room = after.promised.all().highest().toArray();
     for (Budget budget : Budget.COSTED) {
       room[budget.ordinal()] = Math.max(0, limits.of(budget) - room[budget.ordinal()]);

@@ -46,7 +46,7 @@ public final class KeyCompressionEstimate {
   private final Map<List<KeyPart>, List<DistinctKeyCurve>> diversities = new ConcurrentHashMap<>();
 
   /**
-   * @param bySwitch each switch's recent censuses
+   * @param bySwitch each switch's recent statistics messages
    */
   KeyCompressionEstimate(List<List<TrafficStats>> bySwitch) {
     this(
@@ -89,12 +89,12 @@ public final class KeyCompressionEstimate {
         .toList();
   }
 
-  private static int rowCount(List<TrafficStats> censuses) {
-    return censuses.stream().mapToInt(one -> one.flowSample().size()).sum();
+  private static int rowCount(List<TrafficStats> recentStats) {
+    return recentStats.stream().mapToInt(one -> one.flowSample().size()).sum();
   }
 
-  private static List<SampledRecord> rowsOf(List<TrafficStats> censuses) {
-    return censuses.stream().flatMap(one -> one.flowSample().stream()).distinct().toList();
+  private static List<SampledRecord> rowsOf(List<TrafficStats> recentStats) {
+    return recentStats.stream().flatMap(one -> one.flowSample().stream()).distinct().toList();
   }
 
   /** By place in the survey, the switches whose own keys pack clearly worse than the busiest's. */
@@ -104,8 +104,8 @@ public final class KeyCompressionEstimate {
     return unlike;
   }
 
-  private static long mostFlows(List<TrafficStats> censuses) {
-    return censuses.stream().mapToLong(TrafficStats::flows).max().orElse(0);
+  private static long mostFlows(List<TrafficStats> recentStats) {
+    return recentStats.stream().mapToLong(TrafficStats::flows).max().orElse(0);
   }
 
   /** The part of its key's bytes that a pair takes in a full pack. */

@@ -15,18 +15,21 @@ import org.highwater.core.plan.Budgets;
 
 /**
  * Limits what the word of any one switch can do to admission. A query must fit at every switch, so
- * one false census could otherwise have all queries refused.
+ * one false statistics message could otherwise have all queries refused.
  *
  * <p>A switch is <em>out of line</em> if one of its figures is large in itself and over four times
- * that of any other switch. Its censuses are then winsorised: each figure counts as at most four
- * times the next largest. Two switches that agree are believed, and so is the only switch of a
- * fleet, and any that the configuration trusts. An honest switch that is far busier than all others
- * looks the same as a liar, so the switch is named to the operators.
+ * that of any other switch. Its statistics messages are then winsorised: each figure counts as at
+ * most four times the next largest. Two switches that agree are believed, and so is the only switch
+ * of a fleet, and any that the configuration trusts. An honest switch that is far busier than all
+ * others looks the same as a liar, so the switch is named to the operators.
  */
 public final class OutlierLimit {
   private static final int MAX_TIMES_THE_NEXT = 4;
 
-  /** Figures of a census that raise the cost of queries, and what any switch may claim of each. */
+  /**
+   * Figures of a statistics message that raise the cost of queries, and what any switch may claim
+   * of each.
+   */
   private enum Figure {
     RECORDS("records", TrafficStats::records, 2_000_000),
     /** A link of 100 Gbit/s can carry so many packets and bytes in an epoch. */
@@ -52,18 +55,18 @@ public final class OutlierLimit {
   }
 
   private final Map<Figure, Long> limits = new EnumMap<>(Figure.class);
-  private final Map<Integer, String> outOfLine = new TreeMap<>();
+  private final Map<Integer, String> implausible = new TreeMap<>();
   private final List<TrafficStats> believed = new ArrayList<>();
 
-  public OutlierLimit(List<TrafficStats> censuses, DeviceSet enrolled, DeviceSet trusted) {
+  public OutlierLimit(List<TrafficStats> recentStats, DeviceSet enrolled, DeviceSet trusted) {
     for (Figure figure : Figure.values()) {
-      limits.put(figure, limit(figure, censuses));
+      limits.put(figure, limit(figure, recentStats));
     }
     Predicate<TrafficStats> isTrusted =
-        census -> enrolled.size() == 1 || trusted.contains(census.device());
-    censuses.stream().filter(isTrusted.negate()).forEach(this::judge);
-    for (TrafficStats census : censuses) {
-      believed.add(isTrusted.test(census) ? census : limited(census, enrolled.size()));
+        stats -> enrolled.size() == 1 || trusted.contains(stats.device());
+    recentStats.stream().filter(isTrusted.negate()).forEach(this::judge);
+    for (TrafficStats stats : recentStats) {
+      believed.add(isTrusted.test(stats) ? stats : limited(stats, enrolled.size()));
     }
   }
 
@@ -72,65 +75,65 @@ public final class OutlierLimit {
   }
 
   /** For each switch that was not believed, a sentence that says why. */
-  public Map<Integer, String> outOfLine() {
-    return outOfLine;
+  public Map<Integer, String> implausible() {
+    return implausible;
   }
 
-  private static long limit(Figure figure, List<TrafficStats> censuses) {
+  private static long limit(Figure figure, List<TrafficStats> recentStats) {
     int leader = -1;
     long largest = 0;
     long largestOfOthers = 0;
-    for (TrafficStats census : censuses) {
-      long claim = figure.claimed.applyAsLong(census);
-      if (census.device() != leader) {
+    for (TrafficStats stats : recentStats) {
+      long claim = figure.claimed.applyAsLong(stats);
+      if (stats.device() != leader) {
         largestOfOthers = Math.max(largestOfOthers, Math.min(claim, largest));
       }
       if (claim > largest) {
         largest = claim;
-        leader = census.device();
+        leader = stats.device();
       }
     }
     return (long) (MAX_TIMES_THE_NEXT * (double) largestOfOthers);
   }
 
-  private TrafficStats limited(TrafficStats census, int switches) {
-    long records = believe(Figure.RECORDS, census);
-    long packets = believe(Figure.PACKETS, census);
-    long bytes = believe(Figure.BYTES, census);
+  private TrafficStats limited(TrafficStats stats, int switches) {
+    long records = believe(Figure.RECORDS, stats);
+    long packets = believe(Figure.PACKETS, stats);
+    long bytes = believe(Figure.BYTES, stats);
     // Rows of all switches are pooled, so a switch must not supply more than its part of them.
-    int rows = Budgets.censusRows(Long.MAX_VALUE, switches);
+    int rows = Budgets.sampleSize(Long.MAX_VALUE, switches);
     return new TrafficStats(
-        census.device(),
-        census.epoch(),
-        census.planVersion(),
+        stats.device(),
+        stats.epoch(),
+        stats.planVersion(),
         records,
         packets,
         bytes,
-        within(first(rows, census.sample()), packets, bytes),
-        first(rows, census.flowSample()),
-        believe(Figure.FLOWS, census),
-        believe(Figure.ADDRESS_PAIRS, census),
-        census.countersPeak(),
-        census.countersNeeded(),
-        (int) believe(Figure.REPORT_BYTES, census),
-        census.sampledPairs(),
-        census.throttled(),
-        census.input(),
-        census.helpers(),
-        census.forecast());
+        within(first(rows, stats.sample()), packets, bytes),
+        first(rows, stats.flowSample()),
+        believe(Figure.FLOWS, stats),
+        believe(Figure.ADDRESS_PAIRS, stats),
+        stats.countersPeak(),
+        stats.countersNeeded(),
+        (int) believe(Figure.REPORT_BYTES, stats),
+        stats.sampledPairs(),
+        stats.throttled(),
+        stats.input(),
+        stats.helpers(),
+        stats.forecast());
   }
 
-  private long believe(Figure figure, TrafficStats census) {
-    long claim = figure.claimed.applyAsLong(census);
-    return outOfLine.containsKey(census.device()) ? Math.min(claim, limits.get(figure)) : claim;
+  private long believe(Figure figure, TrafficStats stats) {
+    long claim = figure.claimed.applyAsLong(stats);
+    return implausible.containsKey(stats.device()) ? Math.min(claim, limits.get(figure)) : claim;
   }
 
-  private void judge(TrafficStats census) {
+  private void judge(TrafficStats stats) {
     for (Figure figure : Figure.values()) {
-      long claim = figure.claimed.applyAsLong(census);
+      long claim = figure.claimed.applyAsLong(stats);
       if (claim > Math.max(figure.ordinary, limits.get(figure))) {
-        outOfLine.computeIfAbsent(
-            census.device(),
+        implausible.computeIfAbsent(
+            stats.device(),
             device ->
                 String.format(
                     Locale.ROOT,

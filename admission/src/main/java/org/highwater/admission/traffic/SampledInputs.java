@@ -45,7 +45,7 @@ public final class SampledInputs {
   private final Map<Integer, InputSampling> byDevice = new TreeMap<>();
 
   /**
-   * @param bySwitch each switch's censuses, newest first
+   * @param bySwitch each switch's statistics messages, newest first
    */
   SampledInputs(List<List<TrafficStats>> bySwitch) {
     for (List<TrafficStats> all : bySwitch) {

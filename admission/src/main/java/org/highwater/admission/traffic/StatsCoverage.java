@@ -10,9 +10,9 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 
 /**
- * Decides whether the censuses that this coordinator holds are a whole picture of the network: one
- * with a fresh census from every connected switch. A switch that has gone silent stays in it with
- * its last ones, since its traffic is likely to return.
+ * Decides whether the statistics messages that this coordinator holds are a whole picture of the
+ * network: one with a fresh statistics message from every connected switch. A switch that has gone
+ * silent stays in it with its last ones, since its traffic is likely to return.
  */
 public final class StatsCoverage {
   /** A whole picture is trusted for so long, through a pause or a cut. */
@@ -21,7 +21,10 @@ public final class StatsCoverage {
   /** After a start or a long silence, switches that are alive have connected by then. */
   public static final int CONNECTING_MS = 1_000;
 
-  /** A connected switch that has sent no census in an epoch and a bit is behind, or broken. */
+  /**
+   * A connected switch that has sent no statistics message in an epoch and a bit is behind, or
+   * broken.
+   */
   public static final int PATIENCE_MS = 6_500;
 
   private static final int SILENT_EPOCHS = 60;
@@ -39,7 +42,7 @@ public final class StatsCoverage {
    * Call it several times a second.
    *
    * @param nowMs monotonic
-   * @return the censuses to survey, or nothing while they are not whole
+   * @return the statistics messages to survey, or nothing while they are not whole
    */
   public Optional<List<TrafficStats>> look(Fleet fleet, long nowMs) {
     List<Fleet.Peer> peers = fleet.peers();
@@ -54,13 +57,14 @@ public final class StatsCoverage {
     }
     inTouchMs = nowMs;
     long epoch = Epochs.at(fleet.clusterTimeMs());
-    List<TrafficStats> held = fleet.censuses();
+    List<TrafficStats> held = fleet.recentStats();
     BitSet fresh = new BitSet();
     held.stream().filter(one -> one.isFreshIn(epoch)).forEach(one -> fresh.set(one.device()));
     List<TrafficStats> surveyed = surveyed(held, fresh, epoch);
     BitSet known = (BitSet) fresh.clone();
     if (wasWhole) {
-      // This coordinator has been listening, so an old census is the switch's own doing.
+      // This coordinator has been listening, so an old statistics message is the switch's own
+      // doing.
       surveyed.forEach(one -> known.set(one.device()));
     }
     wasWhole = isWhole(fleet.devices(), known, nowMs);

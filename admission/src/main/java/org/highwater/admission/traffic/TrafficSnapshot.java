@@ -39,10 +39,10 @@ public final class TrafficSnapshot {
   /** Two standard errors of a switch's count of its flows or pairs. */
   private static final double SKETCH_ERROR = 1.06;
 
-  /** Of the newest census; -1 if the network is idle. */
+  /** Of the newest statistics message; -1 if the network is idle. */
   public final long epoch;
 
-  /** Each switch's newest census; null where the traffic is only expected. */
+  /** Each switch's newest statistics message; null where the traffic is only expected. */
   public final TrafficStats[] newest;
 
   /** What a switch has sent in each of its last two epochs, at least. */
@@ -182,9 +182,9 @@ public final class TrafficSnapshot {
   private static List<List<TrafficStats>> newestFirst(
       List<TrafficStats> recent, DeviceSet enrolled) {
     Map<Integer, List<TrafficStats>> byDevice = new TreeMap<>();
-    for (TrafficStats census : recent) {
-      if (enrolled.contains(census.device())) {
-        byDevice.computeIfAbsent(census.device(), device -> new ArrayList<>()).add(census);
+    for (TrafficStats stats : recent) {
+      if (enrolled.contains(stats.device())) {
+        byDevice.computeIfAbsent(stats.device(), device -> new ArrayList<>()).add(stats);
       }
     }
     byDevice
@@ -193,14 +193,14 @@ public final class TrafficSnapshot {
     return new ArrayList<>(byDevice.values());
   }
 
-  private void takePeaks(int at, List<TrafficStats> censuses) {
-    for (TrafficStats census : censuses) {
-      records[at] = Math.max(records[at], census.records());
-      packets[at] = Math.max(packets[at], census.packets());
-      bytes[at] = Math.max(bytes[at], census.bytes());
+  private void takePeaks(int at, List<TrafficStats> recentStats) {
+    for (TrafficStats stats : recentStats) {
+      records[at] = Math.max(records[at], stats.records());
+      packets[at] = Math.max(packets[at], stats.packets());
+      bytes[at] = Math.max(bytes[at], stats.bytes());
     }
-    flows[at] = sketchedPeak(censuses, TrafficStats::flows, records[at]);
-    addressPairs[at] = sketchedPeak(censuses, TrafficStats::addressPairs, records[at]);
+    flows[at] = sketchedPeak(recentStats, TrafficStats::flows, records[at]);
+    addressPairs[at] = sketchedPeak(recentStats, TrafficStats::addressPairs, records[at]);
   }
 
   /**
@@ -208,9 +208,9 @@ public final class TrafficSnapshot {
    * drawn towards what the exact count of records suggests, by no more than a sketch can be off.
    */
   private static double sketchedPeak(
-      List<TrafficStats> censuses, ToLongFunction<TrafficStats> count, double mostRecords) {
-    LongSummaryStatistics counts = censuses.stream().mapToLong(count).summaryStatistics();
-    double allRecords = censuses.stream().mapToDouble(TrafficStats::records).sum();
+      List<TrafficStats> recentStats, ToLongFunction<TrafficStats> count, double mostRecords) {
+    LongSummaryStatistics counts = recentStats.stream().mapToLong(count).summaryStatistics();
+    double allRecords = recentStats.stream().mapToDouble(TrafficStats::records).sum();
     double suggested = counts.getSum() * mostRecords / allRecords;
     return Math.min(counts.getMax(), Math.max(suggested, counts.getMax() / SKETCH_ERROR));
   }
@@ -259,7 +259,7 @@ public final class TrafficSnapshot {
     List<List<SampledRecord>> pooled = new ArrayList<>();
     for (List<TrafficStats> all : bySwitch) {
       List<SampledRecord> rows = new ArrayList<>();
-      all.forEach(census -> rows.addAll(sampleOf.apply(census)));
+      all.forEach(stats -> rows.addAll(sampleOf.apply(stats)));
       List<SampledRecord> taken = rows.subList(0, (int) Math.ceil(kept * rows.size()));
       pooled.add(onceEach ? List.copyOf(new LinkedHashSet<>(taken)) : taken);
     }

@@ -203,7 +203,7 @@ class AdmissionPolicyTest {
     network.carry(50_000);
     int admitted = fill(AdmissionPolicyTest::greedy);
     long reserved = network.use(Budget.UPLINK).reserved();
-    network.carry(device -> network.census(device, 10_000, (int) reserved / 10, 1));
+    network.carry(device -> network.stats(device, 10_000, (int) reserved / 10, 1));
     assertThat(network.use(Budget.UPLINK).reserved()).isGreaterThan(reserved * 9 / 10);
     assertThat(network.submit(spreaders(0.05))).as("beside %d", admitted).isFalse();
   }
@@ -233,7 +233,7 @@ class AdmissionPolicyTest {
     String pairs = "'key':['src_ip','dst_ip'],'measure':'packets','epsilon':0.15";
     assertThat(network.submit(query(pairs + ",'threshold':{'absolute':400}"))).isTrue();
     long reserved = network.use(Budget.UPLINK).reserved();
-    network.carry(device -> network.census(device, 50_000, 10, 1));
+    network.carry(device -> network.stats(device, 50_000, 10, 1));
     assertThat(network.use(Budget.UPLINK).reserved()).isGreaterThan(reserved * 95 / 100);
   }
 
@@ -270,7 +270,7 @@ class AdmissionPolicyTest {
     network.answer(first.total() / 2, first.busiestSwitch() / 2);
     assertThat(network.raise()).isFalse();
 
-    network.carry(device -> network.census(device, 30_000, device == 0 ? 1_000_000 : 0, 1));
+    network.carry(device -> network.stats(device, 30_000, device == 0 ? 1_000_000 : 0, 1));
     network.answer(1.5 * first.total(), 1.5 * first.busiestSwitch());
     assertThat(network.raise()).isFalse();
 
@@ -329,7 +329,7 @@ class AdmissionPolicyTest {
 
   @Test
   void useThatTheModelMissedIsReservedToo() {
-    network.carry(device -> network.census(device, 50_000, device == 5 ? 528_000 : 0, 1));
+    network.carry(device -> network.stats(device, 50_000, device == 5 ? 528_000 : 0, 1));
     Verdict.Refused refused = (Verdict.Refused) network.assess(spreaders(0.25));
     assertThat(refused.detail()).contains("(switch 5)");
   }
@@ -340,7 +340,7 @@ class AdmissionPolicyTest {
     for (int bytesOfFifth : new int[] {0, 520_000}) {
       network.carry(
           device -> {
-            recent.add(network.census(device, 50_000, device == 5 ? bytesOfFifth : 0, 1));
+            recent.add(network.stats(device, 50_000, device == 5 ? bytesOfFifth : 0, 1));
             return recent.get(recent.size() - 1);
           });
     }
@@ -366,7 +366,7 @@ class AdmissionPolicyTest {
 
   @Test
   void whatSamplesCannotGiveIsOfferedWithoutTheirSwitch() {
-    network.carry(device -> network.census(device, 1_000, 0, device == 2 ? 4096 : 1));
+    network.carry(device -> network.stats(device, 1_000, 0, device == 2 ? 4096 : 1));
     String sum = "'key':['dst_ip'],'measure':'bytes','epsilon':0.2,'threshold':{'absolute':%s}";
     for (Query query : List.of(spreaders(0.5), heavy("", 0.1), query(sum.formatted(1e8)))) {
       Verdict.Refused refused = (Verdict.Refused) network.assess(query);

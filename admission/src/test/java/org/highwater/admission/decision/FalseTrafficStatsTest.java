@@ -7,7 +7,7 @@ import org.highwater.core.budget.Verdict;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 
 /** One switch says that it is full, in figures too plausible for the {@link OutlierLimit}. */
@@ -57,8 +57,8 @@ class FalseTrafficStatsTest {
     assertThat(network.submit(offer)).isTrue();
   }
 
-  private static Census.Builder traffic(long pairs) {
-    return Census.newBuilder()
+  private static StatsMessage.Builder traffic(long pairs) {
+    return StatsMessage.newBuilder()
         .setRecords(pairs)
         .setPackets(pairs)
         .setBytes(100 * pairs)
@@ -66,12 +66,12 @@ class FalseTrafficStatsTest {
         .setAddressPairs(pairs);
   }
 
-  private void hear(Census.Builder lie) {
+  private void hear(StatsMessage.Builder lie) {
     lie.setDevice(LIAR).setEpoch(LATER_EPOCH);
     network.carry(
         device ->
             device == LIAR
                 ? TrafficStatsCodec.decode(lie.build())
-                : network.census(device, 50_000, 0, 1));
+                : network.stats(device, 50_000, 0, 1));
   }
 }

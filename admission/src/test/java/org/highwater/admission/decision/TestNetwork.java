@@ -31,7 +31,10 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 
-/** A plan and its switches' censuses, as a test wants them. Switch n's sources are in n.0.0.0/8. */
+/**
+ * A plan and its switches' statistics messages, as a test wants them. Switch n's sources are in
+ * n.0.0.0/8.
+ */
 final class TestNetwork {
   static final int SWITCHES = 16;
   static final int RECORD_BYTES = 1_000;
@@ -62,20 +65,20 @@ final class TestNetwork {
 
   /** An epoch in which every switch has this many records, each a flow of its own. */
   TestNetwork carry(long records) {
-    return carry(device -> census(device, records, 0, 1));
+    return carry(device -> stats(device, records, 0, 1));
   }
 
-  TestNetwork carry(IntFunction<TrafficStats> census) {
+  TestNetwork carry(IntFunction<TrafficStats> stats) {
     epoch++;
     List<TrafficStats> all = new ArrayList<>();
     for (int device = 0; device < SWITCHES; device++) {
-      all.add(census.apply(device));
+      all.add(stats.apply(device));
     }
     assessor.study(all, catalog());
     return this;
   }
 
-  TrafficStats census(int device, long records, int reportBytes, int samplingRate) {
+  TrafficStats stats(int device, long records, int reportBytes, int samplingRate) {
     List<SampledRecord> sample = new ArrayList<>();
     for (int row = 0; row < Math.min(512, records); row++) {
       long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? 53 : 443, 17, 0);
@@ -122,7 +125,7 @@ final class TestNetwork {
   /** What the ledger does. */
   boolean apply(Query query, Verdict.Admitted admitted) {
     Plan plan = catalog().plan();
-    if (!admitted.booking().holds(plan, booked::get)) {
+    if (!admitted.claim().holds(plan, booked::get)) {
       return false;
     }
     long number = ++version;

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 
 class OutlierLimitTest {
@@ -16,14 +16,14 @@ class OutlierLimitTest {
 
   @Test
   void aLoneGiantCountsAsFourTimesTheNextHoweverOftenItSaysSo() {
-    List<TrafficStats> censuses =
-        List.of(census(0, FULL_LINK), census(1, 100), census(0, FULL_LINK + 1), census(2, 1_000));
-    OutlierLimit limit = new OutlierLimit(censuses, FLEET, DeviceSet.EMPTY);
+    List<TrafficStats> recentStats =
+        List.of(stats(0, FULL_LINK), stats(1, 100), stats(0, FULL_LINK + 1), stats(2, 1_000));
+    OutlierLimit limit = new OutlierLimit(recentStats, FLEET, DeviceSet.EMPTY);
 
     assertThat(limit.believed())
         .extracting(TrafficStats::records)
         .containsExactly(4_000L, 100L, 4_000L, 1_000L);
-    assertThat(limit.outOfLine()).containsOnlyKeys(0);
+    assertThat(limit.implausible()).containsOnlyKeys(0);
   }
 
   @Test
@@ -35,16 +35,16 @@ class OutlierLimitTest {
   }
 
   private static void assertBelieved(DeviceSet enrolled, DeviceSet trusted, long... records) {
-    List<TrafficStats> censuses =
-        IntStream.range(0, records.length).mapToObj(id -> census(id, records[id])).toList();
-    OutlierLimit limit = new OutlierLimit(censuses, enrolled, trusted);
+    List<TrafficStats> recentStats =
+        IntStream.range(0, records.length).mapToObj(id -> stats(id, records[id])).toList();
+    OutlierLimit limit = new OutlierLimit(recentStats, enrolled, trusted);
 
-    assertThat(limit.believed()).isEqualTo(censuses);
-    assertThat(limit.outOfLine()).isEmpty();
+    assertThat(limit.believed()).isEqualTo(recentStats);
+    assertThat(limit.implausible()).isEmpty();
   }
 
-  private static TrafficStats census(int device, long records) {
+  private static TrafficStats stats(int device, long records) {
     return TrafficStatsCodec.decode(
-        Census.newBuilder().setDevice(device).setRecords(records).build());
+        StatsMessage.newBuilder().setDevice(device).setRecords(records).build());
   }
 }

@@ -11,14 +11,14 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 
 class StatsCoverageTest implements Fleet {
   private static final int SWITCHES = 20;
 
   private final StatsCoverage coverage = new StatsCoverage();
-  private final List<TrafficStats> censuses = new ArrayList<>();
+  private final List<TrafficStats> recentStats = new ArrayList<>();
   private int connected = SWITCHES;
   private boolean cutOff;
   private long nowMs = 1_800_000_000_000L;
@@ -47,7 +47,7 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Test
-  void aSwitchThatSendsNoCensusIsGivenUpOn() {
+  void aSwitchThatSendsNoStatsIsGivenUpOn() {
     hear(1, SWITCHES, 100);
     assertThat(after(0)).isEmpty();
     assertThat(after(StatsCoverage.PATIENCE_MS)).isPresent();
@@ -77,7 +77,7 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Test
-  void aSilentSwitchIsFilledInFromItsLastCensusForAWhile() {
+  void aSilentSwitchIsFilledInFromItsLastStatsForAWhile() {
     hear(0, SWITCHES, 100);
     connected = 1;
     after(60_000);
@@ -94,7 +94,7 @@ class StatsCoverageTest implements Fleet {
     connected = 1;
     after(60_000);
     hear(0, 1, 0);
-    assertThat(after(0).orElseThrow()).allMatch(census -> census.records() == 0);
+    assertThat(after(0).orElseThrow()).allMatch(stats -> stats.records() == 0);
   }
 
   @Test
@@ -107,7 +107,7 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Test
-  void afterALongPauseAFewCensusesAreNotTheNetwork() {
+  void afterALongPauseAFewStatsAreNotTheNetwork() {
     hear(0, SWITCHES, 100);
     after(0);
     nowMs += 600_000;
@@ -129,8 +129,8 @@ class StatsCoverageTest implements Fleet {
 
   private void hear(int from, int to, long records) {
     for (int id = from; id < to; id++) {
-      Census.Builder census = Census.newBuilder().setDevice(id).setRecords(records);
-      censuses.add(TrafficStatsCodec.decode(census.setEpoch(Epochs.at(nowMs) - 1).build()));
+      StatsMessage.Builder stats = StatsMessage.newBuilder().setDevice(id).setRecords(records);
+      recentStats.add(TrafficStatsCodec.decode(stats.setEpoch(Epochs.at(nowMs) - 1).build()));
     }
   }
 
@@ -148,8 +148,8 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Override
-  public List<TrafficStats> censuses() {
-    return censuses;
+  public List<TrafficStats> recentStats() {
+    return recentStats;
   }
 
   @Override

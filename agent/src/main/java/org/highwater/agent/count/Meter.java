@@ -30,9 +30,9 @@ import org.highwater.traffic.InputQuality;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.PairPacker;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 
 /**
@@ -321,9 +321,9 @@ public final class Meter {
   }
 
   /** About the epoch that was just sealed. */
-  public Census.Builder census() {
-    Census.Builder census =
-        Census.newBuilder()
+  public StatsMessage.Builder stats() {
+    StatsMessage.Builder stats =
+        StatsMessage.newBuilder()
             .setEpoch(epoch)
             .setPlanVersion(plan.version())
             .setRecords(totals.records)
@@ -338,8 +338,8 @@ public final class Meter {
                     IntStream.range(0, program.sums.length + program.pairs.length)
                         .filter(this::isCoarsened)
                         .count());
-    sample.addTo(census);
-    flows.addTo(census);
-    return census;
+    sample.addTo(stats);
+    flows.addTo(stats);
+    return stats;
   }
 }

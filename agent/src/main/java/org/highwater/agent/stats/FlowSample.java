@@ -6,7 +6,7 @@ import java.util.SplittableRandom;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /**
  * A uniform sample of an epoch's <em>different</em> flows, and how many flows and address pairs
@@ -99,15 +99,15 @@ public final class FlowSample {
     return estimate(pairs);
   }
 
-  public void addTo(Census.Builder census) {
-    census.setFlows(estimate(flows)).setAddressPairs(estimate(pairs));
+  public void addTo(StatsMessage.Builder stats) {
+    stats.setFlows(estimate(flows)).setAddressPairs(estimate(pairs));
     boolean anyInterface = Arrays.stream(interfaces).anyMatch(index -> index != 0);
     for (int place = 0; place < least.length; place++) {
       if (anyInterface && least[place] != Long.MAX_VALUE) {
-        census.addFlowSampleInIf(interfaces[place]);
+        stats.addFlowSampleInIf(interfaces[place]);
       }
       for (int word = 0; word < WORDS && least[place] != Long.MAX_VALUE; word++) {
-        census.addFlowSample(words[place * WORDS + word]);
+        stats.addFlowSample(words[place * WORDS + word]);
       }
     }
   }

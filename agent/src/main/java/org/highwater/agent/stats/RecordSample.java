@@ -5,7 +5,7 @@ import java.util.SplittableRandom;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /** A uniform sample of an epoch's records (Li's reservoir algorithm L), for admission. */
 public final class RecordSample {
@@ -24,7 +24,7 @@ public final class RecordSample {
   }
 
   public void open(long recordsLastEpoch, int switches) {
-    capacity = Budgets.censusRows(recordsLastEpoch, switches);
+    capacity = Budgets.sampleSize(recordsLastEpoch, switches);
     words = new long[capacity * WORDS];
     interfaces = new int[capacity];
     seen = 0;
@@ -62,12 +62,12 @@ public final class RecordSample {
     }
   }
 
-  public void addTo(Census.Builder census) {
+  public void addTo(StatsMessage.Builder stats) {
     for (int at = 0; at < WORDS * Math.min(seen, capacity); at++) {
-      census.addSample(words[at]);
+      stats.addSample(words[at]);
     }
     if (Arrays.stream(interfaces).anyMatch(index -> index != 0)) {
-      Arrays.stream(interfaces).limit(seen).forEach(census::addSampleInIf);
+      Arrays.stream(interfaces).limit(seen).forEach(stats::addSampleInIf);
     }
   }
 }

@@ -4,7 +4,7 @@ import java.util.SplittableRandom;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /**
  * Samples the rest of the epoch in which a switch starts. The switch cannot contribute to that
@@ -18,7 +18,7 @@ public final class StartupSample {
   private final TrafficForecast forecast;
   private final RecordSample sample;
   private final FlowSample flows;
-  private final Census.Builder totals;
+  private final StatsMessage.Builder totals;
   private final long sinceMs;
   private long untilMs;
 
@@ -32,7 +32,7 @@ public final class StartupSample {
     this.forecast = forecast;
     this.sinceMs = sinceMs;
     untilMs = sinceMs;
-    totals = Census.newBuilder().setEpoch(Epochs.at(sinceMs));
+    totals = StatsMessage.newBuilder().setEpoch(Epochs.at(sinceMs));
     sample = new RecordSample(random);
     flows = new FlowSample(random);
     sample.open(0, switches);
@@ -80,14 +80,14 @@ public final class StartupSample {
   }
 
   /** Null if none is due. */
-  public Census.Builder forecast() {
+  public StatsMessage.Builder forecast() {
     return forecast.due(
         untilMs,
         () -> {
-          Census.Builder census = totals.clone();
-          sample.addTo(census);
-          flows.addTo(census);
-          return census;
+          StatsMessage.Builder stats = totals.clone();
+          sample.addTo(stats);
+          flows.addTo(stats);
+          return stats;
         });
   }
 }

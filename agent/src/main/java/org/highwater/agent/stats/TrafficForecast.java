@@ -2,11 +2,11 @@ package org.highwater.agent.stats;
 
 import java.util.function.Supplier;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /**
- * A census ahead of time, scaled up from the first moments of traffic. A switch that has just
- * started, or was idle, would otherwise be unknown to admission for up to two epochs.
+ * A statistics message ahead of time, scaled up from the first moments of traffic. A switch that
+ * has just started, or was idle, would otherwise be unknown to admission for up to two epochs.
  */
 public final class TrafficForecast {
   /** The first look is not told. It shows the next one how fast new flows still arrive. */
@@ -29,11 +29,11 @@ public final class TrafficForecast {
   /**
    * Starts on an epoch.
    *
-   * @param afterCensus whether the one before was measured from its start
+   * @param afterStats whether the one before was measured from its start
    */
-  public void open(long epoch, boolean afterCensus) {
+  public void open(long epoch, boolean afterStats) {
     boolean beganLate = firstRecordMs > Epochs.startMs(epoch - 1) + Epochs.LENGTH_MS / 4;
-    wanted = !afterCensus || firstRecordMs == NONE || (wanted && beganLate);
+    wanted = !afterStats || firstRecordMs == NONE || (wanted && beganLate);
     firstRecordMs = NONE;
     lookedMs = 0;
   }
@@ -43,10 +43,10 @@ public final class TrafficForecast {
   }
 
   /**
-   * @param soFar the census of the epoch's records up to {@code untilMs}
+   * @param soFar the statistics message of the epoch's records up to {@code untilMs}
    * @return null if none is due
    */
-  public Census.Builder due(long untilMs, Supplier<Census.Builder> soFar) {
+  public StatsMessage.Builder due(long untilMs, Supplier<StatsMessage.Builder> soFar) {
     if (firstRecordMs == NONE) {
       return toldAny ? null : scaled(soFar.get(), 1, 1);
     }
@@ -54,9 +54,9 @@ public final class TrafficForecast {
     if (!wanted || coveredMs < Math.max(FIRST_LOOK_MS, TIMES_LONGER * lookedMs)) {
       return null;
     }
-    Census.Builder seen = soFar.get();
+    StatsMessage.Builder seen = soFar.get();
     double times = Math.max(1, (double) Epochs.LENGTH_MS / coveredMs);
-    Census.Builder whole =
+    StatsMessage.Builder whole =
         lookedMs == 0 ? null : scaled(seen, times, (double) coveredMs / lookedMs);
     lookedMs = coveredMs;
     flows = seen.getFlows();
@@ -64,9 +64,10 @@ public final class TrafficForecast {
     return whole;
   }
 
-  private Census.Builder scaled(Census.Builder seen, double times, double timesLastLook) {
+  private StatsMessage.Builder scaled(
+      StatsMessage.Builder seen, double times, double timesLastLook) {
     toldAny = true;
-    return Census.newBuilder()
+    return StatsMessage.newBuilder()
         .setForecast(true)
         .setEpoch(seen.getEpoch())
         .setSamplingRate(1)

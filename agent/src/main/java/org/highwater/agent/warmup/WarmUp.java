@@ -56,7 +56,8 @@ public final class WarmUp {
             new PlanCompiler(),
             Clock.of(() -> nowMs[0]),
             new SplittableRandom(1))) {
-      // A little past the close, so that the last epoch's reports and its census have left.
+      // A little past the close, so that the last epoch's reports and its statistics message have
+      // left.
       long endMs = Epochs.startMs(FIRST_EPOCH + epochs) + 1_500;
       while (nowMs[0] < endMs && realMs.getAsLong() < deadlineMs) {
         coordinator.speak(nowMs[0]);

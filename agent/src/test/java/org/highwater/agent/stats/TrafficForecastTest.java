@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
 
 class TrafficForecastTest {
@@ -18,19 +18,20 @@ class TrafficForecastTest {
   @Test
   void anIdleSwitchSaysSoOnce() {
     forecast.open(EPOCH, false);
-    assertThat(forecast.due(Epochs.startMs(EPOCH), Census::newBuilder).getForecast()).isTrue();
-    assertThat(forecast.due(Epochs.closeMs(EPOCH), Census::newBuilder)).isNull();
+    assertThat(forecast.due(Epochs.startMs(EPOCH), StatsMessage::newBuilder).getForecast())
+        .isTrue();
+    assertThat(forecast.due(Epochs.closeMs(EPOCH), StatsMessage::newBuilder)).isNull();
   }
 
   @Test
   void totalsGrowWithTimeAndFlowsAsTheyHaveSoFar() {
-    Census.Builder first = run(EPOCH, false, 1_000).get(0);
+    StatsMessage.Builder first = run(EPOCH, false, 1_000).get(0);
     assertThat(first.getRecords()).isEqualTo(50_000);
     assertThat(first.getFlows()).isCloseTo(flows(Epochs.LENGTH_MS), withinPercentage(2));
   }
 
   @Test
-  void itStopsOnceACensusHasMostOfAnEpochsTraffic() {
+  void itStopsOnceAStatsMessageHasMostOfAnEpochsTraffic() {
     assertThat(run(EPOCH, false, 4_900)).isEmpty();
     assertThat(run(EPOCH + 1, true, 0)).hasSize(3);
     assertThat(run(EPOCH + 2, true, 0)).isEmpty();
@@ -38,13 +39,14 @@ class TrafficForecastTest {
     assertThat(run(EPOCH + 4, true, 0)).isNotEmpty();
   }
 
-  private List<Census.Builder> run(long epoch, boolean afterCensus, int trafficFromMs) {
-    forecast.open(epoch, afterCensus);
+  private List<StatsMessage.Builder> run(long epoch, boolean afterStats, int trafficFromMs) {
+    forecast.open(epoch, afterStats);
     long firstMs = Epochs.startMs(epoch) + trafficFromMs;
     forecast.sawRecord(firstMs);
-    List<Census.Builder> told = new ArrayList<>();
+    List<StatsMessage.Builder> told = new ArrayList<>();
     for (int ms = 0; trafficFromMs + ms < Epochs.LENGTH_MS; ms += 50) {
-      Census.Builder soFar = Census.newBuilder().setRecords(10L * ms).setFlows(flows(ms));
+      StatsMessage.Builder soFar =
+          StatsMessage.newBuilder().setRecords(10L * ms).setFlows(flows(ms));
       Optional.ofNullable(forecast.due(firstMs + ms, () -> soFar)).ifPresent(told::add);
     }
     return told;

@@ -23,8 +23,8 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
@@ -50,7 +50,7 @@ public final class Ingest implements Connection.Listener {
   /** By switch, the certificate that last told its progress. */
   private final Map<Integer, BigInteger> progressSerials = new HashMap<>();
 
-  private final Consumer<Census> censuses;
+  private final Consumer<StatsMessage> recentStats;
   private final Clock clock;
   private final DownstreamSender briefing;
   private final MeterRegistry metrics;
@@ -66,13 +66,13 @@ public final class Ingest implements Connection.Listener {
       EpochWatermark watermark,
       Tuner tuner,
       TimeBudget budget,
-      Consumer<Census> censuses,
+      Consumer<StatsMessage> recentStats,
       Clock clock,
       MeterRegistry metrics) {
     this.mesh = mesh;
     this.store = store;
     this.tuner = tuner;
-    this.censuses = censuses;
+    this.recentStats = recentStats;
     this.clock = clock;
     briefing = new DownstreamSender(mesh, store, watermark, tuner, budget, clock.monotonicMs());
     this.metrics = metrics;
@@ -216,12 +216,12 @@ public final class Ingest implements Connection.Listener {
       progressSerials.put(session.device, session.identity.serial());
       tuner.hearSwitch(session.device, message.getProgress());
     }
-    if (message.hasCensus()) {
-      TrafficStatsCodec.check(message.getCensus());
-      tuner.hearCensus(session.device, message.getCensus());
-      session.busy = message.getCensus().getRecords() >= TrafficStats.BUSY_RECORDS;
-      censuses.accept(
-          message.getCensus().toBuilder()
+    if (message.hasStats()) {
+      TrafficStatsCodec.check(message.getStats());
+      tuner.onStats(session.device, message.getStats());
+      session.busy = message.getStats().getRecords() >= TrafficStats.BUSY_RECORDS;
+      recentStats.accept(
+          message.getStats().toBuilder()
               .setDevice(session.device)
               .setCertificateSerial(ByteString.copyFrom(session.identity.serial().toByteArray()))
               .setClockOffsetMs(session.clockOffsetMs)

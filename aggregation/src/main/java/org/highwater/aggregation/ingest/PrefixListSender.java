@@ -18,7 +18,7 @@ import org.highwater.wire.message.ListChunk;
  * paces all of them, since a large list for a large fleet is gigabytes.
  */
 final class PrefixListSender {
-  private static final int BURST_BYTES = 50 * ListLimits.COORDINATOR_BYTES_A_MS;
+  private static final int BURST_BYTES = 50 * ListLimits.COORDINATOR_BYTES_PER_MS;
 
   /** The most that is sent beyond what a switch has said that it holds. */
   private static final int WINDOW_BYTES = 4 * ListLimits.CHUNK_BYTES;
@@ -55,7 +55,7 @@ final class PrefixListSender {
     }
     long elapsedMs = Math.min(1_000, Math.abs(now - refilledMs));
     allowedBytes =
-        Math.min(BURST_BYTES, allowedBytes + elapsedMs * ListLimits.COORDINATOR_BYTES_A_MS);
+        Math.min(BURST_BYTES, allowedBytes + elapsedMs * ListLimits.COORDINATOR_BYTES_PER_MS);
     refilledMs = now;
     int room = allowedBytes > 0 ? ListLimits.CHUNK_BYTES : 0;
     for (ListChunk request : wanted) {

@@ -19,8 +19,8 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.StatsMessage;
 
 /** The whole fleet, pieced together from what each coordinator says of its own switches. */
 final class FleetRegistry implements Fleet {
@@ -39,7 +39,7 @@ final class FleetRegistry implements Fleet {
   private final Tuner tuner;
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
-  private final TrafficStatsHistory censuses = new TrafficStatsHistory();
+  private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
   private long askAtMs = Long.MIN_VALUE;
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
@@ -59,11 +59,14 @@ final class FleetRegistry implements Fleet {
         named.poll();
       }
     }
-    heartbeat.getCensusList().forEach(censuses::add);
+    heartbeat.getStatsList().forEach(recentStats::add);
   }
 
-  /** Names the connected switches whose census this node has missed, as it does when it is down. */
-  void askForCensuses(PeerHeartbeat.Builder heartbeat) {
+  /**
+   * Names the connected switches whose statistics message this node has missed, as it does when it
+   * is down.
+   */
+  void askForStats(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
     if (now < askAtMs) {
       return;
@@ -74,16 +77,16 @@ final class FleetRegistry implements Fleet {
     askAtMs = wanted.isEmpty() ? now : now + ASK_EVERY_MS;
     long epoch = Epochs.at(clusterTimeMs());
     for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
-      wanted.set(id, !censuses.of(id).isFreshIn(epoch));
+      wanted.set(id, !recentStats.of(id).isFreshIn(epoch));
     }
-    heartbeat.setCensusWanted(ByteString.copyFrom(wanted.toByteArray()));
+    heartbeat.setStatsWanted(ByteString.copyFrom(wanted.toByteArray()));
   }
 
   /** Passes on what a peer asks for, of the switches whose home is {@code self}. */
-  void retell(String self, PeerHeartbeat asking, Consumer<Census> to) {
-    BitSet wanted = bits(asking.getCensusWanted());
+  void retell(String self, PeerHeartbeat asking, Consumer<StatsMessage> to) {
+    BitSet wanted = bits(asking.getStatsWanted());
     wanted.and(switchesAt(self));
-    wanted.stream().forEach(id -> censuses.retell(id, Epochs.at(clusterTimeMs()), to));
+    wanted.stream().forEach(id -> recentStats.retell(id, Epochs.at(clusterTimeMs()), to));
   }
 
   private static BitSet bits(ByteString bytes) {
@@ -98,7 +101,7 @@ final class FleetRegistry implements Fleet {
 
   void refresh(Catalog catalog, PeerMesh mesh) {
     enrolled = catalog.enrolled();
-    censuses.keepOnly(enrolled, catalog.revokedSerials());
+    recentStats.keepOnly(enrolled, catalog.revokedSerials());
     peers =
         catalog.members().stream()
             .map(Member::name)
@@ -127,7 +130,7 @@ final class FleetRegistry implements Fleet {
   }
 
   private Device device(int id, String home) {
-    TrafficStatsHistory.Heard heard = censuses.of(id);
+    TrafficStatsHistory.Heard heard = recentStats.of(id);
     return new Device(
         id,
         home != null,
@@ -143,8 +146,8 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
-  public Map<Integer, String> outOfLine() {
-    return tuner.outOfLine();
+  public Map<Integer, String> implausible() {
+    return tuner.implausible();
   }
 
   @Override
@@ -158,8 +161,8 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
-  public List<TrafficStats> censuses() {
-    return censuses.upTo(Epochs.at(clusterTimeMs()) + 1);
+  public List<TrafficStats> recentStats() {
+    return recentStats.upTo(Epochs.at(clusterTimeMs()) + 1);
   }
 
   @Override

@@ -62,7 +62,7 @@ public final class ReportNode {
   private final Clock clock;
   private final Executor owner;
   private final Tuner tuner = new Tuner();
-  private final TrafficStatsQueue newCensuses = new TrafficStatsQueue();
+  private final TrafficStatsQueue newStats = new TrafficStatsQueue();
   private final Workers workers;
   private final PeerMesh mesh;
   private final FleetRegistry roster;
@@ -91,8 +91,7 @@ public final class ReportNode {
     roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
     watermark = new EpochWatermark(log, store);
     holdings = new ReportLocations(store);
-    ingest =
-        new Ingest(mesh, store, watermark, tuner, on.budget(), newCensuses::add, clock, metrics);
+    ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
     decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
@@ -209,9 +208,9 @@ public final class ReportNode {
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
     heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
-    newCensuses.moveTo(heartbeat);
+    newStats.moveTo(heartbeat);
     roster.hear(name, heartbeat.build());
-    roster.askForCensuses(heartbeat);
+    roster.askForStats(heartbeat);
   }
 
   private void settle() {
@@ -241,7 +240,7 @@ public final class ReportNode {
     public void onHeartbeat(String peer, PeerHeartbeat heartbeat) {
       heartbeat.getHoldingsList().forEach(holding -> holdings.onHolding(peer, holding));
       roster.hear(peer, heartbeat);
-      roster.retell(name, heartbeat, newCensuses::addUnlessWaiting);
+      roster.retell(name, heartbeat, newStats::addUnlessWaiting);
       heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
       if (heartbeat.hasProgress()) {
         tuner.hearPeer(peer, heartbeat.getProgress());

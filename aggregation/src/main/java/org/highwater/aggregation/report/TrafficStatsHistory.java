@@ -12,11 +12,11 @@ import java.util.regex.Pattern;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /**
- * Each switch's last few censuses, however old, and its forecast until a census has overtaken that.
- * One thread writes; any may read.
+ * Each switch's last few statistics messages, however old, and its forecast until a statistics
+ * message has overtaken that. One thread writes; any may read.
  */
 final class TrafficStatsHistory {
   private static final int KEPT = 3;
@@ -31,10 +31,11 @@ final class TrafficStatsHistory {
    * @param last the last of them as it came; the default instance if there is none
    * @param forecast null if there is none
    */
-  record Heard(List<TrafficStats> sealed, Census last, Census forecast, List<TrafficStats> all) {
-    static final Heard NOTHING = of(List.of(), Census.getDefaultInstance(), null);
+  record Heard(
+      List<TrafficStats> sealed, StatsMessage last, StatsMessage forecast, List<TrafficStats> all) {
+    static final Heard NOTHING = of(List.of(), StatsMessage.getDefaultInstance(), null);
 
-    static Heard of(List<TrafficStats> sealed, Census last, Census forecast) {
+    static Heard of(List<TrafficStats> sealed, StatsMessage last, StatsMessage forecast) {
       List<TrafficStats> all = new ArrayList<>(sealed);
       boolean ahead =
           forecast != null && (sealed.isEmpty() || forecast.getEpoch() > last.getEpoch());
@@ -53,49 +54,49 @@ final class TrafficStatsHistory {
     }
 
     boolean isFreshIn(long epoch) {
-      return all.stream().anyMatch(census -> census.isFreshIn(epoch));
+      return all.stream().anyMatch(stats -> stats.isFreshIn(epoch));
     }
   }
 
   private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
   private Set<BigInteger> revokedSerials = Set.of();
 
-  void add(Census sent) {
-    Census census = printable(sent);
-    if (isRevoked(census.getCertificateSerial())) {
+  void add(StatsMessage sent) {
+    StatsMessage stats = printable(sent);
+    if (isRevoked(stats.getCertificateSerial())) {
       return;
     }
-    Heard before = of(census.getDevice());
-    if (!before.serial().equals(census.getCertificateSerial())) {
+    Heard before = of(stats.getDevice());
+    if (!before.serial().equals(stats.getCertificateSerial())) {
       // Each certificate starts afresh, so that revoking one forgets exactly what it said.
       before = Heard.NOTHING;
     }
-    if (census.getForecast()) {
-      bySwitch.put(census.getDevice(), Heard.of(before.sealed, before.last, census));
-    } else if (before.sealed.stream().noneMatch(one -> one.epoch() == census.getEpoch())) {
+    if (stats.getForecast()) {
+      bySwitch.put(stats.getDevice(), Heard.of(before.sealed, before.last, stats));
+    } else if (before.sealed.stream().noneMatch(one -> one.epoch() == stats.getEpoch())) {
       int size = before.sealed.size();
       List<TrafficStats> kept =
           new ArrayList<>(before.sealed.subList(Math.max(0, size - KEPT + 1), size));
-      kept.add(TrafficStatsCodec.decode(census));
-      bySwitch.put(census.getDevice(), Heard.of(kept, census, before.forecast));
+      kept.add(TrafficStatsCodec.decode(stats));
+      bySwitch.put(stats.getDevice(), Heard.of(kept, stats, before.forecast));
     }
   }
 
   /**
    * A switch's words are shown to operators, so they must be short and must not steer a terminal.
    */
-  private static Census printable(Census census) {
-    String problem = census.getProblem();
+  private static StatsMessage printable(StatsMessage stats) {
+    String problem = stats.getProblem();
     String shown = problem.substring(0, Math.min(problem.length(), MAX_PROBLEM_CHARS));
     shown = CONTROL_CHARACTER.matcher(shown).replaceAll("?");
     List<String> badNames =
-        census.getEventsMap().keySet().stream()
+        stats.getEventsMap().keySet().stream()
             .filter(EVENT_NAME.asMatchPredicate().negate())
             .toList();
     if (shown.equals(problem) && badNames.isEmpty()) {
-      return census;
+      return stats;
     }
-    Census.Builder cleaned = census.toBuilder().setProblem(shown);
+    StatsMessage.Builder cleaned = stats.toBuilder().setProblem(shown);
     badNames.forEach(cleaned::removeEvents);
     return cleaned.build();
   }
@@ -105,7 +106,7 @@ final class TrafficStatsHistory {
   }
 
   /** Passes on the newest that is fresh, for a coordinator that has missed it. */
-  void retell(int device, long epoch, Consumer<Census> to) {
+  void retell(int device, long epoch, Consumer<StatsMessage> to) {
     Heard heard = of(device);
     if (heard.isFreshIn(epoch)) {
       to.accept(heard.forecast == null ? heard.last : heard.forecast);
@@ -129,7 +130,7 @@ final class TrafficStatsHistory {
   List<TrafficStats> upTo(long epoch) {
     List<TrafficStats> all = new ArrayList<>();
     bySwitch.values().forEach(heard -> all.addAll(heard.all));
-    all.removeIf(census -> census.epoch() > epoch);
+    all.removeIf(stats -> stats.epoch() > epoch);
     return all;
   }
 }

@@ -3,38 +3,39 @@ package org.highwater.aggregation.report;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.StatsMessage;
 
 /**
- * Censuses that wait for a heartbeat: the latest of each switch, and its latest forecast. However
- * many switches send, a heartbeat stays far below the size at which a peer would hang up.
+ * Statistics messages that wait for a heartbeat: the latest of each switch, and its latest
+ * forecast. However many switches send, a heartbeat stays far below the size at which a peer would
+ * hang up.
  */
 final class TrafficStatsQueue {
   private static final int BYTES_PER_HEARTBEAT = 1 << 20;
 
-  private final Map<Integer, Census> waiting = new LinkedHashMap<>();
+  private final Map<Integer, StatsMessage> waiting = new LinkedHashMap<>();
 
-  void add(Census census) {
-    waiting.put(key(census), census);
+  void add(StatsMessage stats) {
+    waiting.put(key(stats), stats);
   }
 
   /** For one that is told again, which must not take a newer one's place. */
-  void addUnlessWaiting(Census census) {
-    waiting.putIfAbsent(key(census), census);
+  void addUnlessWaiting(StatsMessage stats) {
+    waiting.putIfAbsent(key(stats), stats);
   }
 
-  private static int key(Census census) {
-    return census.getForecast() ? ~census.getDevice() : census.getDevice();
+  private static int key(StatsMessage stats) {
+    return stats.getForecast() ? ~stats.getDevice() : stats.getDevice();
   }
 
   void moveTo(PeerHeartbeat.Builder heartbeat) {
-    Iterator<Census> oldestFirst = waiting.values().iterator();
+    Iterator<StatsMessage> oldestFirst = waiting.values().iterator();
     for (int bytes = 0; bytes < BYTES_PER_HEARTBEAT && oldestFirst.hasNext(); ) {
-      Census census = oldestFirst.next();
+      StatsMessage stats = oldestFirst.next();
       oldestFirst.remove();
-      heartbeat.addCensus(census);
-      bytes += census.getSerializedSize();
+      heartbeat.addStats(stats);
+      bytes += stats.getSerializedSize();
     }
   }
 }

@@ -2,16 +2,17 @@ package org.highwater.aggregation.tune;
 
 import java.util.Arrays;
 import java.util.Locale;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.StatsMessage;
 
 /**
- * What one switch has told of its latest epoch, and whether its censuses bear its progress out.
+ * What one switch has told of its latest epoch, and whether its statistics messages bear its
+ * progress out.
  *
  * <p>A switch is <em>out of line</em> while its progress has gone unconfirmed for several epochs in
- * a row, in one of two ways. It told of more traffic than its own census then had, which a working
- * switch never does. Or it told of more than all other switches together, and sent no census. Size
- * alone is no evidence, since a flood can enter at one switch.
+ * a row, in one of two ways. It told of more traffic than its own statistics message then had,
+ * which a working switch never does. Or it told of more than all other switches together, and sent
+ * no statistics message. Size alone is no evidence, since a flood can enter at one switch.
  */
 final class SwitchProgress {
   /**
@@ -19,7 +20,10 @@ final class SwitchProgress {
    */
   private static final int UNCONFIRMED_EPOCHS = 3;
 
-  /** The most that a switch has told of one epoch, which no census of that epoch can be below. */
+  /**
+   * The most that a switch has told of one epoch, which no statistics message of that epoch can be
+   * below.
+   */
   private static final class Claim {
     final long epoch;
     long bytes;
@@ -29,7 +33,7 @@ final class SwitchProgress {
     long matched;
 
     boolean outweighsFleet;
-    Census census;
+    StatsMessage stats;
 
     Claim(long epoch) {
       this.epoch = epoch;
@@ -37,26 +41,26 @@ final class SwitchProgress {
 
     /** Null if nothing speaks against it. */
     String doubt() {
-      if (census == null) {
+      if (stats == null) {
         return outweighsFleet
             ? format(
-                "claimed more traffic than all other switches in epoch %d, and sent no census",
+                "claimed more traffic than all other switches in epoch %d, and sent no statistics",
                 epoch)
             : null;
       }
-      long most = Math.max(census.getBytes(), census.getPackets());
-      return bytes > census.getBytes() || packets > census.getPackets() || matched > most
+      long most = Math.max(stats.getBytes(), stats.getPackets());
+      return bytes > stats.getBytes() || packets > stats.getPackets() || matched > most
           ? format(
-              "claimed %d bytes and %d packets in epoch %d, and %d for one query, but its census"
+              "claimed %d bytes and %d packets in epoch %d, and %d for one query, but its statistics message"
                   + " had %d bytes and %d packets",
-              bytes, packets, epoch, matched, census.getBytes(), census.getPackets())
+              bytes, packets, epoch, matched, stats.getBytes(), stats.getPackets())
           : null;
     }
   }
 
   private Claim claim = new Claim(Long.MIN_VALUE);
 
-  /** Its census comes early in the next epoch, so it is judged when that one ends. */
+  /** Its statistics message comes early in the next epoch, so it is judged when that one ends. */
   private Claim previous = claim;
 
   private int unconfirmed;
@@ -86,7 +90,7 @@ final class SwitchProgress {
       parts = Arrays.copyOf(parts, place + place / 4 + 1);
     }
     long before = (long) parts[place];
-    // Rounded down, so that the parts of an honest switch never pass its census.
+    // Rounded down, so that the parts of an honest switch never pass its statistics message.
     long sum = Volume.plus(before, more);
     parts[place] = (long) (float) sum > sum ? Math.nextDown((float) sum) : (float) sum;
     return before;
@@ -108,16 +112,19 @@ final class SwitchProgress {
             && (Math.max(claim.bytes, claim.matched) > fleetBytes || claim.packets > fleetPackets);
   }
 
-  void hear(Census census) {
-    Claim about = census.getEpoch() == claim.epoch ? claim : previous;
-    if (census.getEpoch() == about.epoch && !census.getForecast()) {
-      about.census =
-          Census.newBuilder().setBytes(census.getBytes()).setPackets(census.getPackets()).build();
+  void hear(StatsMessage stats) {
+    Claim about = stats.getEpoch() == claim.epoch ? claim : previous;
+    if (stats.getEpoch() == about.epoch && !stats.getForecast()) {
+      about.stats =
+          StatsMessage.newBuilder()
+              .setBytes(stats.getBytes())
+              .setPackets(stats.getPackets())
+              .build();
     }
   }
 
   /** What it did for its progress to be ignored; null if that is not. */
-  String outOfLine() {
+  String implausible() {
     return unconfirmed >= UNCONFIRMED_EPOCHS ? doubt : null;
   }
 

@@ -18,9 +18,9 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 
 /**
@@ -33,7 +33,8 @@ import org.highwater.wire.message.Tuning;
  * envelope. A distinct count is sampled less only if two switches ask for that, or if the others
  * would overload the coordinators without the largest. Sampling levels last until the epoch's end.
  *
- * <p>One thread owns it. Only {@link #outOfLine} and {@link #setMergeCapacity} are for any thread.
+ * <p>One thread owns it. Only {@link #implausible} and {@link #setMergeCapacity} are for any
+ * thread.
  */
 public final class Tuner {
   private static final int EPOCHS_KEPT = 9;
@@ -63,7 +64,7 @@ public final class Tuner {
   private final Map<Long, Double> distinctCounts = new TreeMap<>();
 
   private volatile long mergeCapacity = Long.MAX_VALUE;
-  private volatile Map<Integer, String> outOfLine = Map.of();
+  private volatile Map<Integer, String> implausible = Map.of();
   private EpochProgress fleet = new EpochProgress();
   private EpochProgress lastEpoch = fleet;
   private long epoch;
@@ -84,8 +85,8 @@ public final class Tuner {
   }
 
   /** The switches, at any coordinator, whose progress is ignored, and why. */
-  public Map<Integer, String> outOfLine() {
-    return outOfLine;
+  public Map<Integer, String> implausible() {
+    return implausible;
   }
 
   public void hearSwitch(int device, Progress progress) {
@@ -125,7 +126,7 @@ public final class Tuner {
     account.compareWith(
         lastEpoch.get(Quantity.BYTES.key()).others, lastEpoch.get(Quantity.PACKETS.key()).others);
     for (SamplingLevel level : progress.getLevelsList()) {
-      if (distinctCounts.containsKey(level.getMeasurement()) && account.outOfLine() == null) {
+      if (distinctCounts.containsKey(level.getMeasurement()) && account.implausible() == null) {
         own.addLevel(
             SamplingLevel.newBuilder()
                 .setMeasurement(level.getMeasurement())
@@ -140,24 +141,24 @@ public final class Tuner {
   private long add(int device, EpochProgress own, long key, long more) {
     SwitchProgress account = accounts.get(device);
     long before = account.add(own.placeOf(key), more);
-    if (account.outOfLine() == null) {
+    if (account.implausible() == null) {
       own.volume(key).add(device, before, more);
     }
     return Volume.plus(before, more);
   }
 
-  /** A census confirms what the switch has told of that epoch, or contradicts it. */
-  public void hearCensus(int device, Census census) {
+  /** A statistics message confirms what the switch has told of that epoch, or contradicts it. */
+  public void onStats(int device, StatsMessage stats) {
     SwitchProgress account = accounts.get(device);
     if (account != null) {
-      account.hear(census);
+      account.hear(stats);
     }
   }
 
   /** Takes back what a revoked switch has told of its latest epoch. */
   public void forget(int device) {
     SwitchProgress account = accounts.remove(device);
-    if (account != null && account.outOfLine() == null && epochs.containsKey(account.epoch())) {
+    if (account != null && account.implausible() == null && epochs.containsKey(account.epoch())) {
       at(account.epoch()).own.remove(device, account.parts);
     }
   }
@@ -196,9 +197,10 @@ public final class Tuner {
     for (Int2ObjectMap.Entry<SwitchProgress> entry : accounts.int2ObjectEntrySet()) {
       int device = entry.getIntKey();
       SwitchProgress account = entry.getValue();
-      if (account.outOfLine() != null) {
-        own.putOutOfLine(
-            device, "Switch " + device + " " + account.outOfLine() + ". Its progress is ignored.");
+      if (account.implausible() != null) {
+        own.putImplausible(
+            device,
+            "Switch " + device + " " + account.implausible() + ". Its progress is ignored.");
       } else if (account.epoch() >= forEpoch - 1) {
         (account.load == Progress.Load.LIGHT ? light : busy).add(device, 0, account.forecastBytes);
         if (account.load == Progress.Load.SHORT_OF_COUNTERS) {
@@ -220,11 +222,11 @@ public final class Tuner {
     }
     List<Progress> coordinators = toldOf(epoch);
     fleet = EpochProgress.of(coordinators);
-    Map<Integer, String> named = new TreeMap<>(coordinators.get(0).getOutOfLineMap());
+    Map<Integer, String> named = new TreeMap<>(coordinators.get(0).getImplausibleMap());
     Map<String, Progress> peers = new HashMap<>(at(epoch - 1).peers);
     peers.putAll(at(epoch).peers);
-    peers.values().forEach(peer -> named.putAll(peer.getOutOfLineMap()));
-    outOfLine = Map.copyOf(named);
+    peers.values().forEach(peer -> named.putAll(peer.getImplausibleMap()));
+    implausible = Map.copyOf(named);
     return tuningFrom(unixMs, fleet, lastEpoch, at(epoch));
   }
 

@@ -51,7 +51,7 @@ class PrefixListSenderTest {
         }
       }
       assertThat(allBytes)
-          .isLessThanOrEqualTo(now * ListLimits.COORDINATOR_BYTES_A_MS + ListLimits.CHUNK_BYTES);
+          .isLessThanOrEqualTo(now * ListLimits.COORDINATOR_BYTES_PER_MS + ListLimits.CHUNK_BYTES);
     }
     assertThat(allBytes).isEqualTo((long) switches * BYTES);
   }

@@ -14,9 +14,9 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.VolumeList;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,11 +92,12 @@ class HostileSwitchTest {
   }
 
   @Test
-  void aCensusWithNegativeFiguresNeverReachesAdmission() {
-    Census.Builder census = Census.newBuilder().setEpoch(FuzzTargets.EPOCH - 1).setBytes(-1);
-    cluster.hostile.receive(Messages.control(Upstream.newBuilder().setCensus(census).build()));
+  void aStatsWithNegativeFiguresNeverReachesAdmission() {
+    StatsMessage.Builder stats =
+        StatsMessage.newBuilder().setEpoch(FuzzTargets.EPOCH - 1).setBytes(-1);
+    cluster.hostile.receive(Messages.control(Upstream.newBuilder().setStats(stats).build()));
     cluster.finish();
-    assertThat(cluster.nodes.get("b").fleet().censuses()).isEmpty();
+    assertThat(cluster.nodes.get("b").fleet().recentStats()).isEmpty();
   }
 
   @Test

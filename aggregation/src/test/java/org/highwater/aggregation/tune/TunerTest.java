@@ -21,9 +21,9 @@ import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,28 +135,28 @@ class TunerTest {
   }
 
   @Test
-  void aSwitchWhoseCensusContradictsItsProgressIsNamedAndIgnoredUntilItIsForgotten() {
+  void aSwitchWhoseStatsContradictsItsProgressIsNamedAndIgnoredUntilItIsForgotten() {
     runEpochs(5, 8 * EACH, EACH);
 
-    assertThat(home.outOfLine()).containsOnlyKeys(LIAR);
-    assertThat(home.outOfLine().get(LIAR)).contains("8192 bytes", "1024 bytes");
+    assertThat(home.implausible()).containsOnlyKeys(LIAR);
+    assertThat(home.implausible().get(LIAR)).contains("8192 bytes", "1024 bytes");
     tellAll(device -> traffic(EACH));
     peer.hearSwitch(LIAR, traffic(ABSURD));
     assertThat(sum(halfway())[1]).isLessThan(2 * HONEST * EACH * 12 / 10);
     peer.forget(LIAR);
     halfway();
-    assertThat(home.outOfLine()).isEmpty();
+    assertThat(home.implausible()).isEmpty();
   }
 
   @Test
-  void soIsOneThatClaimsMoreThanTheFleetAndSendsNoCensus() {
+  void soIsOneThatClaimsMoreThanTheFleetAndSendsNoStats() {
     runEpochs(6, ABSURD, -1);
 
-    assertThat(home.outOfLine()).containsOnlyKeys(LIAR);
+    assertThat(home.implausible()).containsOnlyKeys(LIAR);
   }
 
   @Test
-  void aFloodAtOneSwitchOrLostCensusesAreNoReasonToNameIt() {
+  void aFloodAtOneSwitchOrLostStatsAreNoReasonToNameIt() {
     runEpochs(6, 1_000_000 * EACH, 1_000_000 * EACH);
     runEpochs(6, EACH, -1);
     runEpochs(2, 1_000_000 * EACH, -1);
@@ -175,28 +175,32 @@ class TunerTest {
   /**
    * Fails if a switch is named whose progress has been confirmed or plausible.
    *
-   * @param census what the one switch's census says; negative if it sends none
+   * @param stats what the one switch's statistics message says; negative if it sends none
    */
-  private void runEpochs(int count, long claimed, long census) {
+  private void runEpochs(int count, long claimed, long stats) {
     for (int i = 0; i < count; i++) {
       tellAll(device -> traffic(EACH));
       peer.hearSwitch(LIAR, traffic(claimed));
       halfway();
       nextEpoch();
       for (int device = 0; device < HONEST; device++) {
-        (device % 2 == 0 ? home : peer).hearCensus(device, census(EACH));
+        (device % 2 == 0 ? home : peer).onStats(device, stats(EACH));
       }
-      if (census >= 0) {
-        peer.hearCensus(LIAR, census(census));
+      if (stats >= 0) {
+        peer.onStats(LIAR, stats(stats));
       }
-      if (claimed <= Math.max(EACH, census) || count < 3) {
-        assertThat(home.outOfLine()).isEmpty();
+      if (claimed <= Math.max(EACH, stats) || count < 3) {
+        assertThat(home.implausible()).isEmpty();
       }
     }
   }
 
-  private Census census(long amount) {
-    return Census.newBuilder().setEpoch(epoch - 1).setBytes(amount).setPackets(amount).build();
+  private StatsMessage stats(long amount) {
+    return StatsMessage.newBuilder()
+        .setEpoch(epoch - 1)
+        .setBytes(amount)
+        .setPackets(amount)
+        .build();
   }
 
   private void nextEpoch() {

@@ -32,7 +32,7 @@ public final class DevicesCommand extends RemoteCommand {
     ID("/id"),
     COUNTERS("/counters_peak"),
     UPLINK("/upstream_bits_per_second_peak"),
-    TRAFFIC("/census/bytes"),
+    TRAFFIC("/stats/bytes"),
     CLOCK("/clock_offset_ms");
 
     private final String pointer;
@@ -89,8 +89,8 @@ public final class DevicesCommand extends RemoteCommand {
             Column.text("HOME", "home"),
             Column.number("PEAK COUNTERS", "counters_peak"),
             Column.amount("PEAK BIT/S UP", "upstream_bits_per_second_peak"),
-            Column.amount("RECORDS/EPOCH", "census/records"),
-            Column.rate("TRAFFIC", "census/bytes", Measure.Kind.BYTES),
+            Column.amount("RECORDS/EPOCH", "stats/records"),
+            Column.rate("TRAFFIC", "stats/bytes", Measure.Kind.BYTES),
             Column.number("CLOCK MS", "clock_offset_ms"),
             Column.text("PROBLEM", "problem")));
     long connected =

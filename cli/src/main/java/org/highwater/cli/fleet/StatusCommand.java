@@ -154,7 +154,7 @@ public final class StatusCommand extends RemoteCommand {
                               + one.path("reason").asText())
                   .collect(Collectors.joining()));
     }
-    status.at("/switches/out_of_line").forEach(why -> concerns.add(why.asText()));
+    status.at("/switches/implausible").forEach(why -> concerns.add(why.asText()));
     DeviceSet absent =
         DeviceSet.parse(answers.path("missing").asText())
             .plus(DeviceSet.parse(status.at("/switches/declining").asText()));

@@ -277,7 +277,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private void registerGauges(MeterRegistry meters) {
-    gauge(meters, "in.touch", "1 while caught up and in touch", () -> inTouch() ? 1 : 0);
+    gauge(
+        meters,
+        "quorum.contact",
+        "1 while caught up and in contact with a majority",
+        () -> inTouch() ? 1 : 0);
     gauge(
         meters,
         "leader",

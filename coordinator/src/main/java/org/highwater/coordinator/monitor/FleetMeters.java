@@ -49,23 +49,23 @@ final class FleetMeters {
     gauge(
         "records",
         "Traffic records in the switches' last epoch",
-        all -> census(all, TrafficStats::records).sum());
+        all -> stats(all, TrafficStats::records).sum());
     gauge(
         "traffic.bytes",
         "Traffic in the switches' last epoch",
-        all -> census(all, TrafficStats::bytes).sum());
+        all -> stats(all, TrafficStats::bytes).sum());
     gauge(
         "throttled",
         "Switches that coarsened a measurement in their last epoch, to keep a budget",
-        all -> census(all, TrafficStats::throttled).filter(count -> count > 0).count());
+        all -> stats(all, TrafficStats::throttled).filter(count -> count > 0).count());
     gauge(
-        "most.counters",
+        "max.counters",
         "The most counters that one switch held in its last epoch",
-        all -> census(all, TrafficStats::countersPeak).max().orElse(0));
+        all -> stats(all, TrafficStats::countersPeak).max().orElse(0));
     gauge(
-        "most.report.bytes",
+        "max.report.bytes",
         "The largest reports of one switch in its last epoch",
-        all -> census(all, TrafficStats::reportBytes).max().orElse(0));
+        all -> stats(all, TrafficStats::reportBytes).max().orElse(0));
     gauge(
         "worst.clock.offset.seconds",
         "How far the worst switch's clock is from the cluster's",
@@ -89,7 +89,7 @@ final class FleetMeters {
 
   void sample(List<Device> devices, List<Peer> peers) {
     gauges.forEach((gauge, figure) -> gauge.accept(figure.applyAsDouble(devices)));
-    devices.stream().filter(device -> device.census() != null).forEach(this::countEvents);
+    devices.stream().filter(device -> device.stats() != null).forEach(this::countEvents);
     unreachablePeers.accept(peers.stream().filter(peer -> !peer.reachable()).count());
     peerClockOffset.accept(
         peers.stream()
@@ -134,10 +134,10 @@ final class FleetMeters {
     gauges.put(Gauges.settable(metrics, "highwater.switches." + name, description), figure);
   }
 
-  private static LongStream census(List<Device> devices, ToLongFunction<TrafficStats> figure) {
+  private static LongStream stats(List<Device> devices, ToLongFunction<TrafficStats> figure) {
     return devices.stream()
         .filter(Device::connected)
-        .map(Device::census)
+        .map(Device::stats)
         .filter(Objects::nonNull)
         .mapToLong(figure);
   }

@@ -47,11 +47,11 @@ public final class Monitor implements AutoCloseable {
             metrics,
             "highwater.queries.outside.envelope",
             "Standing queries whose last answer had more traffic than their envelope");
-    DoubleConsumer outOfLine =
+    DoubleConsumer implausible =
         Gauges.settable(
             metrics,
-            "highwater.switches.out.of.line",
-            "Switches whose census or progress is not believed");
+            "highwater.switches.implausible",
+            "Switches whose statistics or progress are not believed");
     Runnable sample =
         () -> {
           answers.sample();
@@ -62,7 +62,7 @@ public final class Monitor implements AutoCloseable {
                   ledger.catalog().plan().queries().stream()
                       .filter(admission::isOutsideEnvelope)
                       .count());
-          outOfLine.accept(admission.outOfLine().size());
+          implausible.accept(admission.implausible().size());
           afterAnswers.run();
         };
     Monitor monitor = new Monitor();

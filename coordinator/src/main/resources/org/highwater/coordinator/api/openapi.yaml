@@ -883,13 +883,13 @@ components:
         connected: {type: boolean}
         home: {type: [string, "null"], description: The coordinator that it reports to.}
         problem: {type: string, description: "Why it is not in the current answers, or only in revisions."}
-        out_of_line: {type: string, description: Why admission or tuning does not believe what it says of its traffic.}
+        implausible: {type: string, description: Why admission or tuning does not believe what it says of its traffic.}
         source_delay_ms: {type: integer, description: How long after an epoch's close its live input lets it report.}
         clock_offset_ms: {type: integer}
         counters_peak: {type: integer}
         upstream_bits_per_second_peak: {type: integer}
         upstream_bytes_total: {type: integer}
-        census:
+        stats:
           type: object
           description: Of its last sealed epoch.
           properties:
@@ -947,7 +947,7 @@ components:
             enrolled: {type: integer}
             connected: {type: integer}
             declining: {type: string, description: Connected switches whose input had a gap in their last epoch.}
-            out_of_line:
+            implausible:
               type: object
               description: By switch id, why admission or tuning does not believe all that the switch says of its traffic.
               additionalProperties: {type: string}

@@ -84,7 +84,7 @@ class NamesTest extends TwoNodes {
     Response saved = a.send(ADMIN, "PUT", LIST, large(100_000));
     long waitMs = Epochs.startMs(saved.number("first_epoch")) - fleet.nowMs;
     assertThat(waitMs)
-        .isGreaterThan(saved.number("bytes") * 4_000 / ListLimits.COORDINATOR_BYTES_A_MS);
+        .isGreaterThan(saved.number("bytes") * 4_000 / ListLimits.COORDINATOR_BYTES_PER_MS);
     assertThat(submit(a, BY_CUSTOMER).text("detail")).contains("still being sent");
     passEpochs((int) (waitMs / Epochs.LENGTH_MS));
     assertThat(submit(a, BY_CUSTOMER).status()).isEqualTo(201);

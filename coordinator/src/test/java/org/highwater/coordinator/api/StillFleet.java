@@ -6,7 +6,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /** An idle network, whose time moves only when a test moves it. */
 final class StillFleet implements Fleet {
@@ -14,7 +14,7 @@ final class StillFleet implements Fleet {
 
   @Override
   public List<Device> devices() {
-    TrafficStats census =
+    TrafficStats stats =
         new TrafficStats(
             0,
             1,
@@ -35,7 +35,7 @@ final class StillFleet implements Fleet {
             0,
             false);
     return List.of(
-        new Device(0, true, "a", 3, 10, 8_000, 1_000, census, Map.of("resends", 2L), "", 0),
+        new Device(0, true, "a", 3, 10, 8_000, 1_000, stats, Map.of("resends", 2L), "", 0),
         new Device(1, false, null, 0, 0, 0, 0, null, Map.of(), "", 0));
   }
 
@@ -45,13 +45,13 @@ final class StillFleet implements Fleet {
   }
 
   @Override
-  public List<TrafficStats> censuses() {
+  public List<TrafficStats> recentStats() {
     return List.of(idle(0), idle(1));
   }
 
   private TrafficStats idle(int device) {
     return TrafficStatsCodec.decode(
-        Census.newBuilder().setDevice(device).setEpoch(Epochs.at(nowMs)).build());
+        StatsMessage.newBuilder().setDevice(device).setEpoch(Epochs.at(nowMs)).build());
   }
 
   @Override

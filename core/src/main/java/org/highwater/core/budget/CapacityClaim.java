@@ -21,9 +21,9 @@ public record CapacityClaim(long planVersion, Cost cost, Cost roomLeft) {
    * saved and the query is assessed again.
    *
    * @param plan the ledger's, just before this query would be added
-   * @param bookedCost the saved {@link #cost} of a query of the plan, by number
+   * @param reservedCost the saved {@link #cost} of a query of the plan, by number
    */
-  public boolean holds(Plan plan, LongFunction<Cost> bookedCost) {
+  public boolean holds(Plan plan, LongFunction<Cost> reservedCost) {
     // The assessment was of another cluster's plan, from before a restore.
     if (planVersion < plan.baseVersion() || planVersion > plan.version()) {
       return false;
@@ -31,7 +31,7 @@ public record CapacityClaim(long planVersion, Cost cost, Cost roomLeft) {
     Cost since = Cost.NONE;
     for (PlannedQuery query : plan.queries()) {
       if (query.addedVersion() > planVersion) {
-        since = since.plus(bookedCost.apply(query.number()));
+        since = since.plus(reservedCost.apply(query.number()));
       }
       // An envelope has grown by an amount that the assessment did not see.
       if (query.lastEpoch() == PlannedQuery.STANDING

@@ -8,4 +8,4 @@ import org.highwater.core.plan.Envelope;
  *
  * @param envelopes by query number
  */
-public record EnvelopeIncrease(Map<Long, Envelope> envelopes, CapacityClaim booking) {}
+public record EnvelopeIncrease(Map<Long, Envelope> envelopes, CapacityClaim claim) {}

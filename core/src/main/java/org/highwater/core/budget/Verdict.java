@@ -14,10 +14,10 @@ public sealed interface Verdict {
   Cost cost();
 
   /** It fits, provided that the booking still holds when the log reaches it. */
-  record Admitted(Envelope envelope, CapacityClaim booking) implements Verdict {
+  record Admitted(Envelope envelope, CapacityClaim claim) implements Verdict {
     @Override
     public Cost cost() {
-      return booking.cost();
+      return claim.cost();
     }
   }
 

@@ -11,7 +11,7 @@ public interface Fleet {
    *
    * @param home the coordinator that it reports to; null if none
    * @param clockOffsetMs its clock less the cluster's
-   * @param census of its last sealed epoch; null if none has been seen
+   * @param stats of its last sealed epoch; null if none has been seen
    * @param counters its counts of drops, retries and stalls since it started
    * @param problem why it declined to contribute to its last sealed epoch, in its own words; empty
    *     if it did not
@@ -25,7 +25,7 @@ public interface Fleet {
       int countersPeak,
       long upstreamBitsPerSecondPeak,
       long upstreamBytesTotal,
-      TrafficStats census,
+      TrafficStats stats,
       Map<String, Long> counters,
       String problem,
       int sourceDelayMs) {}
@@ -38,15 +38,15 @@ public interface Fleet {
   List<Peer> peers();
 
   /** For each switch whose progress through the epoch is not believed, a sentence that says why. */
-  default Map<Integer, String> outOfLine() {
+  default Map<Integer, String> implausible() {
     return Map.of();
   }
 
   /** Has switches sample less, beyond the envelopes, rather than send more reports an epoch. */
   default void setMergeCapacity(long reports) {}
 
-  /** Each switch's last few censuses, however old, in no order. */
-  List<TrafficStats> censuses();
+  /** Each switch's last few statistics messages, however old, in no order. */
+  List<TrafficStats> recentStats();
 
   /**
    * Unix milliseconds by the median of the coordinators' clocks, which one bad clock can't move.

@@ -15,12 +15,12 @@ public final class ListLimits {
   public static final int MAX_BYTES_IN_ALL = 6_000_000;
 
   /** What one coordinator sends at most, so that a large list cannot crowd out reports. */
-  public static final int COORDINATOR_BYTES_A_MS = 32_000;
+  public static final int COORDINATOR_BYTES_PER_MS = 32_000;
 
   /** What one message to a switch carries at most. Its home sends it four a second. */
   public static final int CHUNK_BYTES = 128 << 10;
 
-  private static final int SWITCH_BYTES_A_MS = 4 * CHUNK_BYTES / 1_000;
+  private static final int SWITCH_BYTES_PER_MS = 4 * CHUNK_BYTES / 1_000;
 
   /** The part of those rates that a list's first epoch counts on. */
   private static final double RELIED_ON = 0.75;
@@ -30,7 +30,7 @@ public final class ListLimits {
   /** How long it takes to send so many bytes to every switch, even with one coordinator down. */
   public static long sendingMs(long bytes, int switches, int coordinators) {
     double fleetMs =
-        (double) bytes * switches / COORDINATOR_BYTES_A_MS / Math.max(1, coordinators - 1);
-    return (long) (Math.max(fleetMs, (double) bytes / SWITCH_BYTES_A_MS) / RELIED_ON);
+        (double) bytes * switches / COORDINATOR_BYTES_PER_MS / Math.max(1, coordinators - 1);
+    return (long) (Math.max(fleetMs, (double) bytes / SWITCH_BYTES_PER_MS) / RELIED_ON);
   }
 }

@@ -13,7 +13,7 @@ public final class Budgets {
   public static final int COUNTERS_PER_MEASUREMENT = 11;
 
   /** A sweep leaves the table of sums at most this full. The rest is room to go on. */
-  public static final double FULL_AFTER_SWEEP = 0.94;
+  public static final double MAX_FILL_AFTER_EVICTION = 0.94;
 
   /** In any sliding second, over all sockets, with framing, TLS and resends. */
   public static final int UPLINK_BYTES_PER_SECOND = 250_000;
@@ -39,8 +39,11 @@ public final class Budgets {
 
   private Budgets() {}
 
-  /** How many records a census samples. Busy switches, and those of a small fleet, keep more. */
-  public static int censusRows(long records, int switches) {
+  /**
+   * How many records a statistics message samples. Busy switches, and those of a small fleet, keep
+   * more.
+   */
+  public static int sampleSize(long records, int switches) {
     long ofBusy = Math.min(256, records / 4_000);
     long ofFleet = Math.min(512, 32_768 / Math.max(1, switches));
     return (int) Math.max(4, Math.max(ofBusy, ofFleet));

@@ -42,7 +42,7 @@ public record Chaos(
   private static final int STORM_EPOCHS = 4;
   private static final int EPOCHS_PER_FAULT = 6;
 
-  private static final int EPOCHS_TO_EXPORTS_CENSUS = 8;
+  private static final int EPOCHS_TO_EXPORTS_STATS = 8;
 
   /** Below this many an epoch, compiling each restarted process costs more than the traffic. */
   private static final int LIGHT_RECORDS = 1_000_000;
@@ -81,7 +81,7 @@ public record Chaos(
       Thread cleaner = new Thread(() -> abandon(cluster, disks));
       Runtime.getRuntime().addShutdownHook(cleaner);
       // Admission sizes its envelopes by recent traffic, so it is shown a whole epoch first.
-      sleepUntilClose(live ? EPOCHS_TO_EXPORTS_CENSUS : 2);
+      sleepUntilClose(live ? EPOCHS_TO_EXPORTS_STATS : 2);
       clients.start();
       sleepUntilClose(3);
       inject(cluster, disks, clients, files, progress);

@@ -170,7 +170,7 @@ public final class CapacityStudy {
         reserved(capacity, Budget.CLOSING_BURST) / 1000,
         reserved(capacity, Budget.MERGE) / 1e6,
         outcome.reports() / 1e6,
-        mostUsed(outcome, counters, census -> census.countersNeeded() - unreservable),
+        mostUsed(outcome, counters, stats -> stats.countersNeeded() - unreservable),
         mostUsed(outcome, uplink, TrafficStats::reportBytes));
     refused = 0;
     return outcome.claims().size();
@@ -223,9 +223,9 @@ public final class CapacityStudy {
   /** The highest ratio of any switch's use to its own reservation. */
   private static double mostUsed(
       EpochResult outcome, Map<Integer, Long> reserved, ToIntFunction<TrafficStats> used) {
-    return outcome.census().stream()
+    return outcome.stats().stream()
         .mapToDouble(
-            census -> (double) used.applyAsInt(census) / reserved.getOrDefault(census.device(), 1L))
+            stats -> (double) used.applyAsInt(stats) / reserved.getOrDefault(stats.device(), 1L))
         .max()
         .orElse(0);
   }

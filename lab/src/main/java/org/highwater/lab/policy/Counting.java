@@ -3,8 +3,8 @@ package org.highwater.lab.policy;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Plan;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 
 /** What turns one switch's records into frames: the product's meter, or a rival to it. */
@@ -28,5 +28,5 @@ interface Counting {
 
   default void flush() {}
 
-  Census.Builder seal();
+  StatsMessage.Builder seal();
 }

@@ -16,7 +16,7 @@ import org.highwater.lab.oracle.Oracle.Claim;
  */
 public record EpochResult(
     List<Claim> claims,
-    List<TrafficStats> census,
+    List<TrafficStats> stats,
     long frameBytes,
     long busiestFrameBytes,
     long drainMs,
@@ -36,6 +36,6 @@ public record EpochResult(
   }
 
   public int highest(ToIntFunction<TrafficStats> amount) {
-    return census.stream().mapToInt(amount).max().orElse(0);
+    return stats.stream().mapToInt(amount).max().orElse(0);
   }
 }

@@ -16,7 +16,7 @@ import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
 /**
  * The textbook switch: every sum gets the same number of counters for a Misra-Gries summary, and
@@ -130,7 +130,7 @@ final class EvenSplitCounting implements Counting {
   }
 
   @Override
-  public Census.Builder seal() {
+  public StatsMessage.Builder seal() {
     int reportBytes = 0;
     int held = 0;
     for (int slot = 0; slot < tables.length; slot++) {
@@ -139,7 +139,7 @@ final class EvenSplitCounting implements Counting {
     }
     frames.seal(new EpochTrailer(plan.version(), plan.baseVersion(), bytes, packets, 1));
     tables = null;
-    return Census.newBuilder()
+    return StatsMessage.newBuilder()
         .setEpoch(epoch)
         .setRecords(records)
         .setPackets(packets)

@@ -5,8 +5,8 @@ import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Plan;
 import org.highwater.traffic.InputQuality;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 
 /** The product's packet path. */
@@ -47,8 +47,8 @@ record HighwaterCounting(Meter meter) implements Counting {
   }
 
   @Override
-  public Census.Builder seal() {
+  public StatsMessage.Builder seal() {
     meter.seal(InputQuality.EXACT);
-    return meter.census();
+    return meter.stats();
   }
 }

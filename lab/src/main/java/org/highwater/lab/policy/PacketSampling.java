@@ -25,8 +25,8 @@ record PacketSampling(long rate, List<Query> answerable, long samples, long busi
    * @param reference the same epoch under another policy, for its totals and thresholds
    */
   static PacketSampling fillingTheBusiestLink(EpochResult reference) {
-    long busiest = reference.census().stream().mapToLong(TrafficStats::packets).max().orElse(0);
-    long packets = reference.census().stream().mapToLong(TrafficStats::packets).sum();
+    long busiest = reference.stats().stream().mapToLong(TrafficStats::packets).max().orElse(0);
+    long packets = reference.stats().stream().mapToLong(TrafficStats::packets).sum();
     long rate = 1 + busiest * SAMPLE_BYTES / Budgets.REPORT_BYTES_PER_EPOCH;
     List<Query> answerable =
         reference.claims().stream()

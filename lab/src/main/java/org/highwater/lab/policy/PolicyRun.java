@@ -39,7 +39,7 @@ import org.highwater.lab.traffic.Workload;
  * pool, and gives the same result for the same seed.
  */
 public final class PolicyRun {
-  private static final int CENSUS_EPOCHS = 3;
+  private static final int STATS_EPOCHS = 3;
 
   private final Workload workload;
   private final Policy policy;
@@ -47,7 +47,7 @@ public final class PolicyRun {
   private final VirtualFleet fleet;
   private final List<VirtualSwitch> switches;
   private final List<PlannedQuery> queries = new ArrayList<>();
-  private final Deque<List<TrafficStats>> census = new ArrayDeque<>();
+  private final Deque<List<TrafficStats>> stats = new ArrayDeque<>();
   private final Map<Long, Double> lastThresholds = new HashMap<>();
   private final PairLevels levels = new PairLevels();
   private final DeviceSet enrolled;
@@ -182,20 +182,20 @@ public final class PolicyRun {
         .claims()
         .forEach(claim -> lastThresholds.put(claim.answer().query(), claim.answer().threshold()));
     outcome.claims().forEach(claim -> assessor.hear(claim.answer()));
-    census.addLast(outcome.census());
-    if (census.size() > CENSUS_EPOCHS) {
-      census.removeFirst();
+    stats.addLast(outcome.stats());
+    if (stats.size() > STATS_EPOCHS) {
+      stats.removeFirst();
     }
     studied = false;
     epoch++;
-    queries.removeIf(query -> query.lastEpoch() < epoch - CENSUS_EPOCHS);
+    queries.removeIf(query -> query.lastEpoch() < epoch - STATS_EPOCHS);
     return outcome;
   }
 
   private AdmissionPolicy studied() {
     if (!studied) {
       studied = true;
-      assessor.study(census.stream().flatMap(List::stream).toList(), catalog());
+      assessor.study(stats.stream().flatMap(List::stream).toList(), catalog());
     }
     return assessor;
   }
@@ -239,7 +239,7 @@ public final class PolicyRun {
         merge.merge().stream()
             .map(answer -> new Claim(byNumber.get(answer.query()), answer))
             .toList();
-    List<TrafficStats> all = switches.stream().map(each -> each.census).toList();
+    List<TrafficStats> all = switches.stream().map(each -> each.stats).toList();
     if (policy == Policy.POLLING) {
       return Polling.outcome(switches, active, claims, all);
     }

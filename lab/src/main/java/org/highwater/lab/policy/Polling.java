@@ -63,7 +63,7 @@ final class Polling {
       List<VirtualSwitch> switches,
       List<PlannedQuery> active,
       List<Claim> claims,
-      List<TrafficStats> census) {
+      List<TrafficStats> stats) {
     Map<Long, Measurement> ofQuery = new HashMap<>();
     active.forEach(planned -> ofQuery.put(planned.number(), planned.measurement()));
     Map<Measurement, Double> cutoffs = new HashMap<>();
@@ -77,7 +77,7 @@ final class Polling {
             .reduce(new Traffic(new long[switches.size()], 0, 0), Traffic::plus);
     long busiest = Arrays.stream(all.up).max().orElse(0);
     long drainMs = busiest / VirtualSwitch.DRAIN_BYTES_PER_MS;
-    return new EpochResult(claims, census, all.upInAll(), busiest, drainMs, all.reports, all.down);
+    return new EpochResult(claims, stats, all.upInAll(), busiest, drainMs, all.reports, all.down);
   }
 
   private static Traffic cheapest(

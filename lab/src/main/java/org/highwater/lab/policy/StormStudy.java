@@ -132,7 +132,7 @@ public final class StormStudy {
     Map<Long, Reported> reported = new HashMap<>();
     fleet.switches.forEach(
         each -> each.frames.forEach(frame -> add(Frame.fromSwitch(frame), reported)));
-    List<TrafficStats> census = fleet.switches.stream().map(each -> each.census).toList();
+    List<TrafficStats> stats = fleet.switches.stream().map(each -> each.stats).toList();
     int ok = 0;
     int sumsNotOk = 0;
     int inside = 0;
@@ -140,7 +140,7 @@ public final class StormStudy {
     for (PlannedQuery planned : plan.queries()) {
       Query query = planned.query();
       Reported own = reported.get(planned.measurement().id());
-      double times = own == null ? 0 : epsilon(planned, own, census) / query.epsilon();
+      double times = own == null ? 0 : epsilon(planned, own, stats) / query.epsilon();
       ok += times <= 1 ? 1 : 0;
       if (times > 1 && !query.measure().isDistinct()) {
         sumsNotOk++;
@@ -173,14 +173,14 @@ public final class StormStudy {
         sumsNotOk,
         inside,
         worst,
-        oneIn * census.stream().mapToLong(TrafficStats::reportBytes).sum() / 1_000_000,
+        oneIn * stats.stream().mapToLong(TrafficStats::reportBytes).sum() / 1_000_000,
         (long) sumBytes / 1_000_000,
         oneIn * fleet.switches.stream().mapToLong(each -> each.backlog).sum() / 1_000_000,
-        census.stream().mapToLong(TrafficStats::reportBytes).max().orElse(0) / 1000,
+        stats.stream().mapToLong(TrafficStats::reportBytes).max().orElse(0) / 1000,
         lastSealMs,
         pairs / 1e6,
         Math.max(0, Math.rint((pairs - kept) / 1e4) / 100),
-        census.stream().mapToLong(TrafficStats::countersNeeded).max().orElse(0));
+        stats.stream().mapToLong(TrafficStats::countersNeeded).max().orElse(0));
   }
 
   private void add(Frame frame, Map<Long, Reported> reported) {
@@ -212,10 +212,10 @@ public final class StormStudy {
     return PairSampling.COMPACT.probability(level);
   }
 
-  private double epsilon(PlannedQuery planned, Reported own, List<TrafficStats> census) {
+  private double epsilon(PlannedQuery planned, Reported own, List<TrafficStats> stats) {
     Query query = planned.query();
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
-    double whole = census.stream().mapToDouble(each -> bytes ? each.bytes() : each.packets()).sum();
+    double whole = stats.stream().mapToDouble(each -> bytes ? each.bytes() : each.packets()).sum();
     double threshold =
         query.threshold().value()
             * switch (query.threshold().basis()) {

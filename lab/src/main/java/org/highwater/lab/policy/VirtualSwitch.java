@@ -40,7 +40,7 @@ final class VirtualSwitch {
   /** Of the last step; null if it told nothing. */
   Progress progress;
 
-  TrafficStats census;
+  TrafficStats stats;
 
   /** Bytes that have yet to leave. */
   long backlog;
@@ -122,7 +122,7 @@ final class VirtualSwitch {
     }
     if (closing) {
       observe(elapsedMs);
-      census =
+      stats =
           TrafficStatsCodec.decode(
               counting
                   .seal()
@@ -139,7 +139,7 @@ final class VirtualSwitch {
   }
 
   private boolean isBusy() {
-    return Math.max(records, census == null ? 0 : census.records()) >= TrafficStats.BUSY_RECORDS;
+    return Math.max(records, stats == null ? 0 : stats.records()) >= TrafficStats.BUSY_RECORDS;
   }
 
   private void measureUntil(long limitMs) {

@@ -167,8 +167,8 @@ final class Pipeline {
     Optional.ofNullable(threads).ifPresent(CountingThreads::close);
     return new Result(
         held.merge(),
-        meters.stream().mapToInt(meter -> meter.census().getCountersPeak()).max().orElseThrow(),
-        meters.stream().mapToInt(meter -> meter.census().getReportBytes()).max().orElseThrow(),
+        meters.stream().mapToInt(meter -> meter.stats().getCountersPeak()).max().orElseThrow(),
+        meters.stream().mapToInt(meter -> meter.stats().getReportBytes()).max().orElseThrow(),
         held.bytes() - bytesBefore);
   }
 

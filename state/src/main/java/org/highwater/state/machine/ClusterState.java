@@ -52,13 +52,13 @@ public final class ClusterState implements ReplicatedState {
             .description("Answers and revisions that the log kept")
             .register(metrics);
     turnedDown =
-        Counter.builder("highwater.answers.turned.down")
+        Counter.builder("highwater.answers.rejected")
             .description("Proposed answers that came second, or outside their query's lifetime")
             .register(metrics);
     applying =
-        Timer.builder("highwater.ledger.apply").description("Applying a command").register(metrics);
+        Timer.builder("highwater.state.apply").description("Applying a command").register(metrics);
     saving =
-        Timer.builder("highwater.ledger.snapshot")
+        Timer.builder("highwater.state.snapshot")
             .description("Writing a snapshot, during which nothing is applied")
             .register(metrics);
     Gauge.builder("highwater.plan.queries", () -> catalog.plan().queries().size())

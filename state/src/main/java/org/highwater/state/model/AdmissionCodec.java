@@ -43,8 +43,8 @@ public final class AdmissionCodec {
                 .setEnvelopeSpread(verdict.envelope().spread())
                 .setReservedCounters(verdict.envelope().reserved().counters())
                 .setReservedUplinkBytes(verdict.envelope().reserved().uplinkBytes())
-                .setAssessedPlanVersion(verdict.booking().planVersion())
-                .addAllRoomLeft(amounts(verdict.booking().roomLeft())));
+                .setAssessedPlanVersion(verdict.claim().planVersion())
+                .addAllRoomLeft(amounts(verdict.claim().roomLeft())));
   }
 
   /**
@@ -69,8 +69,8 @@ public final class AdmissionCodec {
   public static Command.Builder raise(EnvelopeIncrease raise) {
     RaiseEnvelopes.Builder command =
         RaiseEnvelopes.newBuilder()
-            .setAssessedPlanVersion(raise.booking().planVersion())
-            .addAllRoomLeft(amounts(raise.booking().roomLeft()));
+            .setAssessedPlanVersion(raise.claim().planVersion())
+            .addAllRoomLeft(amounts(raise.claim().roomLeft()));
     raise
         .envelopes()
         .forEach(

@@ -77,14 +77,14 @@ public final class Replica implements AutoCloseable {
 
   /** Assessed against the present plan, at a cost of 10 counters. */
   Command.Builder submission(String key, long countersLeft) {
-    CapacityClaim booking =
+    CapacityClaim claim =
         new CapacityClaim(
             ledger.catalog().plan().version(),
             Cost.of(counters(10)),
             Cost.of(counters(countersLeft)));
     return AdmissionCodec.submit(
         QueryText.parse("SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%"),
-        new Verdict.Admitted(new Envelope(1e6, 1e5), booking),
+        new Verdict.Admitted(new Envelope(1e6, 1e5), claim),
         key,
         0);
   }
@@ -95,9 +95,9 @@ public final class Replica implements AutoCloseable {
 
   /** Assessed against the present plan, with no room left. */
   Command.Builder raising(long number, Envelope envelope) {
-    CapacityClaim booking =
+    CapacityClaim claim =
         new CapacityClaim(ledger.catalog().plan().version(), Cost.NONE, Cost.NONE);
-    return AdmissionCodec.raise(new EnvelopeIncrease(Map.of(number, envelope), booking));
+    return AdmissionCodec.raise(new EnvelopeIncrease(Map.of(number, envelope), claim));
   }
 
   PlannedQuery cancel(long number) {

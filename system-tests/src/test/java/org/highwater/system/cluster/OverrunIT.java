@@ -59,7 +59,7 @@ class OverrunIT {
             .switchesPerProcess(SWITCHES);
     try (Cluster cluster = Cluster.up(spec);
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
-      awaitCensuses(client, Epochs.at(System.currentTimeMillis()) + 1);
+      awaitStats(client, Epochs.at(System.currentTimeMillis()) + 1);
       List<Reader> neighbours = submit(client, NEIGHBOURS);
       List<Reader> overrunning = submit(client, OVERRUNNING);
 
@@ -67,7 +67,7 @@ class OverrunIT {
       Files.move(traces, directory.resolve("calm"));
       Files.move(sweep, traces);
       cluster.restart("switch-0");
-      awaitCensuses(client, overrunning.get(2).nextEpoch());
+      awaitStats(client, overrunning.get(2).nextEpoch());
 
       long first = overrunning.get(2).presentEpoch();
       for (long epoch = first; epoch < first + 3; epoch++) {
@@ -79,7 +79,7 @@ class OverrunIT {
       }
       assertThat(client.devices())
           .as("the overrun is more than a switch can carry")
-          .allMatch(device -> device.at("/census/throttled").asInt() > 0);
+          .allMatch(device -> device.at("/stats/throttled").asInt() > 0);
     }
   }
 
@@ -89,9 +89,9 @@ class OverrunIT {
         .toList();
   }
 
-  private static void awaitCensuses(HighwaterClient client, long epoch) throws Exception {
+  private static void awaitStats(HighwaterClient client, long epoch) throws Exception {
     Shell.await(
-        "every switch's census of epoch " + epoch,
-        () -> client.devices().stream().allMatch(one -> one.at("/census/epoch").asLong() >= epoch));
+        "every switch's statistics of epoch " + epoch,
+        () -> client.devices().stream().allMatch(one -> one.at("/stats/epoch").asLong() >= epoch));
   }
 }

@@ -60,7 +60,7 @@ class ReservationIT {
             .switchesPerProcess(SWITCHES);
     try (Cluster cluster = Cluster.up(spec);
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
-      awaitCensuses(client, Epochs.at(System.currentTimeMillis()) + PAIRS_BY_EPOCH.length);
+      awaitStats(client, Epochs.at(System.currentTimeMillis()) + PAIRS_BY_EPOCH.length);
       JsonNode verdict = client.explain(PAIRS);
       SavedQuery saved =
           client.submit(
@@ -73,10 +73,10 @@ class ReservationIT {
       for (int n = 0; n < PAIRS_BY_EPOCH.length; n++) {
         Answer answer = new Reader(client, saved).answer(saved.firstEpoch() + n);
         assertThat(answer.status()).isEqualTo(Answer.Status.OK);
-        awaitCensuses(client, answer.epoch());
+        awaitStats(client, answer.epoch());
         for (JsonNode device : client.devices()) {
-          assertThat(device.at("/census/throttled").asInt()).as("sums coarsened").isZero();
-          mostBytes = Math.max(mostBytes, device.at("/census/report_bytes").asLong());
+          assertThat(device.at("/stats/throttled").asInt()).as("sums coarsened").isZero();
+          mostBytes = Math.max(mostBytes, device.at("/stats/report_bytes").asLong());
         }
       }
       assertThat(mostBytes).isLessThanOrEqualTo(reservedBytes);
@@ -84,10 +84,10 @@ class ReservationIT {
     }
   }
 
-  private static void awaitCensuses(HighwaterClient client, long epoch) throws Exception {
+  private static void awaitStats(HighwaterClient client, long epoch) throws Exception {
     Shell.await(
-        "every switch's census of epoch " + epoch,
-        () -> client.devices().stream().allMatch(one -> one.at("/census/epoch").asLong() >= epoch));
+        "every switch's statistics of epoch " + epoch,
+        () -> client.devices().stream().allMatch(one -> one.at("/stats/epoch").asLong() >= epoch));
   }
 
   /** One ICMP packet for each pair of addresses, from the start of 1970. */

@@ -68,9 +68,9 @@ class FalseProgressIT {
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
       long whole = Epochs.at(System.currentTimeMillis()) + 1;
       Shell.await(
-          "censuses",
+          "statistics",
           () ->
-              client.devices().stream().allMatch(one -> one.at("/census/epoch").asLong() >= whole));
+              client.devices().stream().allMatch(one -> one.at("/stats/epoch").asLong() >= whole));
       List<Reader> readers =
           QUERIES.stream()
               .map(text -> new Reader(client, client.submit(QueryText.parse(text))))
@@ -101,10 +101,10 @@ class FalseProgressIT {
         }
         assertThat(named(client)).containsExactly(LIAR);
         assertThat(
-                client.call(Request.get("/v1/status")).at("/switches/out_of_line/" + LIAR).asText())
+                client.call(Request.get("/v1/status")).at("/switches/implausible/" + LIAR).asText())
             .startsWith("Switch " + LIAR + " claimed more traffic than all other switches");
         Shell.await(
-            "the metric", () -> metrics(cluster).contains("\nhighwater_switches_out_of_line 1"));
+            "the metric", () -> metrics(cluster).contains("\nhighwater_switches_implausible 1"));
 
         try (HostileSwitch again =
             new HostileSwitch(stolen, config.bindAddress(config.self().switchAddress()))) {
@@ -138,7 +138,7 @@ class FalseProgressIT {
 
   private static List<Integer> named(HighwaterClient client) {
     return client.devices().stream()
-        .filter(device -> device.has("out_of_line"))
+        .filter(device -> device.has("implausible"))
         .map(device -> device.path("id").asInt())
         .toList();
   }

@@ -33,8 +33,8 @@ import org.highwater.system.support.Shell;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.PlanUpdate;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.WireVersion;
@@ -132,25 +132,25 @@ class StolenKeyIT {
   }
 
   @Test
-  void aFalseCensusBlocksNoQueryAndIsForgottenOnRevocation() throws Exception {
+  void aFalseStatsBlocksNoQueryAndIsForgottenOnRevocation() throws Exception {
     Credentials stolen = issueSwitch(2);
     try (HostileSwitch liar = new HostileSwitch(stolen, port)) {
       liar.wholePlan();
       long epoch = Epochs.at(System.currentTimeMillis()) + 1;
-      liar.send(Upstream.newBuilder().setCensus(absurdCensus(epoch)));
+      liar.send(Upstream.newBuilder().setStats(absurdStats(epoch)));
       Shell.await("its study", () -> status().at("/capacity/epoch").asLong() >= epoch);
     }
     for (Query query : ordinaryQueries()) {
       JsonNode verdict = client.explain(query);
       assertThat(verdict.path("verdict").asText()).as("%s", verdict).isEqualTo("fits");
     }
-    assertThat(status().at("/switches/out_of_line/2").asText())
+    assertThat(status().at("/switches/implausible/2").asText())
         .startsWith("Switch 2 claims 1,099,511,627,776 records");
 
     revoke(stolen);
     sums.answer(sums.nextEpoch());
-    assertThat(status().at("/switches/out_of_line")).isEmpty();
-    assertThat(client.devices().get(2).has("census")).isFalse();
+    assertThat(status().at("/switches/implausible")).isEmpty();
+    assertThat(client.devices().get(2).has("stats")).isFalse();
   }
 
   @Test
@@ -227,9 +227,9 @@ class StolenKeyIT {
     }
   }
 
-  private static Census absurdCensus(long epoch) {
+  private static StatsMessage absurdStats(long epoch) {
     long huge = 1L << 40;
-    return Census.newBuilder()
+    return StatsMessage.newBuilder()
         .setEpoch(epoch)
         .setSamplingRate(1)
         .setRecords(huge)

@@ -20,7 +20,7 @@ import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.ReplicatedFrame;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.WireVersion;
@@ -76,11 +76,11 @@ class SwitchPortIT {
   @Test
   void aSwitchCannotReportAsAnother() throws Exception {
     long epoch = reader.presentEpoch();
-    Census forged =
-        Census.newBuilder().setDevice(1).setEpoch(epoch).setCountersPeakEver(54_321).build();
+    StatsMessage forged =
+        StatsMessage.newBuilder().setDevice(1).setEpoch(epoch).setCountersPeakEver(54_321).build();
     try (HostileSwitch visitor = new HostileSwitch(switch2(), port)) {
       assertThat(visitor.isServed()).isTrue();
-      visitor.send(Messages.control(Upstream.newBuilder().setCensus(forged).build()));
+      visitor.send(Messages.control(Upstream.newBuilder().setStats(forged).build()));
       visitor.send(frameAs(1, epoch));
 
       assertThat(reader.answer(epoch).contributors().contains(1)).isFalse();

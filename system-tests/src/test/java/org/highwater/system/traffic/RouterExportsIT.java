@@ -159,10 +159,10 @@ class RouterExportsIT {
     Answer answer = lab.await(busiest, Epochs.at(attackMs) + 1, DeviceSet.parse("" + BUSY));
     assertThat(answer.total()).isEqualTo(Routers.FLOW_BYTES * RECORDS_A_MS * Epochs.LENGTH_MS);
     assertThat(answer.sampled().isEmpty()).isTrue();
-    JsonNode census = lab.client.devices().get(BUSY).path("census");
-    System.out.println(census);
-    assertThat(census.path("buffered_bytes").asLong())
-        .isBetween(10_000_000L, census.path("buffer_limit_bytes").asLong());
+    JsonNode stats = lab.client.devices().get(BUSY).path("stats");
+    System.out.println(stats);
+    assertThat(stats.path("buffered_bytes").asLong())
+        .isBetween(10_000_000L, stats.path("buffer_limit_bytes").asLong());
   }
 
   @Test

@@ -5,9 +5,9 @@ import java.util.List;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.wire.message.Census;
+import org.highwater.wire.message.StatsMessage;
 
-/** A switch's census on the wire. */
+/** A switch's statistics message on the wire. */
 public final class TrafficStatsCodec {
   /** Numbers for each sampled record. */
   public static final int RECORD_WORDS = 7;
@@ -17,84 +17,84 @@ public final class TrafficStatsCodec {
   private TrafficStatsCodec() {}
 
   /** Refuses negative figures, which admission would set against other switches' traffic. */
-  public static void check(Census census) {
-    long signs = census.getRecords() | census.getPackets() | census.getBytes();
-    signs |= census.getFlows() | census.getAddressPairs() | census.getSamplingRate();
-    signs |= census.getCountersPeak() | census.getCountersNeeded() | census.getThrottled();
-    signs |= census.getReportBytes() | census.getSampledPairs();
-    signs |= census.getLargestPacketBytes() | census.getJumboBytes() | census.getLostPackets();
-    for (int at = 0; at + RECORD_WORDS <= census.getSampleCount(); at += RECORD_WORDS) {
-      signs |= census.getSample(at + 5) | census.getSample(at + 6);
+  public static void check(StatsMessage stats) {
+    long signs = stats.getRecords() | stats.getPackets() | stats.getBytes();
+    signs |= stats.getFlows() | stats.getAddressPairs() | stats.getSamplingRate();
+    signs |= stats.getCountersPeak() | stats.getCountersNeeded() | stats.getThrottled();
+    signs |= stats.getReportBytes() | stats.getSampledPairs();
+    signs |= stats.getLargestPacketBytes() | stats.getJumboBytes() | stats.getLostPackets();
+    for (int at = 0; at + RECORD_WORDS <= stats.getSampleCount(); at += RECORD_WORDS) {
+      signs |= stats.getSample(at + 5) | stats.getSample(at + 6);
     }
     if (signs < 0) {
-      throw new BadFrameException("a census with a negative figure");
+      throw new BadFrameException("statistics with a negative figure");
     }
   }
 
-  public static Census.Builder put(InputSampling sampling, Census.Builder census) {
-    return census
+  public static StatsMessage.Builder put(InputSampling sampling, StatsMessage.Builder stats) {
+    return stats
         .setSamplingRate(sampling.rate())
         .setLargestPacketBytes(sampling.largestPacketBytes())
         .setJumboBytes(sampling.jumboBytes())
         .setLostPackets(sampling.lostPackets());
   }
 
-  public static TrafficStats decode(Census census) {
+  public static TrafficStats decode(StatsMessage stats) {
     List<SampledRecord> sample = new ArrayList<>();
-    for (int at = 0; at + RECORD_WORDS <= census.getSampleCount(); at += RECORD_WORDS) {
+    for (int at = 0; at + RECORD_WORDS <= stats.getSampleCount(); at += RECORD_WORDS) {
       sample.add(
           new SampledRecord(
-              census.getSample(at),
-              census.getSample(at + 1),
-              census.getSample(at + 2),
-              census.getSample(at + 3),
-              census.getSample(at + 4),
-              census.getSample(at + 5),
-              census.getSample(at + 6),
-              orZero(census.getSampleInIfList(), at / RECORD_WORDS)));
+              stats.getSample(at),
+              stats.getSample(at + 1),
+              stats.getSample(at + 2),
+              stats.getSample(at + 3),
+              stats.getSample(at + 4),
+              stats.getSample(at + 5),
+              stats.getSample(at + 6),
+              orZero(stats.getSampleInIfList(), at / RECORD_WORDS)));
     }
     return new TrafficStats(
-        census.getDevice(),
-        census.getEpoch(),
-        census.getPlanVersion(),
-        census.getRecords(),
-        census.getPackets(),
-        census.getBytes(),
+        stats.getDevice(),
+        stats.getEpoch(),
+        stats.getPlanVersion(),
+        stats.getRecords(),
+        stats.getPackets(),
+        stats.getBytes(),
         sample,
-        flowSample(census),
-        census.getFlows(),
-        census.getAddressPairs(),
-        census.getCountersPeak(),
-        census.getCountersNeeded(),
-        census.getReportBytes(),
-        census.getSampledPairs(),
-        census.getThrottled(),
+        flowSample(stats),
+        stats.getFlows(),
+        stats.getAddressPairs(),
+        stats.getCountersPeak(),
+        stats.getCountersNeeded(),
+        stats.getReportBytes(),
+        stats.getSampledPairs(),
+        stats.getThrottled(),
         new TrafficStats.Input(
             new InputSampling(
-                Math.max(1, census.getSamplingRate()),
-                census.getLargestPacketBytes(),
-                census.getJumboBytes(),
-                census.getLostPackets()),
-            census.getBufferLimitBytes() > 0 ? census.getSourceDelayMs() : 0,
-            census.getBufferedBytes(),
-            census.getBufferLimitBytes()),
-        census.getHelpers(),
-        census.getForecast());
+                Math.max(1, stats.getSamplingRate()),
+                stats.getLargestPacketBytes(),
+                stats.getJumboBytes(),
+                stats.getLostPackets()),
+            stats.getBufferLimitBytes() > 0 ? stats.getSourceDelayMs() : 0,
+            stats.getBufferedBytes(),
+            stats.getBufferLimitBytes()),
+        stats.getHelpers(),
+        stats.getForecast());
   }
 
-  private static List<SampledRecord> flowSample(Census census) {
+  private static List<SampledRecord> flowSample(StatsMessage stats) {
     List<SampledRecord> flows = new ArrayList<>();
-    for (int at = 0; at + FLOW_WORDS <= census.getFlowSampleCount(); at += FLOW_WORDS) {
+    for (int at = 0; at + FLOW_WORDS <= stats.getFlowSampleCount(); at += FLOW_WORDS) {
       flows.add(
           new SampledRecord(
-              census.getFlowSample(at),
-              census.getFlowSample(at + 1),
-              census.getFlowSample(at + 2),
-              census.getFlowSample(at + 3),
-              census.getFlowSample(at + 4),
+              stats.getFlowSample(at),
+              stats.getFlowSample(at + 1),
+              stats.getFlowSample(at + 2),
+              stats.getFlowSample(at + 3),
+              stats.getFlowSample(at + 4),
               0,
               0,
-              orZero(census.getFlowSampleInIfList(), at / FLOW_WORDS)));
+              orZero(stats.getFlowSampleInIfList(), at / FLOW_WORDS)));
     }
     return flows;
   }

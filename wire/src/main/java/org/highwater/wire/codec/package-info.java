@@ -1,2 +1,2 @@
-/** Encodes messages, plans and censuses. */
+/** Encodes messages, plans and statistics messages. */
 package org.highwater.wire.codec;

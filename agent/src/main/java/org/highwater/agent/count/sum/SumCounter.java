@@ -375,13 +375,13 @@ public final class SumCounter {
     budget.holdEntries(sifter.counters());
     sweeps++;
     outlook.loan.noteSweep(Epochs.LENGTH_MS - reporter.remainingMs());
-    int target = (int) (Budgets.FULL_AFTER_SWEEP * limit);
+    int target = (int) (Budgets.MAX_FILL_AFTER_EVICTION * limit);
     Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
     sifter.sift(held, needed > target / 2);
     // A loan costs every lender reports, so it is asked for only if this would not fit without.
     double unaided =
         (limit + ceded)
-            * Budgets.FULL_AFTER_SWEEP
+            * Budgets.MAX_FILL_AFTER_EVICTION
             / Math.pow(Math.max(1, outlook.loan.factor()), COUNTERS_BY_CREDIT);
     // What one sift frees, the sieve can grow into in the next.
     for (int before = Integer.MAX_VALUE;

@@ -48,7 +48,7 @@ final class Devices {
   private Reply matching(IntPredicate wanted) {
     List<Device> devices = enrolled();
     Map<Integer, String> names = backend.ledger().deviceNames();
-    Map<Integer, String> outOfLine = backend.admission().outOfLine();
+    Map<Integer, String> implausible = backend.admission().implausible();
     DeviceSet missing = backend.inTouch() ? current.missing() : DeviceSet.EMPTY;
     DeviceSet late = backend.inTouch() ? current.late() : DeviceSet.EMPTY;
     return Reply.json(
@@ -63,7 +63,7 @@ final class Devices {
                       device,
                       names.get(device.id()),
                       problem(device, missing, late),
-                      outOfLine.get(device.id()));
+                      implausible.get(device.id()));
                 }
               }
               json.writeEndArray();
@@ -106,8 +106,8 @@ final class Devices {
       return null;
     }
     if (missing.contains(device.id())
-        && device.census() != null
-        && device.census().input().sampling().isSampled()) {
+        && device.stats() != null
+        && device.stats().input().sampling().isSampled()) {
       return "sees only a sample of the packets, so it is missing from any distinct count; leave it out of those with a device filter";
     }
     if (waitsForExports(device)) {
@@ -122,7 +122,7 @@ final class Devices {
   }
 
   private static void write(
-      JsonGenerator json, Device device, String name, String problem, String outOfLine)
+      JsonGenerator json, Device device, String name, String problem, String implausible)
       throws IOException {
     json.writeStartObject();
     json.writeNumberField("id", device.id());
@@ -134,17 +134,17 @@ final class Devices {
     if (problem != null) {
       json.writeStringField("problem", problem);
     }
-    if (outOfLine != null) {
-      json.writeStringField("out_of_line", outOfLine);
+    if (implausible != null) {
+      json.writeStringField("implausible", implausible);
     }
     json.writeNumberField("source_delay_ms", device.sourceDelayMs());
     json.writeNumberField("clock_offset_ms", device.clockOffsetMs());
     json.writeNumberField("counters_peak", device.countersPeak());
     json.writeNumberField("upstream_bits_per_second_peak", device.upstreamBitsPerSecondPeak());
     json.writeNumberField("upstream_bytes_total", device.upstreamBytesTotal());
-    if (device.census() != null) {
-      json.writeFieldName("census");
-      write(json, device.census());
+    if (device.stats() != null) {
+      json.writeFieldName("stats");
+      write(json, device.stats());
     }
     json.writeObjectFieldStart("events");
     for (Map.Entry<String, Long> count : device.counters().entrySet()) {
@@ -156,21 +156,21 @@ final class Devices {
     json.writeEndObject();
   }
 
-  private static void write(JsonGenerator json, TrafficStats census) throws IOException {
+  private static void write(JsonGenerator json, TrafficStats stats) throws IOException {
     json.writeStartObject();
-    json.writeNumberField("epoch", census.epoch());
-    json.writeNumberField("plan_version", census.planVersion());
-    json.writeNumberField("records", census.records());
-    json.writeNumberField("packets", census.packets());
-    json.writeNumberField("bytes", census.bytes());
-    json.writeNumberField("counters_peak", census.countersPeak());
-    json.writeNumberField("counters_needed", census.countersNeeded());
-    json.writeNumberField("report_bytes", census.reportBytes());
-    json.writeNumberField("sampled_pairs", census.sampledPairs());
-    json.writeNumberField("throttled", census.throttled());
-    json.writeNumberField("sampling_rate", census.input().sampling().rate());
-    json.writeNumberField("buffered_bytes", census.input().bufferedBytes());
-    json.writeNumberField("buffer_limit_bytes", census.input().bufferLimitBytes());
+    json.writeNumberField("epoch", stats.epoch());
+    json.writeNumberField("plan_version", stats.planVersion());
+    json.writeNumberField("records", stats.records());
+    json.writeNumberField("packets", stats.packets());
+    json.writeNumberField("bytes", stats.bytes());
+    json.writeNumberField("counters_peak", stats.countersPeak());
+    json.writeNumberField("counters_needed", stats.countersNeeded());
+    json.writeNumberField("report_bytes", stats.reportBytes());
+    json.writeNumberField("sampled_pairs", stats.sampledPairs());
+    json.writeNumberField("throttled", stats.throttled());
+    json.writeNumberField("sampling_rate", stats.input().sampling().rate());
+    json.writeNumberField("buffered_bytes", stats.input().bufferedBytes());
+    json.writeNumberField("buffer_limit_bytes", stats.input().bufferLimitBytes());
     json.writeEndObject();
   }
 }

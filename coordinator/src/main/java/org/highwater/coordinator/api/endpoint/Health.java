@@ -100,8 +100,8 @@ public final class Health {
         .put(
             "declining",
             ids(devices, one -> one.connected() && !one.problem().isEmpty()).toString());
-    ObjectNode outOfLine = json.withObjectProperty("switches").putObject("out_of_line");
-    backend.admission().outOfLine().forEach((id, why) -> outOfLine.put(id.toString(), why));
+    ObjectNode implausible = json.withObjectProperty("switches").putObject("implausible");
+    backend.admission().implausible().forEach((id, why) -> implausible.put(id.toString(), why));
     if (backend.inTouch()) {
       addAnswers(json.putObject("answers"), ids(devices, Devices::waitsForExports));
     }

@@ -22,7 +22,7 @@ import org.highwater.lab.traffic.Workload;
  */
 final class Live implements Scenario {
   /** By then the listeners have told admission of a whole epoch. */
-  private static final int EPOCHS_TO_FIRST_CENSUS = 6;
+  private static final int EPOCHS_TO_FIRST_STATS = 6;
 
   @Override
   public Defaults defaults() {
@@ -41,7 +41,7 @@ final class Live implements Scenario {
 
   @Override
   public void beforeMix(Operators operators, Workload workload) throws InterruptedException {
-    WallClock.epochs(EPOCHS_TO_FIRST_CENSUS);
+    WallClock.epochs(EPOCHS_TO_FIRST_STATS);
   }
 
   @Override

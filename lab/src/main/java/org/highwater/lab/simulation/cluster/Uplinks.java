@@ -73,7 +73,7 @@ public final class Uplinks implements Network.Tap {
       return peak;
     }
 
-    /** By the switch's own census. */
+    /** By the switch's own statistics message. */
     public int countersPeak() {
       return countersPeak;
     }
@@ -123,8 +123,7 @@ public final class Uplinks implements Network.Tap {
       if (control.hasStatus()) {
         incarnations.put(socket, control.getStatus().getIncarnation());
       }
-      of(from).countersPeak =
-          Math.max(of(from).countersPeak, control.getCensus().getCountersPeak());
+      of(from).countersPeak = Math.max(of(from).countersPeak, control.getStats().getCountersPeak());
     }
   }
 
