@@ -71,7 +71,7 @@ final class PlanCache {
     }
     news.getListsList().forEach(lists::take);
     // A coordinator whose clock is far ahead must not end all waiting.
-    long vouched = Math.min(news.getPlanWholeThroughEpoch(), Epochs.at(clock.unixMs()) + 2);
+    long vouched = Math.min(news.getPlanWatermarkEpoch(), Epochs.at(clock.unixMs()) + 2);
     wholeThroughEpoch = Math.max(wholeThroughEpoch, vouched);
   }
 

@@ -59,7 +59,7 @@ class PlanCacheTest {
   }
 
   private void vouch(long epoch) {
-    replayed.hear(Downstream.newBuilder().setPlanWholeThroughEpoch(epoch).build());
+    replayed.hear(Downstream.newBuilder().setPlanWatermarkEpoch(epoch).build());
   }
 
   private void pollUntil(long untilMs) {

@@ -176,6 +176,6 @@ final class SendBuffer {
     long offset = held.epoch - news.getWindowStart();
     return held.sealed
         && news.getWindowStart() > 0
-        && (offset < 0 || (offset < Long.SIZE && (news.getSettled() >>> offset & 1) != 0));
+        && (offset < 0 || (offset < Long.SIZE && (news.getFinalized() >>> offset & 1) != 0));
   }
 }

@@ -132,8 +132,8 @@ final class Sender {
       bytesInFlight -= done.wireBytes();
       waitingSinceMs = now;
     }
-    if (news.getLateCredit() > 0) {
-      lateCredit = Math.min(lateCredit + news.getLateCredit(), lateBytes());
+    if (news.getBackfillCredit() > 0) {
+      lateCredit = Math.min(lateCredit + news.getBackfillCredit(), lateBytes());
     }
     // If it ever counts a frame twice, that must not acknowledge each later one before its time.
     home.framesSent = Math.max(home.framesSent, news.getAcknowledged());

@@ -203,7 +203,7 @@ public final class Uplink implements Connection.Listener {
 
   private void sendStatus(Route route, boolean probe, long now) {
     SwitchStatus.Builder status = owner.status().setHome(route == home).setProbe(probe);
-    status.setLateBytes(sender.uncreditedBytes());
+    status.setBackfillBytes(sender.uncreditedBytes());
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);

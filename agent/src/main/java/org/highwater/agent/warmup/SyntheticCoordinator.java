@@ -107,7 +107,7 @@ final class SyntheticCoordinator implements Connection, Connection.Dialer {
             .setProbed(true)
             .setAcknowledged(frames)
             .setWindowStart(epoch)
-            .setPlanWholeThroughEpoch(epoch + 1)
+            .setPlanWatermarkEpoch(epoch + 1)
             .setTuning(tuning(nowMs).toByteString());
     if (epoch > planEpoch && plan.version() < PLAN_CHANGES) {
       Plan next = SyntheticPlan.of((int) plan.version() + 1);

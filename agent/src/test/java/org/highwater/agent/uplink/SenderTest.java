@@ -30,7 +30,7 @@ class SenderTest implements Connection {
   void aBacklogDoesNotTakeTheUplinkBetweenTheCloseAndTheSeal() {
     enqueue(9, 100);
     nowMs = Epochs.closeMs(10) + 20;
-    sender.hear(home, Downstream.newBuilder().setLateCredit(1_000_000).build(), nowMs);
+    sender.hear(home, Downstream.newBuilder().setBackfillCredit(1_000_000).build(), nowMs);
     sender.sendTo(home, nowMs);
     enqueue(10, 15);
     sendAndAcknowledge();
@@ -44,7 +44,7 @@ class SenderTest implements Connection {
     enqueue(9, 10);
     nowMs = Epochs.closeMs(10) - 500;
     for (int grant = 0; grant < 3; grant++) {
-      sender.hear(home, Downstream.newBuilder().setLateCredit(FRAME_BYTES).build(), nowMs);
+      sender.hear(home, Downstream.newBuilder().setBackfillCredit(FRAME_BYTES).build(), nowMs);
     }
 
     assertThat(sender.uncreditedBytes()).isEqualTo(7 * FRAME_BYTES);

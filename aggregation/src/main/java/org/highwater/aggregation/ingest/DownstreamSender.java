@@ -99,8 +99,8 @@ final class DownstreamSender {
     }
     if (serving && home) {
       watermark.describe(session.device, news);
-      news.setLateCredit(backfill.grant(session.lateBytes, now));
-      session.lateBytes -= news.getLateCredit();
+      news.setBackfillCredit(backfill.grant(session.lateBytes, now));
+      session.lateBytes -= news.getBackfillCredit();
       if (session.busy
           || hasLevels
           || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS

@@ -232,7 +232,7 @@ public final class Ingest implements Connection.Listener {
   private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
-    session.lateBytes = status.getLateBytes();
+    session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
     // A status may be older than the plan that was last sent, and must not undo that.
     if (!news && status.getPlanBaseVersion() == session.planBaseVersion) {

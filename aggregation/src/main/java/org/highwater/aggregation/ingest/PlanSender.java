@@ -126,7 +126,7 @@ final class PlanSender {
     }
     if (session.planWholeThroughEpoch < wholeThroughEpoch) {
       session.planWholeThroughEpoch = wholeThroughEpoch;
-      news.setPlanWholeThroughEpoch(wholeThroughEpoch);
+      news.setPlanWatermarkEpoch(wholeThroughEpoch);
     }
   }
 

@@ -139,6 +139,6 @@ public final class EpochWatermark {
     for (int offset = 0; offset < settled.length; offset++) {
       bits |= settled[offset] != null && settled[offset].get(device) ? 1L << offset : 0;
     }
-    news.setWindowStart(windowStart).setSettled(bits);
+    news.setWindowStart(windowStart).setFinalized(bits);
   }
 }

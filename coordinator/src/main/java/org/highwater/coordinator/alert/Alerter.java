@@ -131,7 +131,7 @@ public final class Alerter implements AutoCloseable {
     }
     if (delivered.getProgressCount() > 0) {
       Command command =
-          Command.newBuilder().setStampMs(nowMs).setAlertsDelivered(delivered).build();
+          Command.newBuilder().setTimestampMs(nowMs).setAlertsDelivered(delivered).build();
       saving = log.append(command.toByteArray(), SAVE_TIMEOUT);
     }
   }
@@ -139,7 +139,7 @@ public final class Alerter implements AutoCloseable {
   private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {
     return now.getFinished()
         || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
-        || !now.getTrouble().equals(saved.getTrouble())
+        || !now.getDeliveryError().equals(saved.getDeliveryError())
         || !firing(now).equals(firing(saved));
   }
 

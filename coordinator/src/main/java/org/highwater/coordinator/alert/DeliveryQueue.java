@@ -61,7 +61,8 @@ final class DeliveryQueue {
   AlertProgress progressOf(AlertRule rule) {
     AlertProgress saved = ledger.alerts().progressOf(rule);
     AlertProgress own = delivered.getOrDefault(rule.getNumber(), saved);
-    return (AlertState.isBehind(own, saved) ? saved : own).toBuilder().setTrouble(trouble).build();
+    return (AlertState.isBehind(own, saved) ? saved : own)
+        .toBuilder().setDeliveryError(trouble).build();
   }
 
   /** Does whatever can be done without waiting. */

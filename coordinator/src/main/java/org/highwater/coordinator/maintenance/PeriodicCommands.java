@@ -56,7 +56,7 @@ public final class PeriodicCommands implements Runnable {
       return;
     }
     long nowMs = clusterTimeMs.getAsLong();
-    Command.Builder command = Command.newBuilder().setStampMs(nowMs);
+    Command.Builder command = Command.newBuilder().setTimestampMs(nowMs);
     long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
     SecretRotation rotation = ledger.queries().rotation;
     if (!ledger.isFormed() && config.adminTokenSha256() != null) {
@@ -87,7 +87,7 @@ public final class PeriodicCommands implements Runnable {
   @SuppressWarnings("FutureReturnValueIgnored")
   public void propose(EnvelopeIncrease raise) {
     log.append(
-        AdmissionCodec.raise(raise).setStampMs(clusterTimeMs.getAsLong()).build().toByteArray(),
+        AdmissionCodec.raise(raise).setTimestampMs(clusterTimeMs.getAsLong()).build().toByteArray(),
         TIMEOUT);
   }
 

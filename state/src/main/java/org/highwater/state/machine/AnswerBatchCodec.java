@@ -10,8 +10,8 @@ import java.util.Map;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.AnswerHead;
-import org.highwater.state.message.Bundle;
 
 /** Answers as they travel through the log: rendered once, by their merge, and compressed. */
 public final class AnswerBatchCodec {
@@ -44,10 +44,10 @@ public final class AnswerBatchCodec {
     unpack(pack(List.of(empty)).get(0));
   }
 
-  public static List<Bundle> pack(List<Answer> answers) {
-    List<Bundle> bundles = new ArrayList<>();
+  public static List<AnswerBatch> pack(List<Answer> answers) {
+    List<AnswerBatch> bundles = new ArrayList<>();
     for (int next = 0; next < answers.size(); ) {
-      Bundle.Builder bundle = Bundle.newBuilder();
+      AnswerBatch.Builder bundle = AnswerBatch.newBuilder();
       Map<String, Integer> sets = new LinkedHashMap<>();
       ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
       while (next < answers.size() && json.size() < FULL_BYTES) {
@@ -67,15 +67,15 @@ public final class AnswerBatchCodec {
       bundles.add(
           bundle
               .addAllContributorSets(sets.keySet())
-              .setPackedJson(UnsafeByteOperations.unsafeWrap(packed))
+              .setCompressedJson(UnsafeByteOperations.unsafeWrap(packed))
               .build());
     }
     return bundles;
   }
 
   /** Every answer's JSON, back to back in the order of the heads. */
-  static byte[] unpack(Bundle bundle) {
+  static byte[] unpack(AnswerBatch bundle) {
     int size = bundle.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum();
-    return Zstd.decompress(bundle.getPackedJson().toByteArray(), size);
+    return Zstd.decompress(bundle.getCompressedJson().toByteArray(), size);
   }
 }

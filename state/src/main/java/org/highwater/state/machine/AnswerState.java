@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.AnswerHead;
-import org.highwater.state.message.Bundle;
 import org.highwater.state.message.EpochSpan;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
@@ -172,7 +172,7 @@ public final class AnswerState {
     List<StreamEvent> events = new ArrayList<>();
     Changes changes = new Changes();
     Map<String, DeviceSet> sets = new HashMap<>();
-    for (Bundle bundle : publish.getBundlesList()) {
+    for (AnswerBatch bundle : publish.getBatchesList()) {
       byte[] unpacked = null;
       int end = 0;
       for (AnswerHead head : bundle.getHeadsList()) {

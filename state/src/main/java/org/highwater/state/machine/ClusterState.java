@@ -17,8 +17,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
-import org.highwater.state.message.Bundle;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
@@ -150,17 +150,17 @@ public final class ClusterState implements ReplicatedState {
             .outcome()
             .toByteArray();
       }
-      books = StateParts.formed(command.getForm(), command.getStampMs(), store);
+      books = StateParts.formed(command.getForm(), command.getTimestampMs(), store);
       refreshCatalog();
     }
-    books.timeMs = Math.max(books.timeMs, command.getStampMs());
+    books.timeMs = Math.max(books.timeMs, command.getTimestampMs());
     switch (command.getKindCase()) {
       case FORM -> {}
-      case PUBLISH -> publish(command.getPublish(), command.getStampMs());
+      case PUBLISH -> publish(command.getPublish(), command.getTimestampMs());
       case ALERTS_DELIVERED ->
           command.getAlertsDelivered().getProgressList().forEach(books.alerts::delivered);
       case TICK -> {
-        books.tick(command.getStampMs(), command.getTick().getRetentionMs());
+        books.tick(command.getTimestampMs(), command.getTick().getRetentionMs());
         refreshCatalog();
       }
       case RAISE_ENVELOPES -> {
@@ -189,7 +189,7 @@ public final class ClusterState implements ReplicatedState {
     }
     kept.increment(count);
     turnedDown.increment(
-        publish.getBundlesList().stream().mapToInt(Bundle::getHeadsCount).sum() - count);
+        publish.getBatchesList().stream().mapToInt(AnswerBatch::getHeadsCount).sum() - count);
   }
 
   @Override

@@ -145,7 +145,7 @@ public final class QueryState {
     boolean refusedBefore = refused.containsKey(RetryKey.of(receipt));
     if (submit.getRefused() && !refusedBefore) {
       if (hasFreedRoomSince(submit.getAssessedPlanVersion())) {
-        throw new CommandRejectedException(Code.OVERBOOKED, "room has been freed");
+        throw new CommandRejectedException(Code.CAPACITY_CHANGED, "room has been freed");
       }
       refused.put(RetryKey.of(receipt), receipt);
       if (refused.size() > MAX_REFUSED_KEYS) {
@@ -158,7 +158,7 @@ public final class QueryState {
               .setCode(Code.REFUSED)
               .setDetail(
                   "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
-              .setLackedBudget(refused.get(RetryKey.of(receipt)).getLackedBudget())
+              .setExceededBudget(refused.get(RetryKey.of(receipt)).getExceededBudget())
               .build());
     }
     Optional<String> objection = quotaObjection(token, receipt.getShare());
@@ -172,7 +172,7 @@ public final class QueryState {
               + " has too many queries on record: cancelled ones count until their answers expire");
     }
     if (!AdmissionCodec.of(submit).holds(plan, other -> byNumber.get(other).cost())) {
-      throw new CommandRejectedException(Code.OVERBOOKED, "other queries took the room");
+      throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other queries took the room");
     }
     long listsFromEpoch = listsInForceFrom(query, firstEpoch, nowMs);
     long number = lastNumber + 1;

@@ -78,7 +78,7 @@ final class RequestApplier {
     }
     outcome = outcome.toBuilder().setRequest(caller.getRequest()).build();
     books.remember(outcome);
-    if (outcome.getCode() != Code.OVERBOOKED && outcome.getCode() != Code.REFUSED) {
+    if (outcome.getCode() != Code.CAPACITY_CHANGED && outcome.getCode() != Code.REFUSED) {
       books.audit.add(
           AuditEntry.newBuilder()
               .setTimeMs(books.timeMs)
@@ -93,7 +93,7 @@ final class RequestApplier {
   }
 
   private void authorise(Token token, Command command) {
-    if (token == null || !TokenState.isValid(token, command.getStampMs())) {
+    if (token == null || !TokenState.isValid(token, command.getTimestampMs())) {
       throw new CommandRejectedException(
           Code.UNAUTHENTICATED, "this token is revoked or has expired");
     }
@@ -158,7 +158,7 @@ final class RequestApplier {
     boolean created = books.queries.lists().find(name).isEmpty();
     // A change that comes too late costs standing queries their contributors. So, unlike for a new
     // query, the ledger's time is followed far past a stale stamp.
-    long presentMs = Math.min(books.timeMs, command.getStampMs() + STALEST_LIST_STAMP_MS);
+    long presentMs = Math.min(books.timeMs, command.getTimestampMs() + STALEST_LIST_STAMP_MS);
     books.queries.putList(
         command.getPutList(),
         token,
@@ -177,7 +177,7 @@ final class RequestApplier {
   /** Nobody asks for this command, but it needs the same notice as a new query. */
   void rotateSecret(Command command) {
     RotateSecret rotate = command.getRotateSecret();
-    if (books.queries.rotation.accepts(rotate, Epochs.at(command.getStampMs()))) {
+    if (books.queries.rotation.accepts(rotate, Epochs.at(command.getTimestampMs()))) {
       long settledBelowEpoch = books.answers.revisions.settledBelowEpoch();
       books.queries.rotateSecret(
           rotate.getSecret(), firstEpoch(command), settledBelowEpoch, books.timeMs);
@@ -214,7 +214,7 @@ final class RequestApplier {
    * that one stamp from a fast clock cannot put first epochs more than 10 s away.
    */
   private long presentMs(Command command) {
-    return Math.min(books.timeMs, command.getStampMs() + 2_000);
+    return Math.min(books.timeMs, command.getTimestampMs() + 2_000);
   }
 
   private static Outcome about(StoredQuery query) {

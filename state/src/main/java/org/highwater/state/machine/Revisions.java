@@ -28,7 +28,7 @@ final class Revisions {
   private volatile long settledBelowEpoch;
 
   Revisions(SavedAnswers saved) {
-    settledBelowEpoch = saved.getSettledBelowEpoch();
+    settledBelowEpoch = saved.getFinalizedBelowEpoch();
     firstUnpublished.putAll(saved.getFirstUnpublishedMap());
     List<DeviceSet> sets = saved.getContributorSetsList().stream().map(DeviceSet::parse).toList();
     for (AnswerHead head : saved.getHeadsList()) {
@@ -107,7 +107,7 @@ final class Revisions {
     saved
         .addAllContributorSets(sets.keySet())
         .putAllFirstUnpublished(new TreeMap<>(firstUnpublished))
-        .setSettledBelowEpoch(settledBelowEpoch);
+        .setFinalizedBelowEpoch(settledBelowEpoch);
   }
 
   private void put(AnswerHead head, DeviceSet contributors) {

@@ -53,7 +53,7 @@ final class StateParts {
                     .setVersion(stampMs)
                     .setBaseVersion(stampMs)
                     .setValidFromEpoch(minuteAgo))
-            .setAnswers(SavedAnswers.newBuilder().setSettledBelowEpoch(minuteAgo))
+            .setAnswers(SavedAnswers.newBuilder().setFinalizedBelowEpoch(minuteAgo))
             .addTokens(
                 Token.newBuilder()
                     .setId(TokenState.idFor(form.getAdminTokenSha256()))

@@ -44,7 +44,7 @@ public final class AdmissionCodec {
                 .setReservedCounters(verdict.envelope().reserved().counters())
                 .setReservedUplinkBytes(verdict.envelope().reserved().uplinkBytes())
                 .setAssessedPlanVersion(verdict.claim().planVersion())
-                .addAllRoomLeft(amounts(verdict.claim().roomLeft())));
+                .addAllFreeCapacity(amounts(verdict.claim().roomLeft())));
   }
 
   /**
@@ -60,7 +60,7 @@ public final class AdmissionCodec {
                 .setReceipt(
                     Receipt.newBuilder()
                         .setIdempotencyKey(idempotencyKey)
-                        .setLackedBudget(lacking.label()))
+                        .setExceededBudget(lacking.label()))
                 .setAssessedPlanVersion(planVersion)
                 .setRefused(true));
   }
@@ -70,7 +70,7 @@ public final class AdmissionCodec {
     RaiseEnvelopes.Builder command =
         RaiseEnvelopes.newBuilder()
             .setAssessedPlanVersion(raise.claim().planVersion())
-            .addAllRoomLeft(amounts(raise.claim().roomLeft()));
+            .addAllFreeCapacity(amounts(raise.claim().roomLeft()));
     raise
         .envelopes()
         .forEach(
@@ -86,7 +86,7 @@ public final class AdmissionCodec {
 
   public static CapacityClaim of(RaiseEnvelopes raise) {
     return new CapacityClaim(
-        raise.getAssessedPlanVersion(), Cost.NONE, cost(raise.getRoomLeftList()));
+        raise.getAssessedPlanVersion(), Cost.NONE, cost(raise.getFreeCapacityList()));
   }
 
   private static ByteString json(Query query) {
@@ -97,7 +97,7 @@ public final class AdmissionCodec {
     return new CapacityClaim(
         submit.getAssessedPlanVersion(),
         cost(submit.getReceipt().getCostList()),
-        cost(submit.getRoomLeftList()));
+        cost(submit.getFreeCapacityList()));
   }
 
   /** A budget that did not exist when the amounts were saved counts as 0. */

@@ -19,7 +19,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
-import org.highwater.state.message.Bundle;
+import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Publish;
 
@@ -33,7 +33,7 @@ public final class AnswerProposer implements AnswerLog {
   private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private record Waiting(Bundle bundle, CompletableFuture<Void> decided) {
+  private record Waiting(AnswerBatch bundle, CompletableFuture<Void> decided) {
     int bytes() {
       return bundle.getSerializedSize();
     }
@@ -160,9 +160,9 @@ public final class AnswerProposer implements AnswerLog {
 
   private void send(List<Waiting> batch) {
     Publish.Builder publish = Publish.newBuilder();
-    batch.stream().map(Waiting::bundle).filter(this::hasNews).forEach(publish::addBundles);
+    batch.stream().map(Waiting::bundle).filter(this::hasNews).forEach(publish::addBatches);
     CompletableFuture<byte[]> appended =
-        publish.getBundlesCount() == 0 ? CompletableFuture.completedFuture(null) : append(publish);
+        publish.getBatchesCount() == 0 ? CompletableFuture.completedFuture(null) : append(publish);
     // On another thread, so that neither the log's thread nor this stack carries the next batch.
     appended.whenCompleteAsync(
         (reply, failure) -> {
@@ -185,7 +185,7 @@ public final class AnswerProposer implements AnswerLog {
   private CompletableFuture<byte[]> append(Publish.Builder publish) {
     byte[] command =
         Command.newBuilder()
-            .setStampMs(clusterTimeMs.getAsLong())
+            .setTimestampMs(clusterTimeMs.getAsLong())
             .setPublish(publish)
             .build()
             .toByteArray();
@@ -195,7 +195,7 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   /** False if another merge got there while this bundle waited. */
-  private boolean hasNews(Bundle bundle) {
+  private boolean hasNews(AnswerBatch bundle) {
     return bundle.getHeadsList().stream()
         .anyMatch(
             head -> {

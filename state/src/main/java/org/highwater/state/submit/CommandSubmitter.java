@@ -113,7 +113,7 @@ public final class CommandSubmitter {
           () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
     } else {
       retries.increment(sent == 0 ? 0 : 1);
-      log.append(command.setStampMs(clusterTimeMs.getAsLong()).build().toByteArray(), ATTEMPT)
+      log.append(command.setTimestampMs(clusterTimeMs.getAsLong()).build().toByteArray(), ATTEMPT)
           .thenApply(CommandSubmitter::parse)
           .whenComplete(
               (reply, failure) -> {

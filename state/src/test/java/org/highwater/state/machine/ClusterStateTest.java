@@ -102,7 +102,7 @@ class ClusterStateTest {
         List.of(
             replica.submission("a", 15), replica.submission("b", 15), replica.submission("c", 15));
     assertThat(racing.stream().map(replica::request).map(Outcome::getCode))
-        .containsExactly(Outcome.Code.DONE, Outcome.Code.DONE, Outcome.Code.OVERBOOKED);
+        .containsExactly(Outcome.Code.DONE, Outcome.Code.DONE, Outcome.Code.CAPACITY_CHANGED);
   }
 
   @Test
@@ -120,7 +120,7 @@ class ClusterStateTest {
         .isEqualTo(Outcome.Code.REFUSED);
     assertThat(replica.request(replica.submission("b", 99)))
         .returns(Outcome.Code.REFUSED, Outcome::getCode)
-        .returns(Budget.UPLINK.label(), Outcome::getLackedBudget);
+        .returns(Budget.UPLINK.label(), Outcome::getExceededBudget);
   }
 
   @Test
@@ -134,7 +134,7 @@ class ClusterStateTest {
             replica
                 .request(AdmissionCodec.refuse(standing.query(), "a", Budget.UPLINK, before))
                 .getCode())
-        .isEqualTo(Outcome.Code.OVERBOOKED);
+        .isEqualTo(Outcome.Code.CAPACITY_CHANGED);
     assertThat(replica.request(replica.submission("a", 99)).getCode()).isEqualTo(Outcome.Code.DONE);
     assertThat(
             replica

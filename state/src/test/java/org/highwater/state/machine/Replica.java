@@ -55,7 +55,7 @@ public final class Replica implements AutoCloseable {
   }
 
   public Outcome apply(Command.Builder command) {
-    return replay(command.setStampMs(nowMs).build().toByteArray());
+    return replay(command.setTimestampMs(nowMs).build().toByteArray());
   }
 
   Outcome replay(byte[] command) {
@@ -108,7 +108,7 @@ public final class Replica implements AutoCloseable {
     apply(
         Command.newBuilder()
             .setPublish(
-                Publish.newBuilder().addAllBundles(AnswerBatchCodec.pack(List.of(answers)))));
+                Publish.newBuilder().addAllBatches(AnswerBatchCodec.pack(List.of(answers)))));
   }
 
   void tick() {

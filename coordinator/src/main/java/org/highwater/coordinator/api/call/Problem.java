@@ -71,7 +71,7 @@ public final class Problem extends RuntimeException implements Reply {
           case CONFLICT -> Kind.CONFLICT;
           case OVER_QUOTA -> Kind.OVER_QUOTA;
           case REFUSED -> Kind.DOES_NOT_FIT;
-          case OVERBOOKED, UNRECOGNIZED -> Kind.UNAVAILABLE;
+          case CAPACITY_CHANGED, UNRECOGNIZED -> Kind.UNAVAILABLE;
         };
     if (kind != null) {
       throw new Problem(kind, outcome.getDetail());

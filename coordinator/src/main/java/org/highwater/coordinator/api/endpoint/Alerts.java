@@ -151,7 +151,9 @@ final class Alerts {
             .put("hold_down_epochs", rule.getHoldDownEpochs())
             .put("next_epoch", progress.getNextEpoch())
             .put("firing", progress.getTracksList().stream().filter(AlertTrack::getFiring).count());
-    return progress.getTrouble().isEmpty() ? json : json.put("trouble", progress.getTrouble());
+    return progress.getDeliveryError().isEmpty()
+        ? json
+        : json.put("trouble", progress.getDeliveryError());
   }
 
   /** A chat service's URL is a secret in itself. The bearer token is never shown. */

@@ -69,8 +69,8 @@ final class Submissions {
         throw refusal(query, refused);
       } else if (outcome.getCode() == Outcome.Code.REFUSED) {
         throw new Problem(Problem.Kind.DOES_NOT_FIT, outcome.getDetail())
-            .with(JsonNodeFactory.instance.objectNode().put("budget", outcome.getLackedBudget()));
-      } else if (outcome.getCode() != Outcome.Code.OVERBOOKED) {
+            .with(JsonNodeFactory.instance.objectNode().put("budget", outcome.getExceededBudget()));
+      } else if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
         return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
       }
       reassessed.increment();
@@ -163,7 +163,7 @@ final class Submissions {
     backend.catchUp();
     boolean stale = backend.ledger().queries().hasFreedRoomSince(planVersion);
     return Outcome.newBuilder()
-        .setCode(stale ? Outcome.Code.OVERBOOKED : Outcome.Code.REFUSED)
+        .setCode(stale ? Outcome.Code.CAPACITY_CHANGED : Outcome.Code.REFUSED)
         .build();
   }
 

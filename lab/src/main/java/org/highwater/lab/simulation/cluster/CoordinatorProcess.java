@@ -108,7 +108,7 @@ public final class CoordinatorProcess {
   void append(Command.Builder command, Consumer<byte[]> onReply) {
     if (replica != null && replica.inTouch()) {
       replica
-          .append(command.setStampMs(timeMs()).build().toByteArray(), Duration.ofMillis(1_500))
+          .append(command.setTimestampMs(timeMs()).build().toByteArray(), Duration.ofMillis(1_500))
           .thenAccept(reply -> host.execute(() -> onReply.accept(reply)));
     }
   }

@@ -75,7 +75,7 @@ public final class SimulatedCluster {
     Form.Builder form =
         Form.newBuilder().setSecret(secret).setAdminTokenSha256(TOKEN_SHA256).setCluster(members);
     consensus.commit(
-        Command.newBuilder().setStampMs(timeline.nowMs()).setForm(form).build().toByteArray());
+        Command.newBuilder().setTimestampMs(timeline.nowMs()).setForm(form).build().toByteArray());
   }
 
   private void startSwitch(Host host, SplittableRandom random) {
