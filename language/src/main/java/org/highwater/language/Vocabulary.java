@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.Token;
+import org.highwater.core.query.Field;
 
 /** The names that are not keywords: fields, protocols and TCP flags. */
 final class Vocabulary {
-  static final List<String> KEY_FIELDS =
-      List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto", "device", "in_if");
+  static final List<String> KEY_FIELDS = Field.labels();
   static final List<String> FILTER_FIELDS =
       List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto", "tcp_flags", "device", "in_if");
 

@@ -37,8 +37,9 @@ public final class QueryJson {
       List.of("name", "key", "measure", "filter", "threshold", "epsilon", "delta");
   private static final Pattern KEY_PART =
       Pattern.compile(
-          "(src_ip|dst_ip|src_port|dst_port|proto|device|in_if)"
-              + "(?:/([0-9]{1,3})(?:/([0-9]{1,3}))?|@("
+          "("
+              + String.join("|", Field.labels())
+              + ")(?:/([0-9]{1,3})(?:/([0-9]{1,3}))?|@("
               + PrefixList.NAME
               + "))?");
 
@@ -140,8 +141,9 @@ public final class QueryJson {
       throw new InvalidQueryException(
           path,
           Checks.quote(node)
-              + " is not src_ip, dst_ip, src_port, dst_port, proto, device, in_if, a prefix such as"
-              + " dst_ip/24 or a label such as dst_ip@customers");
+              + " is not "
+              + String.join(", ", Field.labels())
+              + ", a prefix such as dst_ip/24 or a label such as dst_ip@customers");
     }
     Field field = Field.valueOf(part.group(1).toUpperCase(Locale.ROOT));
     if (part.group(4) != null) {

@@ -1,8 +1,15 @@
 package org.highwater.core.query;
 
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 
-/** The fields of a traffic record that a query can group by. */
+/**
+ * The fields of a traffic record that a query can group by, or count the distinct values of.
+ *
+ * <p>Plans, on the wire and on disk, name a field by its ordinal, so a new field goes last.
+ * CONTRIBUTING.md has the steps for adding one.
+ */
 public enum Field {
   SRC_IP,
   DST_IP,
@@ -13,6 +20,11 @@ public enum Field {
   DEVICE,
   /** The index of the interface by which it entered that switch; 0 if the source does not say. */
   IN_IF;
+
+  /** Every field's {@link #label}, in order. */
+  public static List<String> labels() {
+    return Arrays.stream(values()).map(Field::label).toList();
+  }
 
   public boolean isAddress() {
     return this == SRC_IP || this == DST_IP;

@@ -100,7 +100,8 @@ final class Projection {
       case DST_PORT -> flow.dstPort;
       case DEVICE -> flow.device;
       case IN_IF -> flow.inIf;
-      default -> flow.proto;
+      case PROTO -> flow.proto;
+      case SRC_IP, DST_IP -> throw new IllegalArgumentException(field + " is not a number");
     };
   }
 

@@ -7,7 +7,6 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.PrefixList;
-import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Prefix;
 import org.highwater.wire.codec.ByteSink;
@@ -15,7 +14,7 @@ import org.highwater.wire.codec.ByteSource;
 
 /**
  * Which bits of a record make up a key, and how they are packed: each field in whole bytes, in the
- * order of {@link Field}. A key without addresses is always written as if it were IPv4.
+ * order of the places below. A key without addresses is always written as if it were IPv4.
  *
  * <p>A <em>wide</em> key also has parts that are not in the packet's header. They follow the
  * others: the device, the input interface, and the label numbers of the source and of the
@@ -31,8 +30,15 @@ public final class KeyLayout {
 
   private static final int DEVICE_BYTES = 3;
 
-  /** Places after those of the fields. */
-  private static final int SRC_LABEL = Field.values().length;
+  // The places of a key's parts, in packing order. Those before DEVICE are in the packet's header.
+  private static final int SRC_IP = 0;
+  private static final int DST_IP = SRC_IP + 1;
+  private static final int SRC_PORT = DST_IP + 1;
+  private static final int DST_PORT = SRC_PORT + 1;
+  private static final int PROTO = DST_PORT + 1;
+  private static final int DEVICE = PROTO + 1;
+  private static final int IN_IF = DEVICE + 1;
+  private static final int SRC_LABEL = IN_IF + 1;
 
   private static final int DST_LABEL = SRC_LABEL + 1;
   private static final int PLACES = DST_LABEL + 1;
@@ -52,6 +58,8 @@ public final class KeyLayout {
   public final long ingressMask;
 
   private final int wideBytes;
+  private final int v4Bytes;
+  private final int v6Bytes;
   private final List<KeyPart> parts;
 
   /** Packed bytes of each field, for IPv4 and then for IPv6. */
@@ -79,9 +87,10 @@ public final class KeyLayout {
     }
     headerMask = header;
     ingressMask =
-        (widths[0][Field.DEVICE.ordinal()] > 0 ? -1L << 32 : 0)
-            | (widths[0][Field.IN_IF.ordinal()] > 0 ? 0xffff_ffffL : 0);
-    wideBytes = Arrays.stream(widths[0], Field.DEVICE.ordinal(), PLACES).sum();
+        (widths[0][DEVICE] > 0 ? -1L << 32 : 0) | (widths[0][IN_IF] > 0 ? 0xffff_ffffL : 0);
+    wideBytes = Arrays.stream(widths[0], DEVICE, PLACES).sum();
+    v4Bytes = Arrays.stream(widths[0]).sum();
+    v6Bytes = Arrays.stream(widths[1]).sum();
     v4Mask = Prefix.lowMask(false, lengths[0][0]) << 32 | Prefix.lowMask(false, lengths[0][1]);
     srcHighMask = Prefix.highMask(true, lengths[1][0]);
     srcLowMask = Prefix.lowMask(true, lengths[1][0]);
@@ -90,10 +99,15 @@ public final class KeyLayout {
   }
 
   private static int placeOf(KeyPart part) {
-    if (part.isLabel()) {
-      return part.field() == Field.SRC_IP ? SRC_LABEL : DST_LABEL;
-    }
-    return part.field().ordinal();
+    return switch (part.field()) {
+      case SRC_IP -> part.isLabel() ? SRC_LABEL : SRC_IP;
+      case DST_IP -> part.isLabel() ? DST_LABEL : DST_IP;
+      case SRC_PORT -> SRC_PORT;
+      case DST_PORT -> DST_PORT;
+      case PROTO -> PROTO;
+      case DEVICE -> DEVICE;
+      case IN_IF -> IN_IF;
+    };
   }
 
   private static int fixedBytes(KeyPart part) {
@@ -111,8 +125,7 @@ public final class KeyLayout {
   }
 
   public int bytes(boolean v6) {
-    int[] width = widths[v6 ? 1 : 0];
-    return width[0] + width[1] + width[2] + width[3] + width[4] + wideBytes;
+    return v6 ? v6Bytes : v4Bytes;
   }
 
   /**
@@ -152,8 +165,7 @@ public final class KeyLayout {
   /** Ends a wide key, after {@link #writeV4} or {@link #writeV6}. */
   public void writeWide(ByteSink sink, long ingress, long labels) {
     int[] width = widths[0];
-    sink.fixed(ingress >>> 32, width[Field.DEVICE.ordinal()])
-        .fixed(ingress, width[Field.IN_IF.ordinal()]);
+    sink.fixed(ingress >>> 32, width[DEVICE]).fixed(ingress, width[IN_IF]);
     sink.fixed(labels >>> 32, width[SRC_LABEL]).fixed(labels, width[DST_LABEL]);
   }
 
@@ -165,8 +177,9 @@ public final class KeyLayout {
   private void writeHeader(ByteSink sink, long header) {
     if ((headerMask & ~Header.V6) != 0) {
       int[] width = widths[0];
-      sink.fixed(Header.srcPort(header), width[2]).fixed(Header.dstPort(header), width[3]);
-      sink.fixed(Header.proto(header), width[4]);
+      sink.fixed(Header.srcPort(header), width[SRC_PORT])
+          .fixed(Header.dstPort(header), width[DST_PORT]);
+      sink.fixed(Header.proto(header), width[PROTO]);
     }
   }
 
