@@ -53,12 +53,7 @@ final class StandaloneSwitch {
   StandaloneSwitch(
       Plan plan, CompiledPlan program, FrameBuilder.Output output, double likeSwitches) {
     this.likeSwitches = likeSwitches;
-    local =
-        plan.queries().stream()
-            .map(PlannedQuery::measurement)
-            .filter(measurement -> !measurement.filter().srcIp().isEmpty())
-            .map(Measurement::id)
-            .collect(Collectors.toSet());
+    local = localMeasurements(plan);
     this.plan = plan;
     this.program = program;
     meter = new Meter(output, new SplittableRandom(), false);
@@ -101,7 +96,7 @@ final class StandaloneSwitch {
         Optional.ofNullable(due).ifPresent(meter::tune);
         Progress progress = meter.progress(elapsedMs);
         for (int id = 0; progress != null && id < STAND_INS; id++) {
-          tuner.hearSwitch(id, ofStandIn(progress, id));
+          tuner.hearSwitch(id, ofStandIn(local, progress, id, likeSwitches / STAND_INS));
         }
         due =
             tuner.tuning(batch.timeMs[0]).toBuilder()
@@ -116,8 +111,17 @@ final class StandaloneSwitch {
     return meter.records();
   }
 
-  private Progress ofStandIn(Progress own, int standIn) {
-    double part = likeSwitches / STAND_INS;
+  /** The measurements whose traffic is taken to enter at this switch alone. */
+  static Set<Long> localMeasurements(Plan plan) {
+    return plan.queries().stream()
+        .map(PlannedQuery::measurement)
+        .filter(measurement -> !measurement.filter().srcIp().isEmpty())
+        .map(Measurement::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** The progress of a stand-in that has {@code part} times this switch's traffic. */
+  static Progress ofStandIn(Set<Long> local, Progress own, int standIn, double part) {
     VolumeList list = new VolumeList();
     VolumeList.read(
         own.getMeasurements(),

@@ -1,0 +1,174 @@
+package org.highwater.lab.micro;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.highwater.agent.Switch;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.aggregation.tune.Tuner;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.traffic.Profile;
+import org.highwater.lab.traffic.Workload;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Census;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.Tuning;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import org.openjdk.jmh.annotations.Fork;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Measurement;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
+
+/**
+ * The seconds that a real {@link Switch} takes for one epoch of a {@code dense} link, which is 60
+ * million packets. It keeps up with its link if that is under 5. Generating the packets is part of
+ * the time, as it is in {@code lab bench}.
+ *
+ * <p>The switch runs in virtual time, as one of six with the same traffic, and with the first
+ * queries of the standard mix. Each iteration prints the counters and the uplink that it needed.
+ */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.SingleShotTime)
+@Fork(1)
+@Warmup(iterations = 2)
+@Measurement(iterations = 3)
+public class FullLinkBenchmark {
+  private static final int SWITCHES = 6;
+  private static final long FIRST_EPOCH = 360_000_000;
+
+  @Param({"240"})
+  public int queries;
+
+  /** Threads beside the switch's own. */
+  @Param({"0", "3"})
+  public int helpers;
+
+  private Switch node;
+  private Coordinator coordinator;
+  private long nowMs = Epochs.startMs(FIRST_EPOCH) - 100;
+
+  @Setup
+  public void start() {
+    Workload workload =
+        Workload.of(Profile.DENSE, new SplittableRandom().nextInt(1 << 30))
+            .withSwitches(SWITCHES)
+            .withStartEpoch(FIRST_EPOCH);
+    coordinator = new Coordinator(StandaloneSwitch.planOf(workload, queries));
+    node =
+        new Switch(
+            0,
+            List.of("coordinator"),
+            workload.source(0),
+            coordinator,
+            Switch.SocketMeter.NONE,
+            new PlanCompiler(),
+            Clock.of(() -> nowMs),
+            new SplittableRandom());
+    node.allowHelpers(helpers);
+  }
+
+  @Benchmark
+  public void epoch() {
+    for (long endMs = nowMs + Epochs.LENGTH_MS; nowMs < endMs; nowMs += node.poll()) {
+      coordinator.speak(nowMs);
+    }
+  }
+
+  @TearDown(Level.Iteration)
+  public void printCensus() {
+    Census census = coordinator.census;
+    System.out.printf(
+        "(%d M records, %d counters needed, %d kB, %d measurements degraded) ",
+        census.getRecords() / 1_000_000,
+        census.getCountersNeeded(),
+        census.getReportBytes() / 1_000,
+        census.getThrottled());
+  }
+
+  @TearDown
+  public void stop() {
+    node.close();
+  }
+
+  /** The other end of the switch's connection, in memory, with the coordinators' real tuner. */
+  private static final class Coordinator implements Connection, Connection.Dialer {
+    /** The switch hears of the network this often, and this late, as on a real cluster. */
+    private static final int TUNING_INTERVAL_MS = 200;
+
+    private final Plan plan;
+    private final Set<Long> local;
+    private final Tuner tuner = new Tuner();
+    private Listener listener;
+    private Census census = Census.getDefaultInstance();
+    private Tuning due;
+    private long spokeMs;
+    private long frames;
+
+    Coordinator(Plan plan) {
+      this.plan = plan;
+      local = StandaloneSwitch.localMeasurements(plan);
+      tuner.setPlan(plan);
+    }
+
+    @Override
+    public Connection dial(String address, Listener from) {
+      listener = from;
+      return this;
+    }
+
+    @Override
+    public void send(byte[] message) {
+      if (Messages.isFrame(message)) {
+        frames++;
+        return;
+      }
+      Upstream upstream = Messages.parseControl(message, Upstream.parser());
+      for (int id = 0; upstream.hasProgress() && id < SWITCHES; id++) {
+        tuner.hearSwitch(id, StandaloneSwitch.ofStandIn(local, upstream.getProgress(), id, 1));
+      }
+      if (upstream.hasCensus() && !upstream.getCensus().getForecast()) {
+        census = upstream.getCensus();
+      }
+    }
+
+    void speak(long nowMs) {
+      if (listener == null || nowMs < spokeMs + TUNING_INTERVAL_MS) {
+        return;
+      }
+      long epoch = Epochs.at(nowMs);
+      Downstream.Builder news =
+          Downstream.newBuilder()
+              .setServing(true)
+              .setProbed(true)
+              .setAcknowledged(frames)
+              .setWindowStart(epoch)
+              .setPlanWholeThroughEpoch(epoch + 1);
+      if (due == null) {
+        listener.opened(this, new Identity(Identity.Role.COORDINATOR, "lab", BigInteger.ONE));
+        news.setPlan(PlanCodec.update(plan, 0, 0));
+      } else {
+        news.setTuning(due.toByteString());
+      }
+      spokeMs = nowMs;
+      due = tuner.tuning(nowMs);
+      listener.received(this, Messages.control(news.build()));
+    }
+
+    @Override
+    public void close() {}
+  }
+}
