@@ -21,8 +21,9 @@ import org.highwater.traffic.RecordSource;
  * The helper threads of a switch on a fast link. Each counts what waits for its own sums, and
  * otherwise reads a batch ahead of the switch and {@linkplain BatchSampler selects} from it. The
  * switch's thread selects too when it would have to wait. So the threads share the work whatever it
- * is: mostly counting early in an epoch, and selecting once the gates have risen. Batches stay in
- * order, and nothing is counted before the switch has measured it, which is never before its time.
+ * is: mostly counting early in an epoch, and selecting once the sampling thresholds have risen.
+ * Batches stay in order, and nothing is counted before the switch has measured it, which is never
+ * before its time.
  *
  * <p>Whoever holds the lock may use the source. Everything else is for the switch's thread.
  */
@@ -61,10 +62,10 @@ final class HelperThreads {
      */
     private final RecordBatch batch = new RecordBatch();
 
-    private final BatchSampler selector;
+    private final BatchSampler sampler;
 
     Filler(SplittableRandom random) {
-      selector = new BatchSampler(random);
+      sampler = new BatchSampler(random);
     }
 
     /** False if there is no room or nothing to read, or another thread is reading. */
@@ -74,7 +75,7 @@ final class HelperThreads {
         return false;
       }
       try {
-        selector.select(batch, 0, batch.size, criteria.get(), slot.selection);
+        sampler.select(batch, 0, batch.size, rules.get(), slot.selection);
       } catch (RuntimeException | Error e) {
         slot.failure = e;
       }
@@ -90,7 +91,7 @@ final class HelperThreads {
   private final Slot[] ring = new Slot[SLOTS];
 
   private final Slot own = new Slot(null);
-  private Supplier<SamplingRules> criteria;
+  private Supplier<SamplingRules> rules;
   private Consumer<RecordBatch> finishCounting;
   private Filler ownFiller;
 
@@ -131,11 +132,11 @@ final class HelperThreads {
    */
   void startHelpers(
       int threads,
-      Supplier<SamplingRules> latestCriteria,
+      Supplier<SamplingRules> latestRules,
       IntPredicate count,
       Consumer<RecordBatch> finish,
       SplittableRandom random) {
-    criteria = latestCriteria;
+    rules = latestRules;
     finishCounting = finish;
     ownFiller = new Filler(random.split());
     Arrays.setAll(ring, unused -> new Slot(new SampledBatch()));

@@ -8,13 +8,14 @@ public final class ReportSchedule {
   private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
 
   /**
-   * Gates rise with what has been told, and stale ones cost a very busy switch most of its core.
+   * Sampling thresholds rise with what has been told, and stale ones cost a very busy switch most
+   * of its core.
    */
   private static final int[] HEAVY_PROGRESS_MS = {
     50, 150, 300, 450, 700, 1_000, 1_400, 2_000, 2_700, 3_500, 4_300
   };
 
-  /** On a full link, most updates are made because gates trail the traffic. */
+  /** On a full link, most updates are made because sampling thresholds trail the traffic. */
   private static final int[] FULL_LINK_PROGRESS_MS =
       IntStream.iterate(10, ms -> ms < 4_700, ms -> ms + Math.max(10, Math.min(ms / 8, 250)))
           .toArray();

@@ -48,8 +48,8 @@ final class SourceCursor {
   }
 
   /** Lets the records from before the start be looked at. */
-  void showTo(StartupSample glance, long nowMs) {
-    row = glance.read(batch, row, nowMs);
+  void showTo(StartupSample startupSample, long nowMs) {
+    row = startupSample.read(batch, row, nowMs);
   }
 
   /** Whether records come as they happen, and none is waiting. */

@@ -73,12 +73,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final SplittableRandom random;
   private final Clock clock;
   private final PlanCache plan;
-  private final PollSchedule cadence;
+  private final PollSchedule pollSchedule;
   private final SocketMeter sockets;
   private final EventCounters events = new EventCounters();
   private final Backlog backlog = new Backlog();
-  private final ReportSchedule timetable = new ReportSchedule();
-  private final SourceCursor feed;
+  private final ReportSchedule reportSchedule = new ReportSchedule();
+  private final SourceCursor cursor;
   private final RevocationCheckingDialer revocations;
   private final Uplink uplink;
   private final Meter meter;
@@ -115,15 +115,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     plan = new PlanCache(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
-    cadence = new PollSchedule(random.nextInt(200), source.isLive());
+    pollSchedule = new PollSchedule(random.nextInt(200), source.isLive());
     revocations = new RevocationCheckingDialer(dialer);
     uplink = new Uplink(id, coordinators, revocations, clock, random.split(), this, events);
     meter = new Meter(id, uplink::enqueue, random.split(), source.maySample());
     long startedMs = clock.unixMs();
     stats =
         new TrafficStatsReporter(
-            source, uplink, random.split(), startedMs, 700 + 3 * cadence.jitterMs);
-    feed = new SourceCursor(this.source, this::measure, this::drop);
+            source, uplink, random.split(), startedMs, 700 + 3 * pollSchedule.jitterMs);
+    cursor = new SourceCursor(this.source, this::measure, this::drop);
     skipTo(Epochs.at(startedMs) + 1);
     source.skipTo(startedMs);
   }
@@ -145,7 +145,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private long measure(long now) {
     if (!open && !tryToOpen(now)) {
       if (plan.get() != Plan.NONE) {
-        stats.glanceAhead(epoch, feed, plan.get().switches(), now);
+        stats.sampleAhead(epoch, cursor, plan.get().switches(), now);
       }
       return readyMs <= now ? WAITING_POLL_MS : PollSchedule.toPoll(opensAtMs() - now);
     }
@@ -162,31 +162,33 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (now < restUntilMs && restUntilMs - now <= PollSchedule.LONGEST_REST_MS) {
       return Math.min(PollSchedule.SLOWEST_POLL_MS, restUntilMs - now);
     }
-    boolean caughtUp = feed.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
+    boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
     observe();
-    // Also while behind: if the whole fleet is, nobody else can raise the gates.
+    // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
     reportProgress();
     if (!caughtUp) {
       return 0;
     }
-    if (feed.readUntilMs() >= closeMs && now >= closeMs) {
+    if (cursor.readUntilMs() >= closeMs && now >= closeMs) {
       seal();
       return Math.max(0, opensAtMs() - now);
     }
-    stats.measuredUntil(feed.readUntilMs(), meter::stats);
-    boolean waiting = feed.isWaitingForLive(now);
-    long restMs = waiting ? 0 : cadence.restMs(meter.records(), elapsedMs());
+    stats.measuredUntil(cursor.readUntilMs(), meter::stats);
+    boolean waiting = cursor.isWaitingForLive(now);
+    long restMs = waiting ? 0 : pollSchedule.restMs(meter.records(), elapsedMs());
     long dueMs =
         Epochs.startMs(epoch)
-            + Math.min(meter.dueMs(), timetable.nextDueWhenLightMs() + cadence.jitterMs);
+            + Math.min(meter.dueMs(), reportSchedule.nextDueWhenLightMs() + pollSchedule.jitterMs);
     restUntilMs = restMs == 0 ? 0 : Math.min(now + restMs, dueMs);
-    return waiting ? PollSchedule.FASTEST_POLL_MS : cadence.pauseMs(meter.records(), closeMs - now);
+    return waiting
+        ? PollSchedule.FASTEST_POLL_MS
+        : pollSchedule.pauseMs(meter.records(), closeMs - now);
   }
 
   private void measure(RecordBatch batch, int from, int to) {
     stats.sawRecord(batch.timeMs[from]);
-    meter.measure(batch, from, to, feed.selection());
-    if (feed.readUntilMs() - observedMs >= OBSERVE_MS) {
+    meter.measure(batch, from, to, cursor.selection());
+    if (cursor.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();
     }
   }
@@ -196,13 +198,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void observe() {
-    observedMs = feed.readUntilMs();
+    observedMs = cursor.readUntilMs();
     if (helpers > 0
         && !source.isHelped()
         && meter.records() * Epochs.LENGTH_MS > TrafficStats.HELPED_RECORDS * (elapsedMs() + 50L)) {
       ParallelCounting counting = meter.shareCounting(helpers);
-      source.startHelpers(
-          helpers, meter::criteria, counting::help, counting::finish, random.split());
+      source.startHelpers(helpers, meter::rules, counting::help, counting::finish, random.split());
     }
     meter.observe(
         elapsedMs(),
@@ -215,7 +216,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private long opensAtMs() {
-    return Epochs.startMs(epoch) + cadence.opensAfterMs();
+    return Epochs.startMs(epoch) + pollSchedule.opensAfterMs();
   }
 
   private boolean tryToOpen(long now) {
@@ -226,7 +227,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (epoch < earliest) {
       events.count("epochs_skipped", earliest - epoch);
       skipTo(earliest);
-      source.skipTo(feed.readUntilMs());
+      source.skipTo(cursor.readUntilMs());
       return false;
     }
     readyMs = Math.min(readyMs, now);
@@ -236,55 +237,55 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     events.count("epochs_by_unconfirmed_plan", plan.isWholeFor(epoch) ? 0 : 1);
     events.count("epochs_without_prefix_list", plan.hasListsFor(epoch) ? 0 : 1);
     if (!stats.hasSealedAny()) {
-      source.skipTo(feed.readUntilMs());
+      source.skipTo(cursor.readUntilMs());
     }
     stats.open(epoch);
     backlog.open(plan.get(), meter.reportBytes());
     meter.open(epoch, plan.get(), plan.compile(epoch, id));
     if (readyMs - Epochs.startMs(epoch) > BEHIND_MS) {
-      meter.hurry();
+      meter.assumeTrafficContinues();
     }
     open = true;
     restUntilMs = 0;
     readyMs = Long.MAX_VALUE;
-    timetable.open(cadence.recordsLastEpoch());
+    reportSchedule.open(pollSchedule.recordsLastEpoch());
     return true;
   }
 
   private void skipTo(long firstEpoch) {
     meter.abstain(firstEpoch - 1);
     epoch = firstEpoch;
-    feed.startAt(Epochs.startMs(epoch));
+    cursor.startAt(Epochs.startMs(epoch));
   }
 
   private int elapsedMs() {
-    return (int) (feed.readUntilMs() - Epochs.startMs(epoch));
+    return (int) (cursor.readUntilMs() - Epochs.startMs(epoch));
   }
 
   private void reportProgress() {
     int elapsed = elapsedMs();
-    if (timetable.isProgressDue(cadence.isBusy(meter.records()), elapsed)
+    if (reportSchedule.isProgressDue(pollSchedule.isBusy(meter.records()), elapsed)
         || meter.hasUrgentProgress()) {
       Progress progress = meter.progress(elapsed);
       if (progress != null && !uplink.offer(Upstream.newBuilder().setProgress(progress).build())) {
         events.count("progress_not_sent");
       }
     }
-    if (timetable.isFlushDue(elapsed)) {
+    if (reportSchedule.isFlushDue(elapsed)) {
       meter.flush();
     }
   }
 
   private void seal() {
-    InputQuality fidelity = source.fidelity(epoch);
-    meter.seal(fidelity);
-    events.count("epochs_incomplete", fidelity.complete() ? 0 : 1);
+    InputQuality quality = source.fidelity(epoch);
+    meter.seal(quality);
+    events.count("epochs_incomplete", quality.complete() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;
     stats.sealed(
-        TrafficStatsCodec.put(fidelity.sampling(), meter.stats())
-            .setProblem(fidelity.complete() ? "" : source.problem())
+        TrafficStatsCodec.put(quality.sampling(), meter.stats())
+            .setProblem(quality.complete() ? "" : source.problem())
             .setSourceDelayMs((int) sourceDelayMs));
-    cadence.sealed(meter.records());
+    pollSchedule.sealed(meter.records());
     open = false;
     epoch++;
   }
@@ -301,7 +302,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   @Override
   public SwitchStatus.Builder status() {
     long now = clock.unixMs();
-    long behindMs = now - Math.max(feed.readUntilMs(), restUntilMs);
+    long behindMs = now - Math.max(cursor.readUntilMs(), restUntilMs);
     long delayMs = source.holding().delayMs();
     if (delayMs >= TimeBudget.DEFAULT.cutoffMs()) {
       // However far it has read, it will seal too late, and no first answer should wait for it.

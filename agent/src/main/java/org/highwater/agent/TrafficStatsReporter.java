@@ -27,7 +27,7 @@ final class TrafficStatsReporter {
   private int countersPeak;
   private StatsMessage.Builder dueStats;
   private StatsMessage.Builder dueForecast;
-  private StartupSample glance;
+  private StartupSample startupSample;
 
   /**
    * @param delayMs how long after the close a statistics message waits, to stay out of the answers'
@@ -51,18 +51,18 @@ final class TrafficStatsReporter {
   }
 
   /** Looks at the traffic while the switch waits for its first whole epoch. */
-  void glanceAhead(long nextEpoch, SourceCursor feed, int switches, long nowMs) {
+  void sampleAhead(long nextEpoch, SourceCursor cursor, int switches, long nowMs) {
     if (nextEpoch == Epochs.at(startedMs) + 1) {
-      if (glance == null) {
-        glance = new StartupSample(source, startedMs, switches, forecast, random);
+      if (startupSample == null) {
+        startupSample = new StartupSample(source, startedMs, switches, forecast, random);
       }
-      feed.showTo(glance, nowMs);
-      keep(glance.forecast());
+      cursor.showTo(startupSample, nowMs);
+      keep(startupSample.forecast());
     }
   }
 
   void open(long epoch) {
-    glance = null;
+    startupSample = null;
     forecast.open(epoch, hasSealedAny());
   }
 

@@ -17,13 +17,13 @@ class PlanCacheTest {
   private final PlanCache live = new PlanCache(new PlanCompiler(), clock, true);
 
   @Test
-  void waitsUntilThePlanIsVouchedFor() {
+  void waitsForThePlanWatermark() {
     pollUntil(Epochs.startMs(EPOCH));
-    vouch(EPOCH - 1);
+    sendWatermark(EPOCH - 1);
     assertThat(replayed.isWorthWaitingFor(EPOCH)).isTrue();
 
-    vouch(EPOCH);
-    vouch(EPOCH - 1);
+    sendWatermark(EPOCH);
+    sendWatermark(EPOCH - 1);
     assertThat(replayed.isWorthWaitingFor(EPOCH)).isFalse();
   }
 
@@ -52,13 +52,13 @@ class PlanCacheTest {
   }
 
   @Test
-  void aCoordinatorCannotVouchForTheFarFuture() {
-    vouch(EPOCH + 1_000);
+  void aPlanWatermarkCannotLieInTheFarFuture() {
+    sendWatermark(EPOCH + 1_000);
 
     assertThat(replayed.isWholeFor(EPOCH + 1)).isFalse();
   }
 
-  private void vouch(long epoch) {
+  private void sendWatermark(long epoch) {
     replayed.hear(Downstream.newBuilder().setPlanWatermarkEpoch(epoch).build());
   }
 

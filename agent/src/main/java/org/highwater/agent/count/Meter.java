@@ -45,31 +45,31 @@ public final class Meter {
 
   private final int device;
   private final FrameBuilder frames;
-  private final boolean gated;
+  private final boolean samplesRecords;
   private final CounterBudget budget = new CounterBudget();
   private final TrafficTotals totals = new TrafficTotals();
-  private final NetworkVolumeEstimate outlook = new NetworkVolumeEstimate(totals);
+  private final NetworkVolumeEstimate network = new NetworkVolumeEstimate(totals);
   private final ReportWriter reporter;
   private final SumCounter sums;
   private final PairSampler pairs;
   private final RecordSample sample;
   private final FlowSample flows;
-  private final PreAggregation deferral;
-  private final BatchSampler selector;
+  private final PreAggregation preAggregation;
+  private final BatchSampler sampler;
   private final SampledBatch own = new SampledBatch();
   private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
   /** The only field that other threads read. Null before the first epoch. */
-  private volatile SamplingRules criteria;
+  private volatile SamplingRules rules;
 
   private HashSecrets.Secret secret;
   private Plan plan;
-  private CompiledPlan program;
+  private CompiledPlan compiled;
   private long epoch;
   private long retuneAtRecords;
   private boolean outOfRange;
-  private boolean reportsInAdvance = true;
+  private boolean flushesEarly = true;
 
   /** Those of the last epoch, as a forecast for this one. */
   private int untoldSumReports;
@@ -82,26 +82,27 @@ public final class Meter {
   /**
    * @param device the switch's id
    * @param random secret
-   * @param sampledInput whether records may already be a sample, which then stands in for the gate
+   * @param sampledInput whether records may already be a sample, which then stands in for the
+   *     sampling threshold
    */
   public Meter(
       int device, FrameBuilder.Output output, SplittableRandom random, boolean sampledInput) {
     this.device = device;
     frames = new FrameBuilder(output);
-    gated = !sampledInput;
+    samplesRecords = !sampledInput;
     reporter = new ReportWriter(frames);
-    sums = new SumCounter(budget, totals, outlook, reporter, random);
+    sums = new SumCounter(budget, totals, network, reporter, random);
     sumsNeed = sums::needed;
     pairs = new PairSampler(budget, totals, reporter, sums::closingBytes, random);
     sample = new RecordSample(random);
     flows = new FlowSample(random);
-    selector = new BatchSampler(random);
-    deferral = new PreAggregation(budget, totals, sums, selector, own, random);
+    sampler = new BatchSampler(random);
+    preAggregation = new PreAggregation(budget, totals, sums, sampler, own, random);
   }
 
   /** Starts an epoch. The previous one, if any, has been sealed. */
   public void open(long newEpoch, Plan newPlan, CompiledPlan next) {
-    CompiledPlan last = program;
+    CompiledPlan last = compiled;
     int[] previousSums = new int[next.sums.length];
     int[] previousPairs = new int[next.pairs.length];
     Arrays.setAll(previousSums, slot -> last == null ? -1 : last.sumSlotOf(next.sums[slot].id()));
@@ -113,7 +114,7 @@ public final class Meter {
 
     epoch = newEpoch;
     plan = newPlan;
-    program = next;
+    compiled = next;
     retuneAtRecords = 0;
     outOfRange = false;
     frames.open(epoch);
@@ -122,22 +123,26 @@ public final class Meter {
     budget.open(
         next,
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
-    outlook.open(epoch, next, previousSums, plan.switches());
-    SamplingThresholds gates = new SamplingThresholds(next);
-    deferral.open(gates, next.sumsReadInterface);
+    network.open(epoch, next, previousSums, plan.switches());
+    SamplingThresholds thresholds = new SamplingThresholds(next);
+    preAggregation.open(thresholds, next.sumsReadInterface);
     totals.open(next);
-    pairs.open(next, previousPairs, sums.sweeps() > 0 ? sums.needed() : 0);
+    pairs.open(next, previousPairs, sums.evictionPasses() > 0 ? sums.needed() : 0);
     sums.open(next);
     secret = plan.secrets().inForce(epoch);
     long epochSecret = Hashing.mix(secret.value(), ~secret.value() + epoch);
-    criteria =
+    rules =
         new SamplingRules(
-            device, next, gates, PairHashSampler.secretsOf(epochSecret), deferral.deferred());
+            device,
+            next,
+            thresholds,
+            PairHashSampler.secretsOf(epochSecret),
+            preAggregation.cached());
   }
 
-  private boolean isCoarsened(int index) {
-    int firstPair = program.sums.length;
-    return index < firstPair ? sums.isCoarsened(index) : pairs.isCoarsened(index - firstPair);
+  private boolean isDegraded(int index) {
+    int firstPair = compiled.sums.length;
+    return index < firstPair ? sums.isDegraded(index) : pairs.isCoarsened(index - firstPair);
   }
 
   /** Measures rows {@code [from, to)}, which all belong to the open epoch. */
@@ -146,8 +151,8 @@ public final class Meter {
   }
 
   /** What another thread may select by, ahead of time. */
-  public SamplingRules criteria() {
-    return criteria;
+  public SamplingRules rules() {
+    return rules;
   }
 
   /** Lets so many other threads count from now on. Once only, in an open epoch. */
@@ -178,22 +183,22 @@ public final class Meter {
     sample.offer(batch, from, to);
     flows.offer(batch, from, to);
 
-    deferral.offer(batch, from, to, criteria);
-    if (criteria.deferred != deferral.deferred()) {
-      criteria = criteria.with(criteria.gates, deferral.deferred());
+    preAggregation.offer(batch, from, to, rules);
+    if (rules.cached != preAggregation.cached()) {
+      rules = rules.with(rules.thresholds, preAggregation.cached());
     }
     boolean usable =
         preselected != null
             && to - from == batch.size
-            && preselected.criteria != null
-            && preselected.criteria.holdUnder(criteria);
+            && preselected.rules != null
+            && preselected.rules.holdUnder(rules);
     SampledBatch selection = usable ? preselected : own;
     if (!usable) {
-      selector.select(batch, from, to, criteria, own);
+      sampler.select(batch, from, to, rules, own);
     }
     totals.add(batch, selection);
-    if (!criteria.deferred.unfiltered) {
-      sums.countPlain(batch, from, to, criteria.gates, preselected != null);
+    if (!rules.cached.unfiltered) {
+      sums.countUnfiltered(batch, from, to, rules.thresholds, preselected != null);
     }
     sums.count(batch, selection);
     pairs.take(batch, selection);
@@ -201,37 +206,37 @@ public final class Meter {
   }
 
   private void retune() {
-    if (gated && totals.records >= retuneAtRecords) {
+    if (samplesRecords && totals.records >= retuneAtRecords) {
       retuneAtRecords = totals.records * 3 / 2 + 4_096;
-      criteria = criteria.with(sums.raise(criteria.gates), criteria.deferred);
+      rules = rules.with(sums.raise(rules.thresholds), rules.cached);
     }
   }
 
   private void shrinkSumsTo(int limit) {
-    deferral.end(criteria);
+    preAggregation.end(rules);
     sums.shrinkTo(limit);
   }
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
     reporter.observe(elapsedMs, backlogBytes);
-    outlook.observe(elapsedMs);
+    network.observe(elapsedMs);
     retune();
-    if (reportsInAdvance && elapsedMs >= sums.advanceDueMs() && elapsedMs < Epochs.LENGTH_MS) {
-      deferral.end(criteria);
-      sums.reportInAdvance();
+    if (flushesEarly && elapsedMs >= sums.earlyFlushDueMs() && elapsedMs < Epochs.LENGTH_MS) {
+      preAggregation.end(rules);
+      sums.flushEarly();
       frames.flush();
     }
   }
 
   /** Leaves all sums to the close, so that the lab can measure what reporting in advance buys. */
-  public void neverReportInAdvance() {
-    reportsInAdvance = false;
+  public void disableEarlyFlush() {
+    flushesEarly = false;
   }
 
   /** When in the epoch {@link #observe} is next due. */
   public int dueMs() {
-    return sums.advanceDueMs();
+    return sums.earlyFlushDueMs();
   }
 
   /** The bytes that would be waiting on a link that never failed. */
@@ -247,9 +252,9 @@ public final class Meter {
   /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */
   public void tune(Tuning tuning) {
     if (tuning.getEpoch() == epoch) {
-      outlook.hear(tuning);
+      network.hear(tuning);
       for (SamplingLevel level : tuning.getLevelsList()) {
-        int slot = program.pairSlotOf(level.getMeasurement());
+        int slot = compiled.pairSlotOf(level.getMeasurement());
         if (slot >= 0) {
           pairs.follow(slot, level.getAbovePlan());
         }
@@ -259,13 +264,13 @@ public final class Meter {
   }
 
   /** Just after opening an epoch late: saves work by taking the traffic not to have collapsed. */
-  public void hurry() {
-    outlook.presumeLastEpoch();
+  public void assumeTrafficContinues() {
+    network.presumeLastEpoch();
   }
 
   /** What to tell coordinators of the traffic since the last call; null if there was none. */
   public Progress progress(int elapsedMs) {
-    Progress.Builder progress = outlook.tell(elapsedMs);
+    Progress.Builder progress = network.tell(elapsedMs);
     if (progress == null) {
       return null;
     }
@@ -296,21 +301,21 @@ public final class Meter {
   }
 
   /** Reports what is left and ends the epoch. */
-  public void seal(InputQuality fidelity) {
-    outlook.setInputRate(fidelity.sampling().rate());
-    deferral.end(criteria);
+  public void seal(InputQuality quality) {
+    network.setInputRate(quality.sampling().rate());
+    preAggregation.end(rules);
     pairs.close();
-    sums.close(criteria.gates);
+    sums.close(rules.thresholds);
     frames.seal(
-        outOfRange || budget.isOverrun() || !fidelity.complete()
+        outOfRange || budget.isOverrun() || !quality.complete()
             ? EpochTrailer.ABSTAIN
             : new EpochTrailer(
                 plan.version(),
                 plan.baseVersion(),
                 totals.bytes,
                 totals.packets,
-                fidelity.sampling(),
-                program.listIds,
+                quality.sampling(),
+                compiled.listIds,
                 secret.version()));
   }
 
@@ -335,8 +340,8 @@ public final class Meter {
             .setSampledPairs(pairs.reported())
             .setThrottled(
                 (int)
-                    IntStream.range(0, program.sums.length + program.pairs.length)
-                        .filter(this::isCoarsened)
+                    IntStream.range(0, compiled.sums.length + compiled.pairs.length)
+                        .filter(this::isDegraded)
                         .count());
     sample.addTo(stats);
     flows.addTo(stats);

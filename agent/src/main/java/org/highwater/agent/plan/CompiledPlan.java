@@ -59,9 +59,9 @@ public final class CompiledPlan {
 
   /**
    * The <em>plain</em> sums: those with no filter, and a key that is not wide. They are counted
-   * apart from the rest. The strictest, whose gate will be the lowest, comes first.
+   * apart from the rest. The strictest, whose sampling threshold will be the lowest, comes first.
    */
-  public final int[] plainSums;
+  public final int[] unfilteredHeaderSums;
 
   /**
    * For class {@code c}: the slots that count its bytes at {@code 2c}, its packets at 2c + 1. Plain
@@ -184,12 +184,12 @@ public final class CompiledPlan {
             .flatMapToLong(sum -> LongStream.of(sum.key().headerMask, sum.key().v4Mask))
             .toArray();
     unfilteredSums = Arrays.copyOfRange(sumsOfFilter, 2 * unfiltered, 2 * filters);
-    plainSums =
+    unfilteredHeaderSums =
         Arrays.stream(unfilteredSums)
             .flatMapToInt(Arrays::stream)
             .filter(slot -> sumIsWide[slot] == 0)
             .boxed()
-            .sorted(Comparator.comparingDouble(slot -> sums[slot].typicalGate()))
+            .sorted(Comparator.comparingDouble(slot -> sums[slot].typicalSamplingThreshold()))
             .mapToInt(slot -> slot)
             .toArray();
     for (int list = 2 * unfiltered; list < 2 * filters; list++) {
@@ -221,12 +221,12 @@ public final class CompiledPlan {
     Arrays.setAll(ids, i -> i < sums.length ? sums[i].id() : pairs[i - sums.length].id());
   }
 
-  /** Negative if the program has no such sum. */
+  /** Negative if the compiled plan has no such sum. */
   public int sumSlotOf(long id) {
     return Arrays.binarySearch(ids, 0, sums.length, id);
   }
 
-  /** Negative if the program has no such distinct count. */
+  /** Negative if the compiled plan has no such distinct count. */
   public int pairSlotOf(long id) {
     return Arrays.binarySearch(ids, sums.length, ids.length, id) - sums.length;
   }

@@ -27,8 +27,8 @@ public final class PlanCompiler {
   private record Step(long baseVersion, long version) {}
 
   /**
-   * What a program follows from: the queries of its epoch with their envelopes, those of them that
-   * it runs, and their lists.
+   * What a compiled plan follows from: the queries of its epoch with their envelopes, those of them
+   * that it runs, and their lists.
    */
   private record Contents(
       List<Long> active,
@@ -39,15 +39,18 @@ public final class PlanCompiler {
 
   private final Map<Step, Plan> plans = new LinkedHashMap<>();
 
-  /** A program takes over a megabyte, so an old one lasts only while some switch still runs it. */
-  private final Map<Contents, WeakReference<CompiledPlan>> programs = new HashMap<>();
+  /**
+   * A compiled plan takes over a megabyte, so an old one lasts only while some switch still runs
+   * it.
+   */
+  private final Map<Contents, WeakReference<CompiledPlan>> compiledPlans = new HashMap<>();
 
   private final Map<Long, WeakReference<ListBuffer>> listBuffers = new HashMap<>();
   private final PairLevels levels = new PairLevels();
   private long compiledBaseVersion;
   private Plan lastPlan;
   private long lastEpoch;
-  private CompiledPlan lastProgram;
+  private CompiledPlan lastCompiled;
   private boolean lastSuitsEverySwitch;
 
   /** The plan after the update; the same plan if the update is old, or builds on one it lacks. */
@@ -85,7 +88,7 @@ public final class PlanCompiler {
         update.getListsList().stream().map(list -> PlanCodec.decode(list, null)).toList());
   }
 
-  /** The program of switch 0, which is every switch's unless a query has a device filter. */
+  /** The compiled plan of switch 0, which is every switch's unless a query has a device filter. */
   public CompiledPlan compile(Plan plan, long epoch) {
     return compile(plan, epoch, 0);
   }
@@ -96,8 +99,8 @@ public final class PlanCompiler {
   }
 
   /**
-   * A query whose filter leaves this switch out is not in its program, and costs it nothing. Nor is
-   * one whose prefix list the switch lacks, for which it will be no contributor.
+   * A query whose filter leaves this switch out is not in its compiled plan, and costs it nothing.
+   * Nor is one whose prefix list the switch lacks, for which it will be no contributor.
    *
    * @param contentOf gives null for a list that the switch lacks
    */
@@ -105,10 +108,10 @@ public final class PlanCompiler {
       Plan plan, long epoch, int device, Function<ListVersion, PrefixList> contentOf) {
     if (plan.baseVersion() != compiledBaseVersion) {
       compiledBaseVersion = plan.baseVersion();
-      programs.clear();
+      compiledPlans.clear();
     }
     if (plan == lastPlan && epoch == lastEpoch && lastSuitsEverySwitch) {
-      return lastProgram;
+      return lastCompiled;
     }
     List<PlannedQuery> active = plan.activeIn(epoch);
     List<ListVersion> lists =
@@ -129,13 +132,13 @@ public final class PlanCompiler {
             numbersOf(own),
             lists.stream().map(ListVersion::id).toList(),
             plan.switches());
-    lastProgram = programs.containsKey(contents) ? programs.get(contents).get() : null;
-    if (lastProgram == null) {
+    lastCompiled = compiledPlans.containsKey(contents) ? compiledPlans.get(contents).get() : null;
+    if (lastCompiled == null) {
       // Sampling levels follow from all of the queries, so that every switch has the same.
-      lastProgram =
+      lastCompiled =
           new CompiledPlan(own, levels.within(active, plan.switches()), plan.switches(), lists);
-      programs.values().removeIf(program -> program.refersTo(null));
-      programs.put(contents, new WeakReference<>(lastProgram));
+      compiledPlans.values().removeIf(compiled -> compiled.refersTo(null));
+      compiledPlans.put(contents, new WeakReference<>(lastCompiled));
     }
     lastPlan = plan;
     lastEpoch = epoch;
@@ -145,7 +148,7 @@ public final class PlanCompiler {
                 each ->
                     each.query().filter().device().isEmpty()
                         && each.measurement().filter().lists().isEmpty());
-    return lastProgram;
+    return lastCompiled;
   }
 
   /**

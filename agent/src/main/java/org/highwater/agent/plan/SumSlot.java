@@ -7,7 +7,7 @@ import org.highwater.wire.frame.KeyLayout;
 /**
  * A sum measurement as a switch runs it.
  *
- * @param filter its index in the program
+ * @param filter its index in the compiled plan
  * @param allowances one for each query that it serves; the strictest rules
  * @param followsMatched whether some query's tuning needs the network's matching traffic
  */
@@ -20,19 +20,22 @@ public record SumSlot(
     boolean followsMatched) {
   public Reservation reserved() {
     Reservation most = Reservation.UNKNOWN;
-    for (ErrorBudgetAllocator allowance : allowances) {
-      most = most.max(allowance.envelope().reserved());
+    for (ErrorBudgetAllocator allocator : allowances) {
+      most = most.max(allocator.envelope().reserved());
     }
     return most;
   }
 
-  /** Its gate in records, were there a billion of 1,000 bytes. It tells sums' costs apart. */
-  double typicalGate() {
+  /**
+   * Its sampling threshold in records, were there a billion of 1,000 bytes. It tells sums' costs
+   * apart.
+   */
+  double typicalSamplingThreshold() {
     double weight = countsBytes ? 1e3 : 1;
     double least = Double.POSITIVE_INFINITY;
-    for (ErrorBudgetAllocator allowance : allowances) {
+    for (ErrorBudgetAllocator allocator : allowances) {
       least =
-          Math.min(least, allowance.gate(allowance.thresholdAtLeast(1e9 * weight, 1e9 * weight)));
+          Math.min(least, allocator.gate(allocator.thresholdAtLeast(1e9 * weight, 1e9 * weight)));
     }
     return least / weight;
   }

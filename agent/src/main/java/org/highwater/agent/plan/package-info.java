@@ -1,2 +1,2 @@
-/** Compiles the plan into the program that a switch runs for one epoch. */
+/** Compiles the plan into the tables that a switch measures by for one epoch. */
 package org.highwater.agent.plan;

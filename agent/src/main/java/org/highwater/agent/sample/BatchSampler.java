@@ -5,13 +5,13 @@ import org.highwater.agent.classify.Classifier;
 import org.highwater.core.flow.RecordBatch;
 
 /**
- * The part of a record's way that needs no counter: its classes, the gates that it passes, and its
- * pairs that are sampled. Each thread that selects has its own.
+ * The part of a record's way that needs no counter: its classes, the sampling thresholds that it
+ * passes, and its pairs that are sampled. Each thread that selects has its own.
  */
 public final class BatchSampler {
   private final Classifier.Scratch scratch = new Classifier.Scratch();
   private final Classifier.Sink matches = this::matched;
-  private final Classifier.Sink deferredMatches;
+  private final Classifier.Sink cachedMatches;
   private final ThresholdSampler sums;
   private final PairHashSampler pairs = new PairHashSampler();
   private SampledBatch selection;
@@ -21,51 +21,50 @@ public final class BatchSampler {
    */
   public BatchSampler(SplittableRandom random) {
     sums = new ThresholdSampler(random);
-    deferredMatches = sums::offer;
+    cachedMatches = sums::offer;
   }
 
   /**
-   * @param criteria null to select nothing
+   * @param rules null to select nothing
    */
-  public void select(
-      RecordBatch batch, int from, int to, SamplingRules criteria, SampledBatch into) {
+  public void select(RecordBatch batch, int from, int to, SamplingRules rules, SampledBatch into) {
     selection = into;
-    into.clear(criteria);
-    if (criteria == null) {
+    into.clear(rules);
+    if (rules == null) {
       return;
     }
-    if (criteria.deferred != PreAggregatedSums.ALL) {
+    if (rules.cached != PreAggregatedSums.ALL) {
       sums.begin(batch, from, to, into);
     }
-    if (!criteria.deferred.unfiltered) {
+    if (!rules.cached.unfiltered) {
       sums.offerAll(from, to);
     }
     pairs.begin(batch, from, to, into);
-    criteria.program.classifier.classify(batch, from, to, scratch, matches);
+    rules.compiled.classifier.classify(batch, from, to, scratch, matches);
     sums.finish();
     pairs.finish();
-    if (criteria.program.widePairsOfClass != null) {
+    if (rules.compiled.widePairsOfClass != null) {
       ExtendedPairHashSampler.pick(batch, from, to, into);
     }
   }
 
   /** From flows that have waited, and only for these sums. */
-  public void selectDeferred(
-      RecordBatch flows, SamplingRules criteria, PreAggregatedSums which, SampledBatch into) {
-    into.clear(criteria);
+  public void selectCached(
+      RecordBatch flows, SamplingRules rules, PreAggregatedSums which, SampledBatch into) {
+    into.clear(rules);
     sums.begin(flows, 0, flows.size, into);
     if (which.unfiltered) {
       sums.offerAll(0, flows.size);
     }
     if (which.filtered) {
-      criteria.program.classifier.classify(flows, 0, flows.size, scratch, deferredMatches);
+      rules.compiled.classifier.classify(flows, 0, flows.size, scratch, cachedMatches);
     }
     sums.finish();
   }
 
   private void matched(int[] hits, int count) {
     selection.addHits(hits, count);
-    if (!selection.criteria.deferred.filtered) {
+    if (!selection.rules.cached.filtered) {
       sums.offer(hits, count);
     }
     pairs.offer(hits, count);

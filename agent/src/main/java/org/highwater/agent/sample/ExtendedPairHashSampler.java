@@ -16,7 +16,7 @@ final class ExtendedPairHashSampler {
 
   /** After the records have been classified. */
   static void pick(RecordBatch batch, int from, int to, SampledBatch selection) {
-    int[][] slotsOfClass = selection.criteria.program.widePairsOfClass;
+    int[][] slotsOfClass = selection.rules.compiled.widePairsOfClass;
     for (int slot : slotsOfClass[slotsOfClass.length - 1]) {
       for (int row = from; row < to; row++) {
         offer(slot, batch, row, selection);
@@ -30,13 +30,9 @@ final class ExtendedPairHashSampler {
   }
 
   private static void offer(int slot, RecordBatch batch, int row, SampledBatch selection) {
-    long hash = hash(slot, batch, row, selection.criteria);
+    long hash = hash(slot, batch, row, selection.rules);
     if (hash >>> 2
-        < selection
-            .criteria
-            .program
-            .shapes
-            .words[PairFieldSets.STRIDE * slot + PairFieldSets.CUT]) {
+        < selection.rules.compiled.shapes.words[PairFieldSets.STRIDE * slot + PairFieldSets.CUT]) {
       selection.makeRoomForPairs(1);
       selection.pairs[selection.pairCount] = slot << 8 | row;
       selection.hashes[selection.pairCount++] = hash;
@@ -44,14 +40,13 @@ final class ExtendedPairHashSampler {
   }
 
   /** A sum of {@link Hashing#term}s, each word with secrets of its own. */
-  private static long hash(int slot, RecordBatch batch, int row, SamplingRules criteria) {
-    KeyLayout pair = criteria.program.pairs[slot].pair();
-    ExtendedKeyFields key = criteria.program.pairKeyParts[slot];
-    ExtendedKeyFields item = criteria.program.pairItemParts[slot];
-    long[] secrets = criteria.secrets;
+  private static long hash(int slot, RecordBatch batch, int row, SamplingRules rules) {
+    KeyLayout pair = rules.compiled.pairs[slot].pair();
+    ExtendedKeyFields key = rules.compiled.pairKeyParts[slot];
+    ExtendedKeyFields item = rules.compiled.pairItemParts[slot];
+    long[] secrets = rules.secrets;
     long sum = pair.hash(batch, row, secrets) + secrets[10];
-    long ingress =
-        key.ingress(criteria.device, batch, row) | item.ingress(criteria.device, batch, row);
+    long ingress = key.ingress(rules.device, batch, row) | item.ingress(rules.device, batch, row);
     sum +=
         term(ingress, 11, secrets)
             + term(key.labels(batch, row), 13, secrets)

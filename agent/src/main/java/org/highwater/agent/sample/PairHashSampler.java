@@ -44,7 +44,7 @@ public final class PairHashSampler {
 
   private RecordBatch batch;
   private SampledBatch selection;
-  private CompiledPlan program;
+  private CompiledPlan compiled;
   private long[] secrets;
   private long[] slots;
 
@@ -56,11 +56,11 @@ public final class PairHashSampler {
   void begin(RecordBatch next, int from, int to, SampledBatch into) {
     batch = next;
     selection = into;
-    program = into.criteria.program;
-    secrets = into.criteria.secrets;
-    slots = program.shapes.words;
+    compiled = into.rules.compiled;
+    secrets = into.rules.secrets;
+    slots = compiled.shapes.words;
     Arrays.fill(tops, from, to, 0);
-    int[][] shapes = program.shapes.slots;
+    int[][] shapes = compiled.shapes.slots;
     if (shapes.length == 0) {
       return;
     }
@@ -150,7 +150,7 @@ public final class PairHashSampler {
     if (candidateCount + count >= candidates.length) {
       finish();
     }
-    PairFieldSets shapes = program.shapes;
+    PairFieldSets shapes = compiled.shapes;
     int end = candidateCount;
     for (int i = 0; i < count; i++) {
       int hit = hits[i];
@@ -162,9 +162,9 @@ public final class PairHashSampler {
 
   /** Walks the candidates' lists, all in step. */
   void finish() {
-    int[] entries = program.pairLists.entries();
+    int[] entries = compiled.pairLists.entries();
     for (int i = 0; i < candidateCount; i++) {
-      candidates[i] = program.pairLists.starts()[candidates[i] >>> 8] << 8 | candidates[i] & 0xff;
+      candidates[i] = compiled.pairLists.starts()[candidates[i] >>> 8] << 8 | candidates[i] & 0xff;
     }
     while (candidateCount > 0) {
       int left = 0;

@@ -11,14 +11,14 @@ public final class SampledBatch {
   public static final int SLOT_SHIFT = 9;
 
   /** Null if nothing was selected. */
-  public SamplingRules criteria;
+  public SamplingRules rules;
 
   /** {@code class << 8 | row}. */
   public int[] hits = {};
 
   public int hitCount;
 
-  /** The items that passed their gates. */
+  /** The items that passed their sampling thresholds. */
   public int[] sums = {};
 
   public int sumCount;
@@ -30,7 +30,7 @@ public final class SampledBatch {
   public int pairCount;
 
   void clear(SamplingRules next) {
-    criteria = next;
+    rules = next;
     hitCount = 0;
     sumCount = 0;
     pairCount = 0;

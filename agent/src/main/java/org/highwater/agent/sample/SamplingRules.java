@@ -10,34 +10,37 @@ public final class SamplingRules {
   /** The id of the switch. */
   public final int device;
 
-  final CompiledPlan program;
-  public final SamplingThresholds gates;
+  final CompiledPlan compiled;
+  public final SamplingThresholds thresholds;
 
   /** Of the pairs' hash. Every switch has the same ones in an epoch. */
   final long[] secrets;
 
-  public final PreAggregatedSums deferred;
+  public final PreAggregatedSums cached;
 
   public SamplingRules(
       int device,
-      CompiledPlan program,
-      SamplingThresholds gates,
+      CompiledPlan compiled,
+      SamplingThresholds thresholds,
       long[] secrets,
-      PreAggregatedSums deferred) {
+      PreAggregatedSums cached) {
     this.device = device;
-    this.program = program;
-    this.gates = gates;
+    this.compiled = compiled;
+    this.thresholds = thresholds;
     this.secrets = secrets;
-    this.deferred = deferred;
+    this.cached = cached;
   }
 
-  public SamplingRules with(SamplingThresholds newGates, PreAggregatedSums nowDeferred) {
-    return new SamplingRules(device, program, newGates, secrets, nowDeferred);
+  public SamplingRules with(SamplingThresholds newThresholds, PreAggregatedSums nowCached) {
+    return new SamplingRules(device, compiled, newThresholds, secrets, nowCached);
   }
 
-  /** Whether a selection by these is right under the later ones too. Lower gates only cost time. */
+  /**
+   * Whether a selection by these is right under the later ones too. Lower sampling thresholds only
+   * cost time.
+   */
   @SuppressWarnings("ArrayEquals")
   public boolean holdUnder(SamplingRules later) {
-    return secrets == later.secrets && deferred == later.deferred;
+    return secrets == later.secrets && cached == later.cached;
   }
 }

@@ -6,74 +6,75 @@ import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.wire.codec.LogScale;
 
 /**
- * Each sum measurement's gate. A record of weight {@code w} passes a gate {@code g} with
- * probability {@code w / g}, and then counts as {@code g}, which is unbiased. Immutable.
+ * Each sum measurement's sampling threshold. A record of weight {@code w} passes a sampling
+ * threshold {@code g} with probability {@code w / g}, and then counts as {@code g}, which is
+ * unbiased. Immutable.
  */
 public final class SamplingThresholds {
   /** A bar that nothing reaches. */
   static final long CLOSED = bar(0x1p62);
 
-  /** By unit: the slots without a filter, from the lowest gate up. */
+  /** By unit: the slots without a filter, from the lowest sampling threshold up. */
   public final int[][] unfiltered = new int[2][];
 
-  private final CompiledPlan program;
-  private final long[] gates;
+  private final CompiledPlan compiled;
+  private final long[] thresholds;
 
-  /** By slot: the gate's {@link #bar}. */
+  /** By slot: the sampling threshold's {@link #bar}. */
   final long[] bars;
 
   /** The {@link #step} of the least bar of each list in {@link CompiledPlan#sumsOfClass}. */
   final byte[] leastSteps;
 
   /** All open. */
-  public SamplingThresholds(CompiledPlan program) {
-    this(program, new long[program.sums.length]);
+  public SamplingThresholds(CompiledPlan compiled) {
+    this(compiled, new long[compiled.sums.length]);
   }
 
-  private SamplingThresholds(CompiledPlan program, long[] gates) {
-    this.program = program;
-    this.gates = gates;
-    bars = new long[gates.length];
-    Arrays.setAll(bars, slot -> bar((double) Math.max(1, gates[slot])));
-    leastSteps = new byte[program.sumsOfClass.length];
+  private SamplingThresholds(CompiledPlan compiled, long[] thresholds) {
+    this.compiled = compiled;
+    this.thresholds = thresholds;
+    bars = new long[thresholds.length];
+    Arrays.setAll(bars, slot -> bar((double) Math.max(1, thresholds[slot])));
+    leastSteps = new byte[compiled.sumsOfClass.length];
     for (int list = 0; list < leastSteps.length; list++) {
       long least = CLOSED;
-      for (int slot : program.sumsOfClass[list]) {
+      for (int slot : compiled.sumsOfClass[list]) {
         least = Math.min(least, bars[slot]);
       }
       leastSteps[list] = (byte) step(least);
     }
-    Arrays.setAll(unfiltered, unit -> byGate(program.unfilteredSums[unit]));
+    Arrays.setAll(unfiltered, unit -> byThreshold(compiled.unfilteredSums[unit]));
   }
 
-  private int[] byGate(int[] slots) {
+  private int[] byThreshold(int[] slots) {
     long[] order = new long[slots.length];
-    Arrays.setAll(order, i -> (long) LogScale.floor(gates[slots[i]]) << 32 | slots[i]);
+    Arrays.setAll(order, i -> (long) LogScale.floor(thresholds[slots[i]]) << 32 | slots[i]);
     Arrays.sort(order);
     int[] sorted = new int[slots.length];
     Arrays.setAll(sorted, i -> (int) order[i]);
     return sorted;
   }
 
-  /** Gates only ever rise, in steps that a summary can state exactly. */
+  /** Sampling thresholds only ever rise, in steps that a summary can state exactly. */
   public SamplingThresholds raised(IntToDoubleFunction allowed) {
-    long[] next = gates.clone();
-    for (int slot = 0; slot < gates.length; slot++) {
-      double gate = allowed.applyAsDouble(slot);
-      if (gate > 1.19 * gates[slot]) {
-        next[slot] = LogScale.value(LogScale.floor((long) Math.min(gate, 0x1p50)));
+    long[] next = thresholds.clone();
+    for (int slot = 0; slot < thresholds.length; slot++) {
+      double threshold = allowed.applyAsDouble(slot);
+      if (threshold > 1.19 * thresholds[slot]) {
+        next[slot] = LogScale.value(LogScale.floor((long) Math.min(threshold, 0x1p50)));
       }
     }
-    return Arrays.equals(next, gates) ? this : new SamplingThresholds(program, next);
+    return Arrays.equals(next, thresholds) ? this : new SamplingThresholds(compiled, next);
   }
 
   public long of(int slot) {
-    return gates[slot];
+    return thresholds[slot];
   }
 
-  /** The lowest gate of the sums without a filter that count this unit. */
+  /** The lowest sampling threshold of the sums without a filter that count this unit. */
   public long leastUnfiltered(int unit) {
-    return unfiltered[unit].length == 0 ? Long.MAX_VALUE : gates[unfiltered[unit][0]];
+    return unfiltered[unit].length == 0 ? Long.MAX_VALUE : thresholds[unfiltered[unit][0]];
   }
 
   /** Bars are ordered as their values are, and cost no conversion. */
@@ -87,8 +88,8 @@ public final class SamplingThresholds {
   }
 
   /** What a record that passed counts as. */
-  public static long lift(long gate, long weight) {
-    long lack = gate - weight;
+  public static long lift(long threshold, long weight) {
+    long lack = threshold - weight;
     return weight + (lack & ~(lack >> 63));
   }
 }

@@ -8,9 +8,9 @@ import org.highwater.agent.plan.SlotLists;
 import org.highwater.core.flow.RecordBatch;
 
 /**
- * Picks, for each sum that is not {@linkplain CompiledPlan#plainSums plain}, the records that pass
- * its {@link SamplingThresholds gate}. One draw for a record serves all measurements, as each has a
- * bound of its own.
+ * Picks, for each sum that is not {@linkplain CompiledPlan#unfilteredHeaderSums plain}, the records
+ * that pass its {@link SamplingThresholds sampling threshold}. One draw for a record serves all
+ * measurements, as each has a bound of its own.
  *
  * <p>Whether a record passes is as good as random to the branch predictor, so every step here
  * appends to a list and then moves its end by 0 or 1.
@@ -26,14 +26,14 @@ final class ThresholdSampler {
    */
   private final long[] reach = new long[2 * ROWS];
 
-  /** Items whose slot is still one of the program's lists, and then a place in it. */
+  /** Items whose slot is still one of the compiled plan's lists, and then a place in it. */
   private final int[] candidates = new int[4 * ROWS];
 
   private final int[] allRows = new int[ROWS];
 
   private int candidateCount;
   private SampledBatch selection;
-  private SamplingThresholds gates;
+  private SamplingThresholds thresholds;
   private SlotLists lists;
 
   ThresholdSampler(SplittableRandom random) {
@@ -43,8 +43,8 @@ final class ThresholdSampler {
   /** Draws each record's luck. */
   void begin(RecordBatch batch, int from, int to, SampledBatch into) {
     selection = into;
-    gates = into.criteria.gates;
-    lists = into.criteria.program.sumLists;
+    thresholds = into.rules.thresholds;
+    lists = into.rules.compiled.sumLists;
     for (int row = from; row < to; row++) {
       double stretch = 0x1p53 / ((random.nextLong() >>> 11) + 1);
       reach[2 * row] =
@@ -58,10 +58,10 @@ final class ThresholdSampler {
 
   /** Offers records to the sums without a filter that are not plain, if there are any. */
   void offerAll(int from, int to) {
-    CompiledPlan program = selection.criteria.program;
-    if (program.hasWideSums) {
+    CompiledPlan compiled = selection.rules.compiled;
+    if (compiled.hasWideSums) {
       for (int row = from; row < to; row++) {
-        allRows[row - from] = program.classes - 1 << 8 | row;
+        allRows[row - from] = compiled.classes - 1 << 8 | row;
       }
       offer(allRows, to - from);
     }
@@ -72,7 +72,7 @@ final class ThresholdSampler {
     if (candidateCount + 2 * count >= candidates.length) {
       finish();
     }
-    byte[] least = gates.leastSteps;
+    byte[] least = thresholds.leastSteps;
     int end = candidateCount;
     for (int i = 0; i < count; i++) {
       int list = 2 * (hits[i] >>> 8);
@@ -99,7 +99,7 @@ final class ThresholdSampler {
 
   private int step(int count) {
     int[] entries = lists.entries();
-    long[] bars = gates.bars;
+    long[] bars = thresholds.bars;
     int[] passed = selection.sumsWithRoom(count);
     int end = selection.sumCount;
     int left = 0;
@@ -116,7 +116,7 @@ final class ThresholdSampler {
     return left;
   }
 
-  private static int passes(long gate, long reach) {
-    return (int) (~(reach - gate) >>> 63);
+  private static int passes(long threshold, long reach) {
+    return (int) (~(reach - threshold) >>> 63);
   }
 }

@@ -15,8 +15,8 @@ import org.highwater.lab.traffic.Workload;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.link.Connection;
-import org.highwater.wire.message.Census;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
@@ -89,14 +89,14 @@ public class FullLinkBenchmark {
   }
 
   @TearDown(Level.Iteration)
-  public void printCensus() {
-    Census census = coordinator.census;
+  public void printStats() {
+    StatsMessage stats = coordinator.stats;
     System.out.printf(
         "(%d M records, %d counters needed, %d kB, %d measurements degraded) ",
-        census.getRecords() / 1_000_000,
-        census.getCountersNeeded(),
-        census.getReportBytes() / 1_000,
-        census.getThrottled());
+        stats.getRecords() / 1_000_000,
+        stats.getCountersNeeded(),
+        stats.getReportBytes() / 1_000,
+        stats.getThrottled());
   }
 
   @TearDown
@@ -113,7 +113,7 @@ public class FullLinkBenchmark {
     private final Set<Long> local;
     private final Tuner tuner = new Tuner();
     private Listener listener;
-    private Census census = Census.getDefaultInstance();
+    private StatsMessage stats = StatsMessage.getDefaultInstance();
     private Tuning due;
     private long spokeMs;
     private long frames;
@@ -140,8 +140,8 @@ public class FullLinkBenchmark {
       for (int id = 0; upstream.hasProgress() && id < SWITCHES; id++) {
         tuner.hearSwitch(id, StandaloneSwitch.ofStandIn(local, upstream.getProgress(), id, 1));
       }
-      if (upstream.hasCensus() && !upstream.getCensus().getForecast()) {
-        census = upstream.getCensus();
+      if (upstream.hasStats() && !upstream.getStats().getForecast()) {
+        stats = upstream.getStats();
       }
     }
 
@@ -156,7 +156,7 @@ public class FullLinkBenchmark {
               .setProbed(true)
               .setAcknowledged(frames)
               .setWindowStart(epoch)
-              .setPlanWholeThroughEpoch(epoch + 1);
+              .setPlanWatermarkEpoch(epoch + 1);
       if (due == null) {
         listener.opened(this, new Identity(Identity.Role.COORDINATOR, "lab", BigInteger.ONE));
         news.setPlan(PlanCodec.update(plan, 0, 0));

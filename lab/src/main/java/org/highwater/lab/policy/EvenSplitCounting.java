@@ -72,7 +72,7 @@ final class EvenSplitCounting implements Counting {
       packets += batch.packets[row];
       bytes += batch.bytes[row];
       take(batch, program.classes - 1, row);
-      for (int slot : program.plainSums) {
+      for (int slot : program.unfilteredHeaderSums) {
         count(
             slot,
             batch,

@@ -66,7 +66,7 @@ final class VirtualSwitch {
             ? new EvenSplitCounting(this::send)
             : new HighwaterCounting(new Meter(this::send, random, false));
     if (policy == Policy.NO_ADVANCE && counting instanceof HighwaterCounting ours) {
-      ours.meter().neverReportInAdvance();
+      ours.meter().disableEarlyFlush();
     }
   }
 

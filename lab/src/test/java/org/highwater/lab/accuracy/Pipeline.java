@@ -188,7 +188,7 @@ final class Pipeline {
 
   /** Every other switch selects ahead as its helpers would, by criteria that are a step old. */
   static void measure(Meter meter, List<Row> rows, BatchSampler helper) {
-    SamplingRules old = meter.criteria();
+    SamplingRules old = meter.rules();
     SampledBatch ahead = new SampledBatch();
     inBatches(
         rows,

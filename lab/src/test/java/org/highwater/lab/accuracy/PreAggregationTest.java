@@ -83,7 +83,7 @@ class PreAggregationTest {
       for (int elapsedMs : new int[] {0, 3_800, 4_550, 4_900}) {
         meter.observe(elapsedMs, 0);
         Pipeline.measure(meter, List.of(Row.v4(1, 1, 100)), null);
-        assertThat(meter.criteria().deferred)
+        assertThat(meter.rules().cached)
             .isEqualTo(elapsedMs < 4_000 ? PreAggregatedSums.ALL : PreAggregatedSums.NONE);
       }
       meter.seal(InputQuality.EXACT);

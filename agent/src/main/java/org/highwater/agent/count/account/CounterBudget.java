@@ -18,15 +18,15 @@ public final class CounterBudget {
   private int peak;
 
   /** Starts an epoch, with nothing held. */
-  public void open(CompiledPlan program, int sampleCounters) {
+  public void open(CompiledPlan compiled, int sampleCounters) {
     setAside =
         BASE
             + sampleCounters
             // An EnvelopeMonitor keeps half a word of each. Distinct counts have that to spare.
-            + (program.sums.length + 1) / 2
-            // A class has three totals, and a byte for each of its two least gates.
-            + (13 * program.classes + 3) / 4
-            + Budgets.COUNTERS_PER_MEASUREMENT * (program.sums.length + program.pairs.length);
+            + (compiled.sums.length + 1) / 2
+            // A class has three totals, and a byte for each of its two least sampling thresholds.
+            + (13 * compiled.classes + 3) / 4
+            + Budgets.COUNTERS_PER_MEASUREMENT * (compiled.sums.length + compiled.pairs.length);
     filters = 0;
     flows = 0;
     entries = 0;

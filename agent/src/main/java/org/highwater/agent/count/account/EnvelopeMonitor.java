@@ -5,8 +5,8 @@ import java.util.function.IntToLongFunction;
 import org.highwater.core.time.Epochs;
 
 /**
- * Tells which measurements are beyond their envelope at this switch, and so may be coarsened to
- * make room. A fast start is no evidence, since it may be all that comes. One is beyond once it has
+ * Tells which measurements are beyond their envelope at this switch, and so may be degraded to make
+ * room. A fast start is no evidence, since it may be all that comes. One is beyond once it has
  * really used its envelope up, or if it did so in the last epoch and its traffic has not eased.
  */
 public final class EnvelopeMonitor {

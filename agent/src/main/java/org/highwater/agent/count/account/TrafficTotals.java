@@ -21,12 +21,12 @@ public final class TrafficTotals {
   private int[][] classesOfFilter;
   private long[] ofClass = {};
 
-  public void open(CompiledPlan program) {
+  public void open(CompiledPlan compiled) {
     records = 0;
     packets = 0;
     bytes = 0;
-    classesOfFilter = program.classesOfFilter;
-    ofClass = new long[STRIDE * program.classes];
+    classesOfFilter = compiled.classesOfFilter;
+    ofClass = new long[STRIDE * compiled.classes];
   }
 
   /** Adds records to the whole, and to the class of all records, which is the last. */

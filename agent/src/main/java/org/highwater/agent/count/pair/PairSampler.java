@@ -139,7 +139,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         gauge.see(slot, hash);
         boolean belowCut = !isCoarsened(slot) || hash >>> 2 < slots[slot].cut(levels[slot]);
         if (belowCut && filters.of(slots[slot].sampling()).add(salted[i])) {
-          keep(slot, hash, selection.criteria.device, batch, selection.pairs[from + i] & 0xff);
+          keep(slot, hash, selection.rules.device, batch, selection.pairs[from + i] & 0xff);
         }
       }
     }

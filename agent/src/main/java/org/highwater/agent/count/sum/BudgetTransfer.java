@@ -14,18 +14,18 @@ final class BudgetTransfer {
   private static final int MIN_ELAPSED_MS = 50;
 
   private final TrafficTotals own;
-  private TransferRates terms = TransferRates.NONE;
+  private TransferRates rates = TransferRates.NONE;
   private long shortBytes;
   private boolean light;
-  private boolean swept;
+  private boolean hasEvicted;
   private boolean wasShort;
   private boolean isShort;
   private long forecastBytes;
 
-  /** Its bytes up to {@link #settledBytes}, each times the factor that held when it came. */
+  /** Its bytes up to {@link #accruedBytes}, each times the factor that held when it came. */
   private double weightedBytes;
 
-  private long settledBytes;
+  private long accruedBytes;
 
   BudgetTransfer(TrafficTotals own) {
     this.own = own;
@@ -36,34 +36,34 @@ final class BudgetTransfer {
     light = own.records < TransferRates.LIGHT_RECORDS;
     wasShort = isShort;
     isShort = false;
-    swept = false;
+    hasEvicted = false;
     forecastBytes = 0;
     weightedBytes = 0;
-    settledBytes = 0;
+    accruedBytes = 0;
   }
 
   /** A switch that was light until now may not be able to wait until it next tells. */
-  void noteSweep(int elapsedMs) {
-    settle();
+  void noteEvictionPass(int elapsedMs) {
+    accrue();
     light &= own.records * scaleAt(elapsedMs) < TransferRates.LIGHT_RECORDS;
-    swept = true;
+    hasEvicted = true;
   }
 
   void noteShortOfCounters() {
-    settle();
+    accrue();
     isShort = true;
   }
 
   void hear(Tuning tuning) {
-    settle();
+    accrue();
     // Coordinators that have restarted know only part of what was told. This switch knows its own.
     shortBytes = Math.max(borrows() ? forecastBytes : 0, tuning.getShortBytes());
-    terms = TransferRates.between(tuning.getLightBytes(), tuning.getBusyBytes(), shortBytes);
+    rates = TransferRates.between(tuning.getLightBytes(), tuning.getBusyBytes(), shortBytes);
   }
 
   /** Adds its forecast for the epoch, and whether it lends or borrows. */
   void tell(int elapsedMs, Progress.Builder progress) {
-    settle();
+    accrue();
     double scale = scaleAt(elapsedMs);
     light = own.records * scale < TransferRates.LIGHT_RECORDS;
     forecastBytes = (long) (own.bytes * scale);
@@ -72,26 +72,28 @@ final class BudgetTransfer {
   }
 
   /**
-   * What its credit is multiplied by. Once it has spent some on a sweep, that is the mean over its
-   * traffic so far, since credit that fell back would stall the sweeps.
+   * What its error budget is multiplied by. Once it has spent some on an eviction pass, that is the
+   * mean over its traffic so far, since error budget that fell back would stall the eviction
+   * passes.
    */
   double factor() {
-    if (light && !swept) {
-      return terms.lenderKeeps();
+    if (light && !hasEvicted) {
+      return rates.lenderKeeps();
     }
-    settle();
+    accrue();
     return own.bytes > 0 ? weightedBytes / own.bytes : 1;
   }
 
   /**
-   * The same for an absolute threshold. Its credit follows the matching traffic, of which lenders
-   * may have none. So a borrower takes no more than if every switch lent, and the borrowers shared
-   * that out by their whole traffic, which adds up to one wherever the matching traffic enters.
+   * The same for an absolute threshold. Its error budget follows the matching traffic, of which
+   * lenders may have none. So a borrower takes no more than if every switch lent, and the borrowers
+   * shared that out by their whole traffic, which adds up to one wherever the matching traffic
+   * enters.
    *
-   * @param part of the credit, that this switch has earned before any loan
+   * @param part of the error budget, that this switch has earned before any transfer
    */
   double factorFor(double part) {
-    double keeps = terms.lenderKeeps();
+    double keeps = rates.lenderKeeps();
     double dealt = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
     return part > 0 ? Math.min(factor(), Math.max(1, keeps + dealt / part)) : 1;
   }
@@ -104,9 +106,9 @@ final class BudgetTransfer {
     return !light && (isShort || wasShort);
   }
 
-  private void settle() {
-    double factor = light ? terms.lenderKeeps() : borrows() ? terms.borrowerGets() : 1;
-    weightedBytes += (own.bytes - settledBytes) * factor;
-    settledBytes = own.bytes;
+  private void accrue() {
+    double factor = light ? rates.lenderKeeps() : borrows() ? rates.borrowerGets() : 1;
+    weightedBytes += (own.bytes - accruedBytes) * factor;
+    accruedBytes = own.bytes;
   }
 }

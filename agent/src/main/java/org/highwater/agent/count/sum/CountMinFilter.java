@@ -7,16 +7,20 @@ import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.Hashing;
 
 /**
- * Where sweeps pour one measurement's light keys: cells of a few bits with no keys, about eight to
- * a counter. It is Estan and Varghese's multistage filter with conservative update, but behind the
- * table instead of before it, so that only a key without an entry touches it.
+ * Where eviction passes absorb one measurement's light keys: cells of a few bits with no keys,
+ * about eight to a counter. It is Estan and Varghese's multistage filter with conservative update,
+ * but behind the table instead of before it, so that only a key without an entry touches it.
  *
  * <p>Each key has two cells, and all that it has lost is at most the lower of them. Nothing is
- * poured that would lift that above the <em>depth</em>, which is thus the slack. Misra and Gries
- * need a counter for each depth's worth of light traffic; this needs about a third of one.
+ * absorbed that would lift that above the <em>maximum undercount</em>, which is thus the slack.
+ * Misra and Gries need a counter for each maximum undercount's worth of light traffic; this needs
+ * about a third of one.
  */
 final class CountMinFilter extends CacheLinePadding {
-  /** Cells for each depth's worth of light traffic. With fewer, light keys find theirs full. */
+  /**
+   * Cells for each maximum undercount's worth of light traffic. With fewer, light keys find theirs
+   * full.
+   */
   private static final double SPARSENESS = 1.9;
 
   /** A change of size blurs neighbouring cells, so it should be rare. */
@@ -44,12 +48,12 @@ final class CountMinFilter extends CacheLinePadding {
   /** Cells count in units of 2 to the power of this. */
   private byte shift;
 
-  private long depth;
+  private long maxUndercount;
 
-  /** All that has been poured, as rounded up. */
-  private float poured;
+  /** All that has been absorbed, as rounded up. */
+  private float absorbed;
 
-  /** A moving mean of the counts poured. */
+  /** A moving mean of the counts absorbed. */
   private float usualCount;
 
   int counters() {
@@ -57,21 +61,21 @@ final class CountMinFilter extends CacheLinePadding {
   }
 
   /** The most that any key has lost here. */
-  long depth() {
-    return depth;
+  long maxUndercount() {
+    return maxUndercount;
   }
 
   /**
-   * Gets ready to take some light entries, up to about this depth.
+   * Gets ready to take some light entries, up to about this maximum undercount.
    *
-   * @param allowed no less than the depth so far
+   * @param allowed no less than the maximum undercount so far
    * @param light the entries' counts together
-   * @return false if those counters are too few, and nothing may be poured
+   * @return false if those counters are too few, and nothing may be absorbed
    */
-  boolean deepen(long allowed, long light, int entries, int mostCounters) {
+  boolean raiseMaxUndercount(long allowed, long light, int entries, int mostCounters) {
     long mean = (long) Math.min(allowed / MIN_COUNTS, cells == 0 ? light / entries : usualCount);
     usualCount = mean;
-    double wanted = SPARSENESS * ((double) poured + light) / allowed;
+    double wanted = SPARSENESS * ((double) absorbed + light) / allowed;
     boolean sized = wanted <= cells && cells - Long.SIZE <= wanted * GROWTH * GROWTH;
     boolean fine = shift == 0 || mean >= 1L << shift || bits >= MAX_BITS;
     boolean overflows = allowed >> shift >= 1L << bits;
@@ -87,7 +91,7 @@ final class CountMinFilter extends CacheLinePadding {
       }
       repack((int) newCells, newBits, newShift);
     }
-    depth = Math.max(depth, allowed >> shift << shift);
+    maxUndercount = Math.max(maxUndercount, allowed >> shift << shift);
     return true;
   }
 
@@ -111,7 +115,7 @@ final class CountMinFilter extends CacheLinePadding {
         lost = Math.max(lost, (long) read(from) << shift);
       }
       int at = cell * newBits;
-      int units = (int) unitsIn(Math.min(depth, lost), newShift);
+      int units = (int) unitsIn(Math.min(maxUndercount, lost), newShift);
       INTS.set(next, at >>> 3, (int) INTS.get(next, at >>> 3) | units << (at & 7));
     }
     packed = next;
@@ -121,7 +125,7 @@ final class CountMinFilter extends CacheLinePadding {
   }
 
   /** Takes the whole count if the key's cells have room for it, and returns what is left. */
-  long pour(long keyHash, long count) {
+  long absorb(long keyHash, long count) {
     byte[] bytes = packed;
     int width = bits;
     int mask = (1 << width) - 1;
@@ -132,7 +136,7 @@ final class CountMinFilter extends CacheLinePadding {
     int inFirst = firstWord >>> (first & 7) & mask;
     int inSecond = (int) INTS.get(bytes, second >>> 3) >>> (second & 7) & mask;
     long lost = Math.min(inFirst, inSecond) + units;
-    if (lost > depth >> shift) {
+    if (lost > maxUndercount >> shift) {
       return count;
     }
     INTS.set(bytes, first >>> 3, firstWord + (atLeastZero((int) lost - inFirst) << (first & 7)));
@@ -140,7 +144,7 @@ final class CountMinFilter extends CacheLinePadding {
     int secondWord = (int) INTS.get(bytes, second >>> 3);
     int lack = atLeastZero((int) lost - (secondWord >>> (second & 7) & mask));
     INTS.set(bytes, second >>> 3, secondWord + (lack << (second & 7)));
-    poured += (float) (units << shift);
+    absorbed += (float) (units << shift);
     usualCount += (count - usualCount) / MEAN_OVER;
     return 0;
   }

@@ -4,7 +4,7 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.account.ReportWriter;
 
 /**
- * Decides when, and for which sums, a switch reports most of an epoch in advance of the close.
+ * Decides when, and for which sums, a switch reports most of an epoch ahead of the close.
  *
  * <p>Left to the close, a large fleet's sums are one burst that every answer waits for. A count
  * that is sampled or rounded at random can be sent in two parts for about a third more reports,
@@ -26,15 +26,15 @@ final class EarlyFlush {
   /** A second block would cost more than it spares the close. */
   private static final int MIN_ENTRIES = 32;
 
-  private final ErrorBudget credit;
+  private final ErrorBudget errorBudget;
   private final SumReports reports;
   private final ReportWriter reporter;
   private final SplittableRandom random;
   private int dueMs;
 
   EarlyFlush(
-      ErrorBudget credit, SumReports reports, ReportWriter reporter, SplittableRandom random) {
-    this.credit = credit;
+      ErrorBudget errorBudget, SumReports reports, ReportWriter reporter, SplittableRandom random) {
+    this.errorBudget = errorBudget;
     this.reports = reports;
     this.reporter = reporter;
     this.random = random;
@@ -58,8 +58,8 @@ final class EarlyFlush {
     long[] quanta = new long[held.length];
     for (int slot = 0; slot < held.length; slot++) {
       if (held[slot] >= MIN_ENTRIES) {
-        long quantum = credit.earlyQuantum(slot);
-        quanta[slot] = quantum < 0 || credit.floor(slot) > 0 ? quantum : 0;
+        long quantum = errorBudget.earlyQuantum(slot);
+        quanta[slot] = quantum < 0 || errorBudget.evictionThreshold(slot) > 0 ? quantum : 0;
       }
     }
     long bytes = reports.roughBytes(quanta);

@@ -15,54 +15,54 @@ import org.highwater.wire.frame.Summary;
 
 /**
  * Each sum measurement's account of error in this epoch: the slack and variance that it has spent,
- * and what the rest of its credit would buy. What is spent here is what its summary declares.
+ * and what the rest of its error budget would buy. What is spent here is what its summary declares.
  */
 final class ErrorBudget {
   /** More than any count can be. A slack that wrapped around would be reported as none. */
   private static final long MAX_SLACK = 1L << 60;
 
-  /** Enough to make any credit the largest there is. */
+  /** Enough to make any error budget the largest there is. */
   private static final int MAX_DOUBLINGS = 100;
 
-  /** Early reports leave the rest of the credit for rounding at the close. */
+  /** Early reports leave the rest of the error budget for rounding at the close. */
   private static final double EARLY_PART = 0.96;
 
   private final TrafficTotals totals;
-  private final NetworkVolumeEstimate outlook;
+  private final NetworkVolumeEstimate network;
 
   private SumSlot[] slots = {};
   private long[] slack;
   private double[] variance;
 
   /** While its light keys are being sampled, the count that they are lifted to; or else 0. */
-  private long[] floors;
+  private long[] evictionThresholds;
 
-  /** A {@link LogScale} code that no floor of this epoch was above. */
-  private byte[] floorCodes;
+  /** A {@link LogScale} code that no eviction threshold of this epoch was above. */
+  private byte[] evictionThresholdCodes;
 
-  /** How often the measurement's credit was doubled to keep a budget. */
-  private byte[] coarsened = {};
+  /** How often the measurement's error budget was doubled to keep a budget. */
+  private byte[] degraded = {};
 
-  ErrorBudget(TrafficTotals totals, NetworkVolumeEstimate outlook) {
+  ErrorBudget(TrafficTotals totals, NetworkVolumeEstimate network) {
     this.totals = totals;
-    this.outlook = outlook;
+    this.network = network;
   }
 
   void open(SumSlot[] next) {
     slots = next;
     slack = new long[slots.length];
     variance = new double[slots.length];
-    floors = new long[slots.length];
-    floorCodes = new byte[slots.length];
-    coarsened = new byte[slots.length];
+    evictionThresholds = new long[slots.length];
+    evictionThresholdCodes = new byte[slots.length];
+    degraded = new byte[slots.length];
   }
 
-  void coarsen(int slot) {
-    coarsened[slot] = (byte) Math.min(MAX_DOUBLINGS, coarsened[slot] + 1);
+  void degrade(int slot) {
+    degraded[slot] = (byte) Math.min(MAX_DOUBLINGS, degraded[slot] + 1);
   }
 
-  boolean isCoarsened(int slot) {
-    return coarsened[slot] > 0;
+  boolean isDegraded(int slot) {
+    return degraded[slot] > 0;
   }
 
   /**
@@ -72,93 +72,103 @@ final class ErrorBudget {
   long spareThoseInside(int[] amounts, long budget) {
     long beyond = 0;
     for (int slot = 0; slot < amounts.length; slot++) {
-      amounts[slot] = outlook.envelopePart(slot) > 1 ? amounts[slot] : 0;
+      amounts[slot] = network.envelopePart(slot) > 1 ? amounts[slot] : 0;
       beyond += amounts[slot];
     }
     return beyond - (long) (LoadShedding.MIN_PART * budget);
   }
 
   /**
-   * The slot to coarsen next: the one furthest over its reservation, or else the largest.
+   * The slot to degrade next: the one furthest over its reservation, or else the largest.
    *
    * @param amounts by slot, of which one must be above 0
    */
-  int nextToCoarsen(int[] amounts, ToLongFunction<Reservation> reserved) {
+  int nextToDegrade(int[] amounts, ToLongFunction<Reservation> reserved) {
     IntToDoubleFunction overrun =
         slot ->
             amounts[slot] == 0 ? 0 : amounts[slot] - reserved.applyAsLong(slots[slot].reserved());
-    int slot = LoadShedding.next(amounts.length, overrun, this::isCoarsened);
+    int slot = LoadShedding.next(amounts.length, overrun, this::isDegraded);
     return slot >= 0
         ? slot
-        : LoadShedding.next(amounts.length, some -> amounts[some], this::isCoarsened);
+        : LoadShedding.next(amounts.length, some -> amounts[some], this::isDegraded);
   }
 
-  /** The local threshold that this part of the credit buys. */
+  /** The local threshold that this part of the error budget buys. */
   long threshold(int slot, double part) {
     return (long) ErrorBudgetAllocator.slackFor(unspent(slot, part));
   }
 
-  /** The local threshold that all of the credit would buy, had none been spent. */
-  double wholeDepth(int slot) {
+  /** The local threshold that all of the error budget would buy, had none been spent. */
+  double affordableUndercount(int slot) {
     return ErrorBudgetAllocator.slackFor(earned(slot));
   }
 
-  /** The same for a floor. */
-  double wholeFloor(int slot) {
-    return ErrorBudgetAllocator.floorFor(earned(slot), outlook.variancePrice(slot));
+  /** The same for an eviction threshold. */
+  double affordableEvictionThreshold(int slot) {
+    return ErrorBudgetAllocator.floorFor(earned(slot), network.variancePrice(slot));
   }
 
   long matched(int slot) {
     return totals.matched(slots[slot]);
   }
 
-  long floor(int slot) {
-    return floors[slot];
+  long evictionThreshold(int slot) {
+    return evictionThresholds[slot];
   }
 
-  /** Only the highest floor is paid for, however many sweeps use it and lower ones. */
-  void raiseFloor(int slot, double part, double enough) {
-    double price = outlook.variancePrice(slot);
-    double paid = SumBound.varianceOfFloor(floors[slot]);
+  /**
+   * Only the highest eviction threshold is paid for, however many eviction passes use it and lower
+   * ones.
+   */
+  void raiseEvictionThreshold(int slot, double part, double enough) {
+    double price = network.variancePrice(slot);
+    double paid = SumBound.varianceOfFloor(evictionThresholds[slot]);
     double affordable = ErrorBudgetAllocator.floorFor(unspent(slot, part) + paid * price, price);
     long highest = LogScale.value(LogScale.floor((long) ErrorBudgetAllocator.highestFloor(price)));
-    long floor = Math.min(highest, (long) Math.min(Math.min(affordable, enough), 0x1p52));
-    if (floor > Math.max(1, floors[slot])) {
-      floors[slot] = floor;
-      variance[slot] += SumBound.varianceOfFloor(floor) - paid;
-      floorCodes[slot] = (byte) Math.max(floorCodes[slot] & 0xff, LogScale.floor(floor - 1) + 1);
+    long evictionThreshold =
+        Math.min(highest, (long) Math.min(Math.min(affordable, enough), 0x1p52));
+    if (evictionThreshold > Math.max(1, evictionThresholds[slot])) {
+      evictionThresholds[slot] = evictionThreshold;
+      variance[slot] += SumBound.varianceOfFloor(evictionThreshold) - paid;
+      evictionThresholdCodes[slot] =
+          (byte)
+              Math.max(
+                  evictionThresholdCodes[slot] & 0xff, LogScale.floor(evictionThreshold - 1) + 1);
     }
   }
 
-  /** Due before anything else lowers its counts. Any later floor is paid for in full. */
+  /**
+   * Due before anything else lowers its counts. Any later eviction threshold is paid for in full.
+   */
   void endSampling(int slot) {
-    floors[slot] = 0;
+    evictionThresholds[slot] = 0;
   }
 
   private double earned(int slot) {
-    double credit = outlook.credit(slot);
-    if (coarsened[slot] > 0) {
-      // This least credit lets even an absurdly strict query get down to nothing in a few
+    double errorBudget = network.earnedErrorBudget(slot);
+    if (degraded[slot] > 0) {
+      // This least error budget lets even an absurdly strict query get down to nothing in a few
       // doublings.
-      credit = Math.max(credit, totals.matched(slots[slot]) / (double) Budgets.COUNTERS);
-      credit = Math.scalb(credit, coarsened[slot]);
+      errorBudget = Math.max(errorBudget, totals.matched(slots[slot]) / (double) Budgets.COUNTERS);
+      errorBudget = Math.scalb(errorBudget, degraded[slot]);
     }
-    return credit;
+    return errorBudget;
   }
 
   private double unspent(int slot, double part) {
     double spent = slack[slot] / 2.0;
     if (variance[slot] > 0) {
-      spent += variance[slot] * outlook.variancePrice(slot);
+      spent += variance[slot] * network.variancePrice(slot);
     }
     return Math.max(0, Math.min(0x1p56, part * earned(slot) - spent));
   }
 
-  /** The coarser of the two roundings that the credit buys; negative for the random one. */
+  /** The coarser of the two roundings that the error budget buys; negative for the random one. */
   long quantum(int slot, double part) {
-    double credit = unspent(slot, part);
-    long down = 1 + (long) ErrorBudgetAllocator.slackFor(credit);
-    long either = (long) ErrorBudgetAllocator.randomQuantum(credit, outlook.variancePrice(slot));
+    double errorBudget = unspent(slot, part);
+    long down = 1 + (long) ErrorBudgetAllocator.slackFor(errorBudget);
+    long either =
+        (long) ErrorBudgetAllocator.randomQuantum(errorBudget, network.variancePrice(slot));
     // Rounding down reports nothing below the quantum, so it is worth more at the same size.
     return either > 1.5 * down ? -Math.min(either, 1L << 52) : down;
   }
@@ -168,7 +178,7 @@ final class ErrorBudget {
     return quantum(slot, EARLY_PART);
   }
 
-  void spendOnSweep(int slot, long threshold) {
+  void spendOnEviction(int slot, long threshold) {
     slack[slot] = Math.min(MAX_SLACK, slack[slot] + threshold);
   }
 
@@ -184,14 +194,14 @@ final class ErrorBudget {
     variance[slot] += quantum < 0 ? Block.roundedOnce(-quantum) : 0;
   }
 
-  Summary summary(int slot, long mass, int gateCode) {
+  Summary summary(int slot, long mass, int thresholdCode) {
     return new Summary(
         mass,
         slack[slot],
         variance[slot],
-        gateCode,
-        floorCodes[slot] & 0xff,
+        thresholdCode,
+        evictionThresholdCodes[slot] & 0xff,
         0,
-        outlook.inputRate());
+        network.inputRate());
   }
 }

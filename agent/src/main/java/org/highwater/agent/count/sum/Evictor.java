@@ -9,27 +9,33 @@ import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 
 /**
- * Clears the sum tables of light keys, as far as each measurement's credit allows, in whichever of
- * two ways that credit buys more of. A switch with much of the traffic pours them into the {@link
- * CountMinFilter}, for slack. One with little samples them, for variance: a count below the
- * <em>floor</em> is lifted to it or dropped, at random and without bias, and is then held like any
- * other.
+ * Clears the sum tables of light keys, as far as each measurement's error budget allows, in
+ * whichever of two ways that error budget buys more of. A switch with much of the traffic absorbs
+ * them into the {@link CountMinFilter}, for slack. One with little samples them, for variance: a
+ * count below the <em>eviction threshold</em> is lifted to it or dropped, at random and without
+ * bias, and is then held like any other.
  */
 final class Evictor {
-  /** Credit is not wasted on a measurement that holds this few counters. */
+  /** Error budget is not wasted on a measurement that holds this few counters. */
   private static final int FEW_ENTRIES = 8;
 
-  /** Every run of sampling is paid for, so one begins only at a floor well past breaking even. */
-  private static final double SAMPLE_FROM_DEPTHS = 3;
+  /**
+   * Every run of sampling is paid for, so one begins only at an eviction threshold well past
+   * breaking even.
+   */
+  private static final double SAMPLE_FROM_UNDERCOUNTS = 3;
 
-  /** A higher floor frees few counters, and a coarse rounding at the close saves more bytes. */
-  private static final int ENOUGH_DEPTHS = 5;
+  /**
+   * A higher eviction threshold frees few counters, and a coarse rounding at the close saves more
+   * bytes.
+   */
+  private static final int ENOUGH_UNDERCOUNTS = 5;
 
-  /** The depth is at most one part in so many of the matching traffic. */
-  private static final int MIN_DEPTHS = 24;
+  /** The maximum undercount is at most one part in so many of the matching traffic. */
+  private static final int MIN_UNDERCOUNTS = 24;
 
   private final List<SumTable> tables;
-  private final ErrorBudget credit;
+  private final ErrorBudget errorBudget;
   private final CounterBudget budget;
   private final SplittableRandom random;
   private final int[] listed = new int[SumTable.STAGED];
@@ -40,27 +46,30 @@ final class Evictor {
   private double unfilteredPart;
 
   /** Null for a slot that has none. */
-  private CountMinFilter[] sieves;
+  private CountMinFilter[] countMins;
 
-  private int sieveCounters;
+  private int countMinCounters;
 
-  /** By slot, during a sift: the largest count that may go. */
+  /** By slot, during an eviction pass: the largest count that may go. */
   private long[] lightUpTo;
 
   Evictor(
-      List<SumTable> tables, ErrorBudget credit, CounterBudget budget, SplittableRandom random) {
+      List<SumTable> tables,
+      ErrorBudget errorBudget,
+      CounterBudget budget,
+      SplittableRandom random) {
     this.tables = tables;
-    this.credit = credit;
+    this.errorBudget = errorBudget;
     this.budget = budget;
     this.random = random;
   }
 
-  void open(CompiledPlan program) {
-    slots = program.sums;
-    unfiltered = program.unfiltered;
+  void open(CompiledPlan compiled) {
+    slots = compiled.sums;
+    unfiltered = compiled.unfiltered;
     noteCounted(1, 1);
-    sieves = new CountMinFilter[slots.length];
-    sieveCounters = 0;
+    countMins = new CountMinFilter[slots.length];
+    countMinCounters = 0;
     lightUpTo = new long[slots.length];
   }
 
@@ -70,90 +79,98 @@ final class Evictor {
     unfilteredPart = byUnfiltered;
   }
 
-  /** Of the tables and the sieve. */
+  /** Of the tables and the count-min filter. */
   int counters() {
-    int counters = sieveCounters;
+    int counters = countMinCounters;
     for (int i = 0; i < tables.size(); i++) {
       counters += tables.get(i).size();
     }
     return counters;
   }
 
-  int sieveCounters(int slot) {
-    return sieves[slot] == null ? 0 : sieves[slot].counters();
+  int countMinCounters(int slot) {
+    return countMins[slot] == null ? 0 : countMins[slot].counters();
   }
 
   /**
    * @param held each slot's entries, which this keeps up to date
-   * @param hard whether floors go as high as the credit allows
+   * @param hard whether eviction thresholds go as high as the error budget allows
    */
-  void sift(int[] held, boolean hard) {
+  void evict(int[] held, boolean hard) {
     for (int slot = 0; slot < held.length; slot++) {
       boolean worthIt =
-          held[slot] > FEW_ENTRIES || sieves[slot] != null || credit.isCoarsened(slot);
+          held[slot] > FEW_ENTRIES || countMins[slot] != null || errorBudget.isDegraded(slot);
       lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
     }
     clearOut(held);
   }
 
   /**
-   * Does to a new key at once what a sweep would do to it later, so that light keys never take an
-   * entry. That takes no more credit: the floor and the sieve stay as the last sweep left them.
-   * Threads may use doors side by side, for different slots and with coins of their own.
+   * Does to a new key at once what an eviction pass would do to it later, so that light keys never
+   * take an entry. That takes no more error budget: the eviction threshold and the count-min filter
+   * stay as the last eviction pass left them. Threads may use doors side by side, for different
+   * slots and with coins of their own.
    */
-  SumTable.InsertPolicy door(SplittableRandom coins) {
+  SumTable.InsertPolicy insertPolicy(SplittableRandom coins) {
     return (slot, keyHash, weight) -> admit(slot, keyHash, weight, coins);
   }
 
   private long admit(int slot, long keyHash, long weight, SplittableRandom coins) {
-    long floor = credit.floor(slot);
-    if (weight < floor) {
-      return floor & Math.multiplyHigh(coins.nextLong() >>> 1, 2 * floor) - weight >> 63;
+    long evictionThreshold = errorBudget.evictionThreshold(slot);
+    if (weight < evictionThreshold) {
+      return evictionThreshold
+          & Math.multiplyHigh(coins.nextLong() >>> 1, 2 * evictionThreshold) - weight >> 63;
     }
-    CountMinFilter sieve = sieves[slot];
-    return sieve == null || weight == 0 ? weight : sieve.pour(keyHash, weight);
+    CountMinFilter countMin = countMins[slot];
+    return countMin == null || weight == 0 ? weight : countMin.absorb(keyHash, weight);
   }
 
   /** Before the close, where slots that sample are better served by one coarse rounding. */
-  void pourOnly(int[] held) {
-    Arrays.setAll(lightUpTo, slot -> sieves[slot] != null ? depthAllowed(slot) : 0);
+  void absorbOnly(int[] held) {
+    Arrays.setAll(lightUpTo, slot -> countMins[slot] != null ? undercountAllowed(slot) : 0);
     clearOut(held);
   }
 
   private long choose(int slot, boolean hard) {
-    double depth = credit.wholeDepth(slot);
+    double maxUndercount = errorBudget.affordableUndercount(slot);
     double worth =
-        depth
-            * (credit.floor(slot) > 0
+        maxUndercount
+            * (errorBudget.evictionThreshold(slot) > 0
                 ? ErrorBudgetAllocator.BREAK_EVEN_DEPTHS
-                : SAMPLE_FROM_DEPTHS);
-    if (credit.wholeFloor(slot) <= Math.max(2, worth)) {
-      credit.endSampling(slot);
-      return depthAllowed(slot);
+                : SAMPLE_FROM_UNDERCOUNTS);
+    if (errorBudget.affordableEvictionThreshold(slot) <= Math.max(2, worth)) {
+      errorBudget.endSampling(slot);
+      return undercountAllowed(slot);
     }
-    giveUpSieve(slot);
-    credit.raiseFloor(
+    dropCountMin(slot);
+    errorBudget.raiseEvictionThreshold(
         slot,
         ErrorBudgetAllocator.SWEEP_PART,
-        hard ? Double.POSITIVE_INFINITY : ENOUGH_DEPTHS * depth);
-    return Math.max(0, credit.floor(slot) - 1);
+        hard ? Double.POSITIVE_INFINITY : ENOUGH_UNDERCOUNTS * maxUndercount);
+    return Math.max(0, errorBudget.evictionThreshold(slot) - 1);
   }
 
-  /** What keys have lost there is forgotten, so a later sieve pays for its depth in full. */
-  private void giveUpSieve(int slot) {
-    sieveCounters -= sieveCounters(slot);
-    sieves[slot] = null;
+  /**
+   * What keys have lost there is forgotten, so a later count-min filter pays for its maximum
+   * undercount in full.
+   */
+  private void dropCountMin(int slot) {
+    countMinCounters -= countMinCounters(slot);
+    countMins[slot] = null;
   }
 
-  private long depthAllowed(int slot) {
-    long depth = sieves[slot] == null ? 0 : sieves[slot].depth();
-    long allowed = depth + credit.threshold(slot, ErrorBudgetAllocator.SWEEP_PART);
-    if (credit.isCoarsened(slot)) {
+  private long undercountAllowed(int slot) {
+    long maxUndercount = countMins[slot] == null ? 0 : countMins[slot].maxUndercount();
+    long allowed = maxUndercount + errorBudget.threshold(slot, ErrorBudgetAllocator.SWEEP_PART);
+    if (errorBudget.isDegraded(slot)) {
       return allowed;
     }
-    // Cells that fill while the sieve is small stay full when it grows, so depth waits for traffic.
+    // Cells that fill while the count-min filter is small stay full when it grows, so maximum
+    // undercount waits for traffic.
     double counted = slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
-    return Math.max(depth, (long) (counted * Math.min(allowed, credit.matched(slot) / MIN_DEPTHS)));
+    return Math.max(
+        maxUndercount,
+        (long) (counted * Math.min(allowed, errorBudget.matched(slot) / MIN_UNDERCOUNTS)));
   }
 
   private void clearOut(int[] held) {
@@ -161,16 +178,16 @@ final class Evictor {
     int[] entries = new int[held.length];
     tables.forEach(table -> addLight(table, light, entries));
     for (int slot = 0; slot < held.length; slot++) {
-      if (credit.floor(slot) > 0) {
+      if (errorBudget.evictionThreshold(slot) > 0) {
         continue;
       }
-      if (credit.isCoarsened(slot)
+      if (errorBudget.isDegraded(slot)
           && entries[slot] == held[slot]
-          && light[slot] < credit.threshold(slot, ErrorBudgetAllocator.SWEEP_PART) / 4) {
-        // Dropping them all needs no cells, so that coarsening can always get down to nothing.
-        giveUpSieve(slot);
-        credit.spendOnSweep(slot, light[slot]);
-      } else if (lightUpTo[slot] == 0 || !deepen(slot, light[slot], entries[slot])) {
+          && light[slot] < errorBudget.threshold(slot, ErrorBudgetAllocator.SWEEP_PART) / 4) {
+        // Dropping them all needs no cells, so that degrading can always get down to nothing.
+        dropCountMin(slot);
+        errorBudget.spendOnEviction(slot, light[slot]);
+      } else if (lightUpTo[slot] == 0 || !raiseMaxUndercount(slot, light[slot], entries[slot])) {
         lightUpTo[slot] = 0;
       }
     }
@@ -187,20 +204,21 @@ final class Evictor {
     }
   }
 
-  private boolean deepen(int slot, long light, int entries) {
-    if (light == 0 && sieves[slot] == null) {
+  private boolean raiseMaxUndercount(int slot, long light, int entries) {
+    if (light == 0 && countMins[slot] == null) {
       return false;
     }
-    CountMinFilter sieve = sieves[slot] == null ? new CountMinFilter() : sieves[slot];
-    long depth = sieve.depth();
-    int own = sieve.counters();
-    if (!sieve.deepen(lightUpTo[slot], light, entries, own + budget.entryLimit() - counters())) {
+    CountMinFilter countMin = countMins[slot] == null ? new CountMinFilter() : countMins[slot];
+    long maxUndercount = countMin.maxUndercount();
+    int own = countMin.counters();
+    if (!countMin.raiseMaxUndercount(
+        lightUpTo[slot], light, entries, own + budget.entryLimit() - counters())) {
       return false;
     }
-    sieves[slot] = sieve;
-    sieveCounters += sieve.counters() - own;
+    countMins[slot] = countMin;
+    countMinCounters += countMin.counters() - own;
     budget.holdEntries(counters());
-    credit.spendOnSweep(slot, sieve.depth() - depth);
+    errorBudget.spendOnEviction(slot, countMin.maxUndercount() - maxUndercount);
     return true;
   }
 
@@ -210,7 +228,7 @@ final class Evictor {
       int count = listLight(table, first);
       for (int i = 0; i < count; i++) {
         int slot = table.slot(listed[i]);
-        boolean dropsAll = credit.floor(slot) == 0 && sieves[slot] == null;
+        boolean dropsAll = errorBudget.evictionThreshold(slot) == 0 && countMins[slot] == null;
         long left =
             dropsAll ? 0 : admit(slot, table.keyHash(listed[i]), table.count(listed[i]), random);
         table.setCount(listed[i], left);

@@ -6,11 +6,12 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 
 /**
- * Records that wait for their gates, added up by flow. A flow key with one value is a counter.
+ * Records that wait for their sampling thresholds, added up by flow. A flow key with one value is a
+ * counter.
  *
- * <p>To wait longer they can be <em>thinned</em>: what weighs an m-th of the lowest gate is kept
- * with the chance 1/m, at m times its weight. Any number of such steps err no more than the last
- * gate alone (docs/accuracy.md), so they are free.
+ * <p>To wait longer they can be <em>thinned</em>: what weighs an m-th of the lowest sampling
+ * threshold is kept with the chance 1/m, at m times its weight. Any number of such steps err no
+ * more than the last sampling threshold alone (docs/accuracy.md), so they are free.
  */
 final class FlowCache {
   /** A flow's one value holds its bytes in so many bits, and its packets above them. */
@@ -23,7 +24,9 @@ final class FlowCache {
 
   private static final long MAX_LIFTED_PACKETS = 1L << 14;
 
-  /** A pass over all flows is made once the gates have risen so much since the last. */
+  /**
+   * A pass over all flows is made once the sampling thresholds have risen so much since the last.
+   */
   private static final double RISE_TO_THIN = 1.4;
 
   /** The bits of a draw that rule most records out. */
@@ -79,10 +82,13 @@ final class FlowCache {
     return v4.size() + v6.size();
   }
 
-  /** Lets it thin up to these gates, which must be no higher than any declared at the close. */
-  void follow(long bytesGate, long packetsGate) {
-    mostBytes = Math.min(MAX_LIFTED_BYTES, bytesGate);
-    mostPackets = Math.min(MAX_LIFTED_PACKETS, packetsGate);
+  /**
+   * Lets it thin up to these sampling thresholds, which must be no higher than any declared at the
+   * close.
+   */
+  void follow(long bytesThreshold, long packetsThreshold) {
+    mostBytes = Math.min(MAX_LIFTED_BYTES, bytesThreshold);
+    mostPackets = Math.min(MAX_LIFTED_PACKETS, packetsThreshold);
   }
 
   /** Whether no value can overflow by the next batch, which is in the totals already. */
@@ -123,7 +129,7 @@ final class FlowCache {
    */
   void add(RecordBatch batch, int from, int to, boolean unfiltered) {
     long mask = unfiltered ? ~Header.V6 & ~FLAGS : ~Header.V6;
-    int count = unfiltered ? listLucky(batch, from, to) : listAll(batch, from, to);
+    int count = unfiltered ? listKept(batch, from, to) : listAll(batch, from, to);
     int v6Count = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i] & 0xff;
@@ -170,10 +176,10 @@ final class FlowCache {
   }
 
   /** Thins the records, and lists those that are left. */
-  private int listLucky(RecordBatch batch, int from, int to) {
-    int hopeful = listHopeful(batch, from, to);
+  private int listKept(RecordBatch batch, int from, int to) {
+    int candidates = listCandidates(batch, from, to);
     int count = 0;
-    for (int i = 0; i < hopeful; i++) {
+    for (int i = 0; i < candidates; i++) {
       int row = rows[i] & 0xff;
       long value = value(batch, row);
       values[row] = thinned(value, values[row]);
@@ -189,7 +195,7 @@ final class FlowCache {
    * Draws into {@link #values}, and spares most records the divisions: a draw u keeps a weight w
    * only if u (most / w - 1) is below 1.
    */
-  private int listHopeful(RecordBatch batch, int from, int to) {
+  private int listCandidates(RecordBatch batch, int from, int to) {
     int count = 0;
     for (int row = from; row < to; row++) {
       values[row] = random.nextLong();

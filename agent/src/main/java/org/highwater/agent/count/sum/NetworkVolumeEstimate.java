@@ -24,7 +24,8 @@ public final class NetworkVolumeEstimate {
 
   /**
    * Until then traffic that nobody has reckoned with earns by this switch's part of the last
-   * epoch's whole. Even if that has grown tenfold, it adds up to no more than the epoch's credit.
+   * epoch's whole. Even if that has grown tenfold, it adds up to no more than the epoch's error
+   * budget.
    */
   private static final int UNHEARD_MS = 500;
 
@@ -34,7 +35,10 @@ public final class NetworkVolumeEstimate {
   /** The part of the last epoch's traffic that a switch in a hurry counts on. */
   private static final int PRESUMED_ONE_IN = 5;
 
-  /** With more records an epoch, a switch needs the gates that the others' traffic allows. */
+  /**
+   * With more records an epoch, a switch needs the sampling thresholds that the others' traffic
+   * allows.
+   */
   private static final int FAST_RECORDS = 2_000_000;
 
   /** A few large records can make a pace this much too high. */
@@ -42,21 +46,21 @@ public final class NetworkVolumeEstimate {
 
   /**
    * Of a query that was admitted without room for this switch's sampled input, it spends this part
-   * of its credit. The router's sampling may need the rest.
+   * of its error budget. The router's sampling may need the rest.
    */
   private static final double SAMPLED_INPUT_PART = 0.1;
 
   /**
    * The guess has only part of a flood that enters at one switch, and the others then take up to 1
-   * / (2 × {@link #GUESS_HEADROOM}) of the credit. This much is left for the flooded switch.
+   * / (2 × {@link #GUESS_HEADROOM}) of the error budget. This much is left for the flooded switch.
    */
   private static final double FLOODED_PART = 1 - 1 / (2 * GUESS_HEADROOM);
 
-  final BudgetTransfer loan;
-  final EnvelopeMonitor watch;
+  final BudgetTransfer transfer;
+  final EnvelopeMonitor envelopes;
 
   private final TrafficTotals own;
-  private CompiledPlan program;
+  private CompiledPlan compiled;
   private long epoch;
   private int switches;
   private long recordsBefore;
@@ -91,10 +95,10 @@ public final class NetworkVolumeEstimate {
 
   public NetworkVolumeEstimate(TrafficTotals own) {
     this.own = own;
-    loan = new BudgetTransfer(own);
-    watch =
+    transfer = new BudgetTransfer(own);
+    envelopes =
         new EnvelopeMonitor(
-            this::envelopeUsed, slot -> own.matched(program.sums[slot]), PACE_ERROR);
+            this::envelopeUsed, slot -> own.matched(compiled.sums[slot]), PACE_ERROR);
   }
 
   /** Call before the totals are reset, as it keeps their size from the last epoch. */
@@ -109,7 +113,7 @@ public final class NetworkVolumeEstimate {
         guesses[slot] = guessCodes[before];
         int earlier = presuming ? codesBefore[before] & 0xff : 0;
         known[slot] = (byte) Math.max(earlier, atLeastCodes[before] & 0xff);
-        lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(program.sums[before]));
+        lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(compiled.sums[before]));
       }
     }
     codesBefore = known;
@@ -117,12 +121,12 @@ public final class NetworkVolumeEstimate {
     packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
     recordsBefore = own.records;
     presuming = false;
-    loan.open();
-    watch.open(previousSlot);
+    transfer.open();
+    envelopes.open(previousSlot);
     guessCodes = guesses;
     atLeastCodes = new byte[slots];
     told = new long[slots];
-    program = next;
+    compiled = next;
     epoch = newEpoch;
     switches = enrolled;
     bytesAtLeast = 0;
@@ -136,8 +140,9 @@ public final class NetworkVolumeEstimate {
   }
 
   /**
-   * Left with open gates, a switch that is behind does several times the work, and falls further
-   * behind. If the traffic has fallen to less than is presumed, answers are degraded, and say so.
+   * Left with open sampling thresholds, a switch that is behind does several times the work, and
+   * falls further behind. If the traffic has fallen to less than is presumed, answers are degraded,
+   * and say so.
    */
   public void presumeLastEpoch() {
     presuming = true;
@@ -166,7 +171,7 @@ public final class NetworkVolumeEstimate {
   }
 
   public void hear(Tuning tuning) {
-    loan.hear(tuning);
+    transfer.hear(tuning);
     heardBack |= tuning.getElapsedMs() >= firstToldMs + ROUND_TRIP_MS;
     heardMs = tuning.getElapsedMs();
     bytesAtLeast = Math.max(bytesAtLeast, tuning.getBytesAtLeast());
@@ -174,7 +179,7 @@ public final class NetworkVolumeEstimate {
     VolumeList.read(
         tuning.getMeasurements(),
         (id, atLeast, guess) -> {
-          int slot = program.sumSlotOf(id);
+          int slot = compiled.sumSlotOf(id);
           if (slot >= 0) {
             atLeastCodes[slot] = (byte) Math.max(atLeast, atLeastCodes[slot] & 0xff);
             guessCodes[slot] = (byte) guess;
@@ -189,7 +194,7 @@ public final class NetworkVolumeEstimate {
     }
     VolumeList list = new VolumeList();
     for (int slot = 0; slot < told.length; slot++) {
-      SumSlot sum = program.sums[slot];
+      SumSlot sum = compiled.sums[slot];
       long matched = sum.followsMatched() ? own.matched(sum) : 0;
       long news = matched - told[slot];
       long negligible = Math.max(matched / 8, value(atLeastCodes[slot]) / (8L * switches + 8));
@@ -205,7 +210,7 @@ public final class NetworkVolumeEstimate {
             .setBytes(own.bytes - toldBytes)
             .setPackets(own.packets - toldPackets)
             .setMeasurements(list.build());
-    loan.tell(elapsedMs, progress);
+    transfer.tell(elapsedMs, progress);
     toldBytes = own.bytes;
     toldPackets = own.packets;
     firstToldMs = Math.min(firstToldMs, elapsedMs);
@@ -214,19 +219,19 @@ public final class NetworkVolumeEstimate {
 
   /** See {@link EnvelopeMonitor#part}. */
   double envelopePart(int slot) {
-    return Math.max(watch.part(slot, elapsedMs), networkEnvelopePart(slot));
+    return Math.max(envelopes.part(slot, elapsedMs), networkEnvelopePart(slot));
   }
 
   /** The same rule for the network's traffic: it is beyond by now, or was and has not eased. */
   private double networkEnvelopePart(int slot) {
-    SumSlot sum = program.sums[slot];
+    SumSlot sum = compiled.sums[slot];
     double widest = 1;
-    for (ErrorBudgetAllocator allowance : sum.allowances()) {
-      widest = Math.max(widest, allowance.envelope().total());
+    for (ErrorBudgetAllocator allocator : sum.allowances()) {
+      widest = Math.max(widest, allocator.envelope().total());
     }
     long soFar = value(atLeastCodes[slot]);
     long before = value(codesBefore[slot]);
-    if (sum.filter() == program.unfiltered) {
+    if (sum.filter() == compiled.unfiltered) {
       soFar = sum.countsBytes() ? bytesAtLeast : packetsAtLeast;
       before = sum.countsBytes() ? bytesBefore : packetsBefore;
     }
@@ -237,37 +242,37 @@ public final class NetworkVolumeEstimate {
   /** Of the widest envelope among its queries, since all share its fate. */
   private double envelopeUsed(int slot) {
     double widest = 1;
-    for (ErrorBudgetAllocator allowance : program.sums[slot].allowances()) {
-      widest = Math.max(widest, allowance.envelope().busiestSwitch());
+    for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
+      widest = Math.max(widest, allocator.envelope().busiestSwitch());
     }
-    return own.matched(program.sums[slot]) / widest;
+    return own.matched(compiled.sums[slot]) / widest;
   }
 
   /** The error that this switch may add to the measurement, for its strictest query. */
-  double credit(int slot) {
-    SumSlot sum = program.sums[slot];
+  double earnedErrorBudget(int slot) {
+    SumSlot sum = compiled.sums[slot];
     double matched = own.matched(sum);
     // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
-    double reckoned = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
-    double unreckoned = (matched - reckoned) * switches;
+    double forecastCovers = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
+    double beyondForecast = (matched - forecastCovers) * switches;
     if (elapsedMs < UNHEARD_MS && bytesBefore > 0) {
-      unreckoned = Math.min(unreckoned, matched * bytesBefore / Math.max(1, own.bytes));
+      beyondForecast = Math.min(beyondForecast, matched * bytesBefore / Math.max(1, own.bytes));
     }
     double guess = value(guessCodes[slot]);
     double least = Double.POSITIVE_INFINITY;
-    for (ErrorBudgetAllocator allowance : sum.allowances()) {
+    for (ErrorBudgetAllocator allocator : sum.allowances()) {
       // Caution about traffic beyond the envelope is a luxury for a switch that is short.
-      boolean inside = loan.borrows() && guess <= GUESS_ERROR * allowance.envelope().total();
-      double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, unreckoned);
-      if (matched > allowance.envelope().total()) {
+      boolean inside = transfer.borrows() && guess <= GUESS_ERROR * allocator.envelope().total();
+      double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, beyondForecast);
+      if (matched > allocator.envelope().total()) {
         expected = Math.max(expected, matched / FLOODED_PART);
       }
-      double earned = allowance.credit(matched, own.whole(sum), expected, switches);
-      if (allowance.takesLoans() && !allowance.standsAlone(switches)) {
-        double part = matched / Math.max(allowance.envelope().total(), expected);
-        earned *= allowance.isAbsolute() ? loan.factorFor(part) : loan.factor();
+      double earned = allocator.credit(matched, own.whole(sum), expected, switches);
+      if (allocator.takesLoans() && !allocator.standsAlone(switches)) {
+        double part = matched / Math.max(allocator.envelope().total(), expected);
+        earned *= allocator.isAbsolute() ? transfer.factorFor(part) : transfer.factor();
       }
-      if (inputRate > 1 && !allowance.envelope().leavesRoomForSampling()) {
+      if (inputRate > 1 && !allocator.envelope().leavesRoomForSampling()) {
         earned *= SAMPLED_INPUT_PART;
       }
       least = Math.min(least, earned);
@@ -277,29 +282,29 @@ public final class NetworkVolumeEstimate {
 
   double variancePrice(int slot) {
     double most = 0;
-    for (ErrorBudgetAllocator allowance : program.sums[slot].allowances()) {
-      double threshold = allowance.surviving(thresholdAtLeast(slot, allowance, false), switches);
-      most = Math.max(most, allowance.variancePrice(threshold));
+    for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
+      double threshold = allocator.surviving(thresholdAtLeast(slot, allocator, false), switches);
+      most = Math.max(most, allocator.variancePrice(threshold));
     }
     return most;
   }
 
-  double gate(int slot) {
+  double samplingThreshold(int slot) {
     boolean isFast = Math.max(recordsBefore, own.records) > FAST_RECORDS;
     double least = Double.POSITIVE_INFINITY;
-    for (ErrorBudgetAllocator allowance : program.sums[slot].allowances()) {
-      least = Math.min(least, allowance.gate(thresholdAtLeast(slot, allowance, isFast)));
+    for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
+      least = Math.min(least, allocator.gate(thresholdAtLeast(slot, allocator, isFast)));
     }
     return least;
   }
 
-  private double thresholdAtLeast(int slot, ErrorBudgetAllocator allowance, boolean needsOthers) {
-    SumSlot sum = program.sums[slot];
-    if (allowance.standsAlone(switches) && !needsOthers) {
-      return allowance.thresholdAtLeast(own.matched(sum), own.whole(sum));
+  private double thresholdAtLeast(int slot, ErrorBudgetAllocator allocator, boolean needsOthers) {
+    SumSlot sum = compiled.sums[slot];
+    if (allocator.standsAlone(switches) && !needsOthers) {
+      return allocator.thresholdAtLeast(own.matched(sum), own.whole(sum));
     }
-    return allowance.thresholdAtLeast(
-        allowance.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
+    return allocator.thresholdAtLeast(
+        allocator.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
         Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
   }
 

@@ -14,10 +14,10 @@ import org.highwater.core.flow.RecordBatch;
  * publishes batches, and every partition follows at its own pace, as consumers do in LMAX's
  * Disruptor. A partition stays with one thread, so that its tables stay in one core's cache.
  *
- * <p>Helpers only add to tables, within the room that they were dealt. All else, such as sweeps,
- * reports and the budget, is left to the switch's thread, which {@linkplain #stop stops} them
- * first. That thread can also do a helper's work, so nothing depends on a helper being scheduled
- * while it holds no lock. Only {@link #help} may be called from another thread.
+ * <p>Helpers only add to tables, within the room that they were dealt. All else, such as eviction
+ * passes, reports and the budget, is left to the switch's thread, which {@linkplain #stop stops}
+ * them first. That thread can also do a helper's work, so nothing depends on a helper being
+ * scheduled while it holds no lock. Only {@link #help} may be called from another thread.
  */
 public final class ParallelCounting {
   private static final int JOBS = 16;
@@ -25,12 +25,12 @@ public final class ParallelCounting {
   /** Longer than a helper takes to select from a batch and come back. */
   private static final long PATIENCE_NS = 500_000;
 
-  /** Rows {@code [from, to)}, and the gates that they must pass. */
+  /** Rows {@code [from, to)}, and the sampling thresholds that they must pass. */
   private static final class Job {
     RecordBatch batch;
     int from;
     int to;
-    SamplingThresholds gates;
+    SamplingThresholds thresholds;
   }
 
   private final class Follower extends CacheLinePadding {
@@ -53,7 +53,7 @@ public final class ParallelCounting {
         for (long end = published; done < end && !needsRoom && failure == null; ) {
           Job job = jobs[(int) (done % JOBS)];
           if (!begun) {
-            partition.begin(job.batch, job.from, job.to, job.gates);
+            partition.begin(job.batch, job.from, job.to, job.thresholds);
           }
           begun = !partition.count();
           if (begun) {
@@ -96,13 +96,13 @@ public final class ParallelCounting {
   }
 
   /** The batch must stay as it is until {@link #finish} has returned for it. */
-  void publish(RecordBatch batch, int from, int to, SamplingThresholds gates) {
+  void publish(RecordBatch batch, int from, int to, SamplingThresholds thresholds) {
     await(published + 1 - JOBS, PATIENCE_NS);
     Job job = jobs[(int) (published % JOBS)];
     job.batch = batch;
     job.from = from;
     job.to = to;
-    job.gates = gates;
+    job.thresholds = thresholds;
     published = published + 1;
   }
 

@@ -11,15 +11,17 @@ import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.RecordBatch;
 
 /**
- * Lets an epoch's records wait in the {@link FlowCache} until the gates of sums have risen.
+ * Lets an epoch's records wait in the {@link FlowCache} until the sampling thresholds of sums have
+ * risen.
  *
- * <p>Gates follow the traffic that the network is known to have had, so an epoch begins with all of
- * them open, and a record would update every sum that it matches. It also begins with its counters
- * free, so flows wait in those. Unlike a gate that is forecast, this loses nothing if the traffic
- * stops.
+ * <p>Sampling thresholds follow the traffic that the network is known to have had, so an epoch
+ * begins with all of them open, and a record would update every sum that it matches. It also begins
+ * with its counters free, so flows wait in those. Unlike a sampling threshold that is forecast,
+ * this loses nothing if the traffic stops.
  *
- * <p>Flows wait for all sums until the tally is full. If the gates of the unfiltered sums have
- * risen by then, the others count what there is, and the flows are thinned and wait on for those.
+ * <p>Flows wait for all sums until the flow cache is full. If the sampling thresholds of the
+ * unfiltered sums have risen by then, the others count what there is, and the flows are thinned and
+ * wait on for those.
  */
 public final class PreAggregation {
   /** With fewer unfiltered sums to stand in for, it would save no work. */
@@ -31,11 +33,11 @@ public final class PreAggregation {
   private final CounterBudget budget;
   private final TrafficTotals totals;
   private final SumCounter sums;
-  private final BatchSampler selector;
+  private final BatchSampler sampler;
   private final SampledBatch selection;
-  private final FlowCache tally;
+  private final FlowCache cache;
 
-  private PreAggregatedSums deferred = PreAggregatedSums.NONE;
+  private PreAggregatedSums cached = PreAggregatedSums.NONE;
 
   /** The first so many flows have been counted by the filtered sums, if those are deferred. */
   private int shown;
@@ -47,89 +49,89 @@ public final class PreAggregation {
       CounterBudget budget,
       TrafficTotals totals,
       SumCounter sums,
-      BatchSampler selector,
+      BatchSampler sampler,
       SampledBatch selection,
       SplittableRandom random) {
     this.budget = budget;
     this.totals = totals;
     this.sums = sums;
-    this.selector = selector;
+    this.sampler = sampler;
     this.selection = selection;
-    tally = new FlowCache(random);
+    cache = new FlowCache(random);
   }
 
   /**
    * @param byInterface whether flows must keep their input interfaces
    */
-  public void open(SamplingThresholds gates, boolean byInterface) {
-    tally.clear(byInterface);
+  public void open(SamplingThresholds thresholds, boolean byInterface) {
+    cache.clear(byInterface);
     shown = 0;
-    int unfiltered = gates.unfiltered[0].length + gates.unfiltered[1].length;
-    deferred = unfiltered >= MIN_SUMS ? PreAggregatedSums.ALL : PreAggregatedSums.NONE;
+    int unfiltered = thresholds.unfiltered[0].length + thresholds.unfiltered[1].length;
+    cached = unfiltered >= MIN_SUMS ? PreAggregatedSums.ALL : PreAggregatedSums.NONE;
   }
 
   /** The sums that the last records were taken for, and which must not count them again. */
-  public PreAggregatedSums deferred() {
-    return deferred;
+  public PreAggregatedSums cached() {
+    return cached;
   }
 
   /** Takes the records, which are in the totals already; or ends, and takes no more. */
-  public void offer(RecordBatch batch, int from, int to, SamplingRules criteria) {
-    if (deferred == PreAggregatedSums.NONE) {
+  public void offer(RecordBatch batch, int from, int to, SamplingRules rules) {
+    if (cached == PreAggregatedSums.NONE) {
       return;
     }
-    if (tally.canAddUp(totals) && makeRoom(criteria)) {
-      tally.add(batch, from, to, deferred == PreAggregatedSums.UNFILTERED);
-      sums.cede(tally.size());
+    if (cache.canAddUp(totals) && makeRoom(rules)) {
+      cache.add(batch, from, to, cached == PreAggregatedSums.UNFILTERED);
+      sums.reserveForCache(cache.size());
     } else {
-      end(criteria);
+      end(rules);
     }
   }
 
-  private boolean makeRoom(SamplingRules criteria) {
-    tally.follow(criteria.gates.leastUnfiltered(0), criteria.gates.leastUnfiltered(1));
-    if (isFull() && tally.isWorthThinning() && showToFiltered(criteria)) {
-      tally.thin();
+  private boolean makeRoom(SamplingRules rules) {
+    cache.follow(rules.thresholds.leastUnfiltered(0), rules.thresholds.leastUnfiltered(1));
+    if (isFull() && cache.isWorthThinning() && showToFiltered(rules)) {
+      cache.thin();
     }
-    return !isFull() && sums.canCede(tally.size() + RecordBatch.CAPACITY);
+    return !isFull() && sums.canReserveForCache(cache.size() + RecordBatch.CAPACITY);
   }
 
   private boolean isFull() {
-    return tally.size() + RecordBatch.CAPACITY > MAX_PART * (budget.pool() - budget.filters());
+    return cache.size() + RecordBatch.CAPACITY > MAX_PART * (budget.pool() - budget.filters());
   }
 
-  /** False if the filtered sums turn out to need the tally's counters. */
-  private boolean showToFiltered(SamplingRules criteria) {
-    while (deferred == PreAggregatedSums.ALL && shown < tally.size()) {
-      if (!sums.canCede(tally.size())) {
+  /** False if the filtered sums turn out to need the flow cache's counters. */
+  private boolean showToFiltered(SamplingRules rules) {
+    while (cached == PreAggregatedSums.ALL && shown < cache.size()) {
+      if (!sums.canReserveForCache(cache.size())) {
         return false;
       }
-      shown += count(shown, PreAggregatedSums.FILTERED, criteria);
-      sums.noteCounted((double) shown / tally.size(), 0);
+      shown += count(shown, PreAggregatedSums.FILTERED, rules);
+      sums.noteCounted((double) shown / cache.size(), 0);
     }
-    deferred = PreAggregatedSums.UNFILTERED;
+    cached = PreAggregatedSums.UNFILTERED;
     return true;
   }
 
   /** Has the sums count all that waits. Flows come as they began, and so heavy ones early. */
-  public void end(SamplingRules criteria) {
-    for (int done = 0; deferred != PreAggregatedSums.NONE && done < tally.size(); ) {
-      done += count(done, done < shown ? PreAggregatedSums.UNFILTERED : deferred, criteria);
-      double filtered = deferred == PreAggregatedSums.ALL ? Math.max(done, shown) : tally.size();
-      sums.noteCounted(filtered / tally.size(), (double) done / tally.size());
+  public void end(SamplingRules rules) {
+    for (int done = 0; cached != PreAggregatedSums.NONE && done < cache.size(); ) {
+      done += count(done, done < shown ? PreAggregatedSums.UNFILTERED : cached, rules);
+      double filtered = cached == PreAggregatedSums.ALL ? Math.max(done, shown) : cache.size();
+      sums.noteCounted(filtered / cache.size(), (double) done / cache.size());
       // Only now, as flows are state until they have been counted.
-      sums.cede(tally.size() - done);
+      sums.reserveForCache(cache.size() - done);
     }
     sums.noteCounted(1, 1);
-    tally.dropAll();
-    deferred = PreAggregatedSums.NONE;
+    cache.dropAll();
+    cached = PreAggregatedSums.NONE;
   }
 
-  private int count(int firstFlow, PreAggregatedSums which, SamplingRules criteria) {
-    RecordBatch flows = tally.flowsFrom(firstFlow);
-    selector.selectDeferred(flows, criteria, which, selection);
+  private int count(int firstFlow, PreAggregatedSums which, SamplingRules rules) {
+    RecordBatch flows = cache.flowsFrom(firstFlow);
+    sampler.selectCached(flows, rules, which, selection);
     if (which.unfiltered) {
-      sums.countPlain(flows, 0, flows.size, criteria.gates, false);
+      sums.countUnfiltered(flows, 0, flows.size, rules.thresholds, false);
     }
     sums.count(flows, selection);
     return flows.size;

@@ -21,40 +21,45 @@ import org.highwater.core.time.Epochs;
 /**
  * Counts bytes and packets by key, for all sum measurements, within one limit on their counters.
  *
- * <p>A record passes a random gate and is then counted exactly. When the table is full, a sweep
- * spends each measurement's credit on clearing out its light keys ({@link Evictor}), so counters
- * end up wherever keys survive that. If too many do, {@link TableFullPolicy} makes room. {@link
- * ErrorBudget} keeps the account of error, and at the close {@link SumReports} reports what is
- * left.
+ * <p>A record passes a random sampling threshold and is then counted exactly. When the table is
+ * full, an eviction pass spends each measurement's error budget on clearing out its light keys
+ * ({@link Evictor}), so counters end up wherever keys survive that. If too many do, {@link
+ * TableFullPolicy} makes room. {@link ErrorBudget} keeps the account of error, and at the close
+ * {@link SumReports} reports what is left.
  *
  * <p>All sums begin in one {@link SumPartition}. Once there are helper threads, those without a
  * filter move to the helpers' partitions ({@link ParallelCounting}). Whatever looks at more than
  * the first partition happens between {@link #stop} and {@link #resume}.
  */
 public final class SumCounter {
-  /** The counters in use fall about as this power of the credit. */
-  private static final double COUNTERS_BY_CREDIT = 0.9;
+  /** The counters in use fall about as this power of the error budget. */
+  private static final double COUNTERS_BY_ERROR_BUDGET = 0.9;
 
-  /** Entries leave one counter in so many free, for the sieve to grow into. */
+  /** Entries leave one counter in so many free, for the count-min filter to grow into. */
   private static final int KEPT_FREE = 64;
 
   /**
-   * Between sweeps, entries grow mostly by keys that find their cells full. A sieve that waits for
-   * the whole table to fill that way stays clogged, and takes a tenth more counters.
+   * Between eviction passes, entries grow mostly by keys that find their cells full. A count-min
+   * filter that waits for the whole table to fill that way stays clogged, and takes a tenth more
+   * counters.
    */
-  private static final double LEFT_AT_NEXT_SWEEP = 0.4;
+  private static final double LEFT_AT_NEXT_PASS = 0.4;
 
-  /** But a sweep is not worth its time for fewer new entries than this part of the table. */
+  /**
+   * But an eviction pass is not worth its time for fewer new entries than this part of the table.
+   */
   private static final double MIN_GROWTH = 0.06;
 
-  /** Fewer free counters for each helper are not worth dealing out again before a sweep. */
+  /**
+   * Fewer free counters for each helper are not worth dealing out again before an eviction pass.
+   */
   private static final int MIN_SHARE = 128;
 
-  /** Entries are sifted once they take this part of what the tally leaves them. */
-  private static final double CROWDED_BY_TALLY = 0.75;
+  /** Entries are evicted once they take this part of what the flow cache leaves them. */
+  private static final double EVICT_FOR_CACHE_AT = 0.75;
 
-  /** The tally may stay if sifting brings them down to this part. */
-  private static final double SIFTED_FOR_TALLY = 0.6;
+  /** The flow cache may stay if evicting brings them down to this part. */
+  private static final double KEEP_CACHE_BELOW = 0.6;
 
   /**
    * While any sum has a wide key, the IPv6 table holds those of both families, and has these extra
@@ -65,63 +70,63 @@ public final class SumCounter {
   static final int LABELS = 1;
 
   private final CounterBudget budget;
-  private final NetworkVolumeEstimate outlook;
+  private final NetworkVolumeEstimate network;
   private final ReportWriter reporter;
   private final SplittableRandom random;
   private final long tableSeed;
   private final List<SumPartition> partitions = new ArrayList<>();
-  private final List<SumTable.InsertPolicy> doors = new ArrayList<>();
+  private final List<SumTable.InsertPolicy> insertPolicies = new ArrayList<>();
   private final List<SumTable> tables = new ArrayList<>();
 
   /** The partition that the switch's own thread counts in. */
   private final SumPartition own;
 
   private final int[] v6Items = new int[SumTable.STAGED];
-  private final ErrorBudget credit;
-  private final Evictor sifter;
+  private final ErrorBudget errorBudget;
+  private final Evictor evictor;
   private final SumReports reports;
   private final TableFullPolicy overflow;
-  private final EarlyFlush advance;
+  private final EarlyFlush earlyFlush;
 
   /** Null until there are helpers. */
   private ParallelCounting parallel;
 
   private SumSlot[] slots = {};
   private long[] keyMasks;
-  private CompiledPlan program;
+  private CompiledPlan compiled;
   private int limit;
-  private int ceded;
-  private int sweepAtRoom;
+  private int cacheCounters;
+  private int evictAtRoom;
   private int needed;
-  private int sweeps;
+  private int evictionPasses;
   private int[] held;
 
-  /** How many of its entries sweeps have removed in this epoch. */
+  /** How many of its entries eviction passes have removed in this epoch. */
   private int[] removed;
 
   public SumCounter(
       CounterBudget budget,
       TrafficTotals totals,
-      NetworkVolumeEstimate outlook,
+      NetworkVolumeEstimate network,
       ReportWriter reporter,
       SplittableRandom random) {
     this.budget = budget;
-    this.outlook = outlook;
+    this.network = network;
     this.reporter = reporter;
     this.random = random;
     tableSeed = random.nextLong();
-    credit = new ErrorBudget(totals, outlook);
-    sifter = new Evictor(tables, credit, budget, random);
-    reports = new SumReports(tables, credit, totals, reporter, random);
-    overflow = new TableFullPolicy(credit, sifter, reports, reporter);
-    advance = new EarlyFlush(credit, reports, reporter, random);
+    errorBudget = new ErrorBudget(totals, network);
+    evictor = new Evictor(tables, errorBudget, budget, random);
+    reports = new SumReports(tables, errorBudget, totals, reporter, random);
+    overflow = new TableFullPolicy(errorBudget, evictor, reports, reporter);
+    earlyFlush = new EarlyFlush(errorBudget, reports, reporter, random);
     own = addPartition();
   }
 
   private SumPartition addPartition() {
     SumPartition partition = new SumPartition(tableSeed, random.split());
     partitions.add(partition);
-    doors.add(sifter.door(partition.random));
+    insertPolicies.add(evictor.insertPolicy(partition.random));
     tables.addAll(List.of(partition.v4, partition.v6));
     return partition;
   }
@@ -129,20 +134,22 @@ public final class SumCounter {
   /** Gives each of so many helpers a partition, from now on. Once only, in an open epoch. */
   public ParallelCounting share(int helpers) {
     for (int i = 0; i < helpers; i++) {
-      addPartition().open(program, held);
+      addPartition().open(compiled, held);
     }
     parallel = new ParallelCounting(partitions.subList(1, partitions.size()), this::makeRoom);
     stop();
-    dealSums();
+    assignSums();
     resume();
     return parallel;
   }
 
-  /** Deals the sums to and fro, by rising gate, so that helpers get about equal work. */
-  private void dealSums() {
+  /**
+   * Deals the sums to and fro, by rising sampling threshold, so that helpers get about equal work.
+   */
+  private void assignSums() {
     int helpers = partitions.size() - 1;
     boolean[][] owned = new boolean[partitions.size()][slots.length];
-    int[] order = program.plainSums;
+    int[] order = compiled.unfilteredHeaderSums;
     for (int i = 0; i < order.length; i++) {
       int turn = helpers == 0 ? -1 : i % (2 * helpers);
       owned[1 + Math.min(turn, 2 * helpers - 1 - turn)][order[i]] = true;
@@ -159,47 +166,48 @@ public final class SumCounter {
     stop();
     slots = next.sums;
     keyMasks = next.sumKeyMasks;
-    program = next;
+    compiled = next;
     held = new int[slots.length];
     overflow.open(slots, held);
-    credit.open(slots);
+    errorBudget.open(slots);
     reports.open(slots);
-    advance.open();
+    earlyFlush.open();
     removed = new int[slots.length];
-    sifter.open(next);
+    evictor.open(next);
 
     partitions.forEach(partition -> partition.open(next, held));
-    dealSums();
+    assignSums();
     limit = budget.entryLimit();
-    ceded = 0;
-    sweepAtRoom = 0;
+    cacheCounters = 0;
+    evictAtRoom = 0;
     needed = 0;
-    sweeps = 0;
+    evictionPasses = 0;
     resume();
   }
 
   /** As high as what is known of the epoch's traffic allows. The proof needs them free of coins. */
-  public SamplingThresholds raise(SamplingThresholds gates) {
-    return gates.raised(outlook::gate);
+  public SamplingThresholds raise(SamplingThresholds thresholds) {
+    return thresholds.raised(network::samplingThreshold);
   }
 
   /**
-   * Counts rows {@code [from, to)} for the {@linkplain CompiledPlan#plainSums plain sums}.
+   * Counts rows {@code [from, to)} for the {@linkplain CompiledPlan#unfilteredHeaderSums plain
+   * sums}.
    *
    * @param lasting whether the batch stays as it is until {@link ParallelCounting#finish}
    */
-  public void countPlain(
-      RecordBatch batch, int from, int to, SamplingThresholds gates, boolean lasting) {
-    if (program.plainSums.length == 0) {
+  public void countUnfiltered(
+      RecordBatch batch, int from, int to, SamplingThresholds thresholds, boolean lasting) {
+    if (compiled.unfilteredHeaderSums.length == 0) {
       return;
     }
     if (parallel == null) {
-      own.begin(batch, from, to, gates);
+      own.begin(batch, from, to, thresholds);
       while (!own.count()) {
         makeRoom(own);
       }
     } else {
-      parallel.publish(batch, from, to, gates);
+      parallel.publish(batch, from, to, thresholds);
       if (!lasting) {
         parallel.finishAll();
       }
@@ -215,20 +223,23 @@ public final class SumCounter {
       int to = Math.min(selection.sumCount, from + own.room());
       int v6Updates = stageV4(batch, selection, from, to);
       own.apply(own.v4, to - from - v6Updates);
-      stageV6(batch, selection.criteria.gates, v6Updates);
-      if (program.hasWideSums) {
-        stageWide(batch, selection.criteria, v6Updates);
+      stageV6(batch, selection.rules.thresholds, v6Updates);
+      if (compiled.hasWideSums) {
+        stageWide(batch, selection.rules, v6Updates);
       }
       own.apply(own.v6, v6Updates);
       from = to;
     }
   }
 
-  /** Sweeps, unless only one partition's share has run out and the others have enough to deal. */
+  /**
+   * Runs an eviction pass, unless only one partition's share has run out and the others have enough
+   * to deal.
+   */
   private void makeRoom(SumPartition asking) {
     stop();
-    if (room() - sweepAtRoom <= MIN_SHARE * (partitions.size() - 1)) {
-      sweep();
+    if (room() - evictAtRoom <= MIN_SHARE * (partitions.size() - 1)) {
+      runEvictionPass();
     }
     resume(asking);
   }
@@ -254,8 +265,8 @@ public final class SumCounter {
     for (int i = 0; i < count; i++) {
       boolean asked = partitions.get(i) == asking;
       int most = room / count + (asked ? room % count : 0);
-      int untilAsking = Math.min(most, (room - sweepAtRoom + count - 1) / count);
-      partitions.get(i).allow(untilAsking, most, sweeps > 0 ? doors.get(i) : null);
+      int untilAsking = Math.min(most, (room - evictAtRoom + count - 1) / count);
+      partitions.get(i).allow(untilAsking, most, evictionPasses > 0 ? insertPolicies.get(i) : null);
     }
     if (parallel != null) {
       parallel.resume();
@@ -273,8 +284,8 @@ public final class SumCounter {
   /** Lists the IPv6 and the wide items instead, and returns how many they are. */
   private int stageV4(RecordBatch batch, SampledBatch selection, int from, int to) {
     long[] masks = keyMasks;
-    byte[] isWide = program.sumIsWide;
-    SamplingThresholds gates = selection.criteria.gates;
+    byte[] isWide = compiled.sumIsWide;
+    SamplingThresholds thresholds = selection.rules.thresholds;
     int[] items = selection.sums;
     int v6Updates = 0;
     for (int i = from; i < to; i++) {
@@ -283,7 +294,7 @@ public final class SumCounter {
       int row = item >>> 1 & 0xff;
       long header = batch.header[row] & masks[2 * slot];
       long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
-      long weight = SamplingThresholds.lift(gates.of(slot), weightOf(batch, item));
+      long weight = SamplingThresholds.lift(thresholds.of(slot), weightOf(batch, item));
       own.v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, weight);
       v6Items[v6Updates] = item;
       v6Updates += Header.family(header) | isWide[slot];
@@ -291,31 +302,30 @@ public final class SumCounter {
     return v6Updates;
   }
 
-  private void stageV6(RecordBatch batch, SamplingThresholds gates, int count) {
+  private void stageV6(RecordBatch batch, SamplingThresholds thresholds, int count) {
     for (int i = 0; i < count; i++) {
       int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
       int row = v6Items[i] >>> 1 & 0xff;
-      long weight = SamplingThresholds.lift(gates.of(slot), weightOf(batch, v6Items[i]));
+      long weight = SamplingThresholds.lift(thresholds.of(slot), weightOf(batch, v6Items[i]));
       own.stageV6(i, slot, slots[slot].key(), batch, row, weight);
     }
   }
 
   /** Completes what {@link #stageV6} staged, and stages again the wide keys that are not IPv6. */
-  private void stageWide(RecordBatch batch, SamplingRules criteria, int count) {
+  private void stageWide(RecordBatch batch, SamplingRules rules, int count) {
     for (int i = 0; i < count; i++) {
       int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
       int row = v6Items[i] >>> 1 & 0xff;
       long header = batch.header[row] & keyMasks[2 * slot];
       if (!Header.isV6(header)) {
         long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & keyMasks[2 * slot + 1];
-        long weight = SamplingThresholds.lift(criteria.gates.of(slot), weightOf(batch, v6Items[i]));
+        long weight =
+            SamplingThresholds.lift(rules.thresholds.of(slot), weightOf(batch, v6Items[i]));
         own.v6.stageV6(i, SumTable.tag(slot, header), addresses, 0, 0, 0, weight);
       }
-      ExtendedKeyFields parts = program.sumKeyParts[slot];
+      ExtendedKeyFields parts = compiled.sumKeyParts[slot];
       own.v6.stageExtra(
-          i,
-          INGRESS,
-          (long) Header.family(header) << 63 | parts.ingress(criteria.device, batch, row));
+          i, INGRESS, (long) Header.family(header) << 63 | parts.ingress(rules.device, batch, row));
       own.v6.stageExtra(i, LABELS, parts.labels(batch, row));
     }
   }
@@ -325,105 +335,105 @@ public final class SumCounter {
     return bytes ^ (bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L);
   }
 
-  /** Whether the {@link FlowCache} can have so many counters, for which it may sift. */
-  boolean canCede(int wanted) {
-    int left = limit + ceded - wanted;
+  /** Whether the {@link FlowCache} can have so many counters, for which it may evict. */
+  boolean canReserveForCache(int wanted) {
+    int left = limit + cacheCounters - wanted;
     stop();
-    boolean fits = sifter.counters() <= CROWDED_BY_TALLY * left;
+    boolean fits = evictor.counters() <= EVICT_FOR_CACHE_AT * left;
     if (!fits) {
-      budget.holdEntries(sifter.counters());
-      sweeps++;
-      sifter.sift(held, true);
-      fits = sifter.counters() <= SIFTED_FOR_TALLY * left;
+      budget.holdEntries(evictor.counters());
+      evictionPasses++;
+      evictor.evict(held, true);
+      fits = evictor.counters() <= KEEP_CACHE_BELOW * left;
     }
     resume();
     return fits;
   }
 
   /** Leaves so many counters to the {@link FlowCache}, which has seen that there is room. */
-  void cede(int counters) {
+  void reserveForCache(int counters) {
     stop();
-    limit += ceded - counters;
-    ceded = counters;
-    budget.holdEntries(sifter.counters());
-    budget.holdFlows(ceded);
+    limit += cacheCounters - counters;
+    cacheCounters = counters;
+    budget.holdEntries(evictor.counters());
+    budget.holdFlows(cacheCounters);
     resume();
   }
 
   /** Tells what part of the flows that waited the filtered and unfiltered sums have counted. */
   void noteCounted(double byFiltered, double byUnfiltered) {
-    sifter.noteCounted(byFiltered, byUnfiltered);
+    evictor.noteCounted(byFiltered, byUnfiltered);
   }
 
   /** Gives counters back, for the duplicate filters. */
   public void shrinkTo(int newLimit) {
     stop();
-    limit = newLimit - ceded;
+    limit = newLimit - cacheCounters;
     if (room() < 0) {
-      sweep();
+      runEvictionPass();
     }
-    budget.holdEntries(sifter.counters());
+    budget.holdEntries(evictor.counters());
     resume();
   }
 
   /** Counters that entries may still take. */
   private int room() {
-    return limit - limit / KEPT_FREE - sifter.counters();
+    return limit - limit / KEPT_FREE - evictor.counters();
   }
 
-  private void sweep() {
-    budget.holdEntries(sifter.counters());
-    sweeps++;
-    outlook.loan.noteSweep(Epochs.LENGTH_MS - reporter.remainingMs());
+  private void runEvictionPass() {
+    budget.holdEntries(evictor.counters());
+    evictionPasses++;
+    network.transfer.noteEvictionPass(Epochs.LENGTH_MS - reporter.remainingMs());
     int target = (int) (Budgets.MAX_FILL_AFTER_EVICTION * limit);
     Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
-    sifter.sift(held, needed > target / 2);
-    // A loan costs every lender reports, so it is asked for only if this would not fit without.
+    evictor.evict(held, needed > target / 2);
+    // A transfer costs every lender reports, so it is asked for only if this would not fit without.
     double unaided =
-        (limit + ceded)
+        (limit + cacheCounters)
             * Budgets.MAX_FILL_AFTER_EVICTION
-            / Math.pow(Math.max(1, outlook.loan.factor()), COUNTERS_BY_CREDIT);
-    // What one sift frees, the sieve can grow into in the next.
+            / Math.pow(Math.max(1, network.transfer.factor()), COUNTERS_BY_ERROR_BUDGET);
+    // What one round of eviction frees, the count-min filter can grow into in the next.
     for (int before = Integer.MAX_VALUE;
-        sifter.counters() > Math.min(target, unaided)
-            && sifter.counters() < before - limit / KEPT_FREE; ) {
-      before = sifter.counters();
-      sifter.sift(held, true);
+        evictor.counters() > Math.min(target, unaided)
+            && evictor.counters() < before - limit / KEPT_FREE; ) {
+      before = evictor.counters();
+      evictor.evict(held, true);
     }
     Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
-    needed = Math.max(needed, sifter.counters());
-    if (sifter.counters() > Math.min(target, unaided)) {
-      outlook.loan.noteShortOfCounters();
+    needed = Math.max(needed, evictor.counters());
+    if (evictor.counters() > Math.min(target, unaided)) {
+      network.transfer.noteShortOfCounters();
     }
     overflow.relieve(target, removed);
-    sweepAtRoom =
-        (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_SWEEP, room() - limit * MIN_GROWTH));
-    budget.holdEntries(sifter.counters());
+    evictAtRoom =
+        (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_PASS, room() - limit * MIN_GROWTH));
+    budget.holdEntries(evictor.counters());
   }
 
-  /** When in the epoch {@link #reportInAdvance} is due; beyond its end afterwards. */
-  public int advanceDueMs() {
-    return advance.dueMs();
+  /** When in the epoch {@link #flushEarly} is due; beyond its end afterwards. */
+  public int earlyFlushDueMs() {
+    return earlyFlush.dueMs();
   }
 
   /** Reports what would otherwise crowd the close. The {@link PreAggregation} has ended. */
-  public void reportInAdvance() {
+  public void flushEarly() {
     finishAndStop();
-    budget.holdEntries(sifter.counters());
-    advance.make(held, outlook.switches());
-    budget.holdEntries(sifter.counters());
+    budget.holdEntries(evictor.counters());
+    earlyFlush.make(held, network.switches());
+    budget.holdEntries(evictor.counters());
     resume();
   }
 
   /** Reports everything that is left, with each measurement's summary. */
-  public void close(SamplingThresholds gates) {
+  public void close(SamplingThresholds thresholds) {
     finishAndStop();
-    budget.holdEntries(sifter.counters());
-    if (sweeps > 0) {
-      sifter.pourOnly(held);
+    budget.holdEntries(evictor.counters());
+    if (evictionPasses > 0) {
+      evictor.absorbOnly(held);
     }
-    reports.close(held, gates, outlook.switches());
-    outlook.watch.close();
+    reports.close(held, thresholds, network.switches());
+    network.envelopes.close();
     budget.holdEntries(0);
     resume();
   }
@@ -441,16 +451,16 @@ public final class SumCounter {
     return reports.reported();
   }
 
-  public boolean isCoarsened(int slot) {
-    return credit.isCoarsened(slot);
+  public boolean isDegraded(int slot) {
+    return errorBudget.isDegraded(slot);
   }
 
-  /** The most counters that were still in use after a sweep's sifting; 0 with no sweep. */
+  /** The most counters that were still in use after an eviction pass; 0 if there was none. */
   public int needed() {
     return needed;
   }
 
-  public int sweeps() {
-    return sweeps;
+  public int evictionPasses() {
+    return evictionPasses;
   }
 }

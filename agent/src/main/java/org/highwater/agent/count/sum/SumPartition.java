@@ -13,9 +13,10 @@ import org.highwater.wire.frame.KeyLayout;
  * The tables of some of the sums, with a share of the free counters. One thread at a time uses a
  * partition, and no two partitions have a sum in common, so they can count side by side.
  *
- * <p>It takes a batch through the gates of its sums that have no filter, which make most of a fast
- * link's updates. One draw for a record serves them all, so the records that pass a higher gate are
- * among those that passed the one before. A sum's updates are staged as one run.
+ * <p>It takes a batch through the sampling thresholds of its sums that have no filter, which make
+ * most of a fast link's updates. One draw for a record serves them all, so the records that pass a
+ * higher sampling threshold are among those that passed the one before. A sum's updates are staged
+ * as one run.
  */
 final class SumPartition extends CacheLinePadding {
   private static final int ROWS = RecordBatch.CAPACITY;
@@ -30,10 +31,10 @@ final class SumPartition extends CacheLinePadding {
   /** By row: uniform in [0, 2^63). */
   private final long[] draws = new long[ROWS];
 
-  /** By row, for the IPv4 records that passed the lowest gate: both addresses. */
+  /** By row, for the IPv4 records that passed the lowest sampling threshold: both addresses. */
   private final long[] addresses = new long[ROWS];
 
-  /** The records that pass the gate in hand. */
+  /** The records that pass the sampling threshold in hand. */
   private final int[] v4Rows = new int[ROWS];
 
   private final int[] v6Rows = new int[ROWS];
@@ -42,9 +43,9 @@ final class SumPartition extends CacheLinePadding {
   private int v4Staged;
   private int v6Staged;
 
-  private CompiledPlan program;
+  private CompiledPlan compiled;
   private int[] held;
-  private SumTable.InsertPolicy door;
+  private SumTable.InsertPolicy insertPolicy;
   private int askAtSize;
   private int mostSize;
 
@@ -54,16 +55,17 @@ final class SumPartition extends CacheLinePadding {
   private RecordBatch batch;
   private int from;
   private int to;
-  private SamplingThresholds gates;
+  private SamplingThresholds thresholds;
   private int unit;
 
   /**
-   * In {@link SamplingThresholds#unfiltered} of the unit; and the sum that is there, with its gate.
+   * In {@link SamplingThresholds#unfiltered} of the unit; and the sum that is there, with its
+   * sampling threshold.
    */
   private int place;
 
   private int slot;
-  private long gate;
+  private long threshold;
 
   /**
    * @param tableSeed the same in all partitions, so that a key keeps its hash if its sum moves
@@ -80,7 +82,7 @@ final class SumPartition extends CacheLinePadding {
    * @param entries by slot, which it keeps up to date for its own sums
    */
   void open(CompiledPlan next, int[] entries) {
-    program = next;
+    compiled = next;
     held = entries;
     v4.clear();
     v6.clear(next.hasWideSums ? 2 : 0);
@@ -93,12 +95,12 @@ final class SumPartition extends CacheLinePadding {
   /**
    * @param untilAsking after so many new entries it has no {@link #room} until this is called again
    * @param most new entries, and no fewer than {@code untilAsking}
-   * @param newDoor null to let every new key in
+   * @param newPolicy null to let every new key in
    */
-  void allow(int untilAsking, int most, SumTable.InsertPolicy newDoor) {
+  void allow(int untilAsking, int most, SumTable.InsertPolicy newPolicy) {
     askAtSize = size() + untilAsking;
     mostSize = size() + most;
-    door = newDoor;
+    insertPolicy = newPolicy;
   }
 
   private int size() {
@@ -112,16 +114,16 @@ final class SumPartition extends CacheLinePadding {
 
   void apply(SumTable table, int updates) {
     if (updates > 0) {
-      table.apply(updates, held, door);
+      table.apply(updates, held, insertPolicy);
     }
   }
 
   /** Draws for rows {@code [first, end)}, which must not change until they have been counted. */
-  void begin(RecordBatch next, int first, int end, SamplingThresholds nextGates) {
+  void begin(RecordBatch next, int first, int end, SamplingThresholds nextThresholds) {
     batch = next;
     from = first;
     to = end;
-    gates = nextGates;
+    thresholds = nextThresholds;
     long state = random.nextLong();
     for (int row = first; row < end; row++) {
       state += NEXT_DRAW;
@@ -129,7 +131,7 @@ final class SumPartition extends CacheLinePadding {
     }
     unit = 0;
     place = -1;
-    gate = 0;
+    threshold = 0;
     v4Count = 0;
     v6Count = 0;
     v4Staged = 0;
@@ -146,7 +148,7 @@ final class SumPartition extends CacheLinePadding {
       int v4Updates = 0;
       int v6Updates = 0;
       while (room > 0 && hasUpdates()) {
-        KeyLayout key = program.sums[slot].key();
+        KeyLayout key = compiled.sums[slot].key();
         int ofV4 = Math.min(room, v4Count - v4Staged);
         int ofV6 = Math.min(room - ofV4, v6Count - v6Staged);
         stageV4(v4Updates, key, v4Rows, v4Staged, ofV4);
@@ -172,12 +174,12 @@ final class SumPartition extends CacheLinePadding {
   /** Moves on to the next sum that has any, if the one in hand has no more. */
   private boolean hasUpdates() {
     while (v4Staged == v4Count && v6Staged == v6Count && unit < 2) {
-      int[] slots = gates.unfiltered[unit];
-      boolean noneLeft = gate > 0 && v4Count + v6Count == 0;
+      int[] slots = thresholds.unfiltered[unit];
+      boolean noneLeft = threshold > 0 && v4Count + v6Count == 0;
       if (++place == slots.length || noneLeft) {
         unit++;
         place = -1;
-        gate = 0;
+        threshold = 0;
       } else if (owned[slots[place]]) {
         turnTo(slots[place]);
       }
@@ -186,12 +188,12 @@ final class SumPartition extends CacheLinePadding {
   }
 
   private void turnTo(int nextSlot) {
-    long lower = gate;
+    long lower = threshold;
     slot = nextSlot;
-    gate = Math.max(1, gates.of(slot));
+    threshold = Math.max(1, thresholds.of(slot));
     if (lower == 0) {
       sortByFamily(listPassing());
-    } else if (gate > lower) {
+    } else if (threshold > lower) {
       v4Count = narrow(v4Rows, v4Count);
       v6Count = narrow(v6Rows, v6Count);
     }
@@ -203,20 +205,20 @@ final class SumPartition extends CacheLinePadding {
     return unit == 0 ? batch.bytes : batch.packets;
   }
 
-  /** 1 with the chance {@code weight / gate}, or else 0. */
-  private static int passes(long draw, long gate, long weight) {
-    return (int) (Math.multiplyHigh(draw, 2 * gate) - weight >>> 63);
+  /** 1 with the chance {@code weight / sampling threshold}, or else 0. */
+  private static int passes(long draw, long threshold, long weight) {
+    return (int) (Math.multiplyHigh(draw, 2 * threshold) - weight >>> 63);
   }
 
   private int listPassing() {
     long[] weights = weights();
-    long[] luck = draws;
+    long[] uniform = draws;
     int[] rows = v4Rows;
-    long least = gate;
+    long least = threshold;
     int count = 0;
     for (int row = from, end = to; row < end; row++) {
       rows[count] = row;
-      count += passes(luck[row], least, weights[row]);
+      count += passes(uniform[row], least, weights[row]);
     }
     return count;
   }
@@ -237,13 +239,13 @@ final class SumPartition extends CacheLinePadding {
 
   private int narrow(int[] rows, int count) {
     long[] weights = weights();
-    long[] luck = draws;
-    long least = gate;
+    long[] uniform = draws;
+    long least = threshold;
     int left = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
       rows[left] = row;
-      left += passes(luck[row], least, weights[row]);
+      left += passes(uniform[row], least, weights[row]);
     }
     return left;
   }
@@ -256,7 +258,7 @@ final class SumPartition extends CacheLinePadding {
     long tag = SumTable.tag(slot, 0);
     long headerMask = key.headerMask & ~Header.V6;
     long addressMask = key.v4Mask;
-    long least = gate;
+    long least = threshold;
     for (int i = first, end = i + count, at = 3 * firstUpdate; i < end; i++, at += 3) {
       int row = rows[i];
       staged[at] = headers[row] & headerMask | tag;
@@ -269,9 +271,10 @@ final class SumPartition extends CacheLinePadding {
     long[] weights = weights();
     for (int i = 0; i < count; i++) {
       int row = v6Rows[v6Staged + i];
-      stageV6(firstUpdate + i, slot, key, batch, row, SamplingThresholds.lift(gate, weights[row]));
+      stageV6(
+          firstUpdate + i, slot, key, batch, row, SamplingThresholds.lift(threshold, weights[row]));
     }
-    for (int i = 0; i < count && program.hasWideSums; i++) {
+    for (int i = 0; i < count && compiled.hasWideSums; i++) {
       v6.stageExtra(firstUpdate + i, SumCounter.INGRESS, 0);
       v6.stageExtra(firstUpdate + i, SumCounter.LABELS, 0);
     }

@@ -30,13 +30,13 @@ final class SumReports {
   private static final int FEW_ENTRIES = 40;
 
   /** One entry in so many tells whether the reports come anywhere near the uplink's room. */
-  private static final int GLANCE = 32;
+  private static final int ESTIMATE_STRIDE = 32;
 
   /** SplitMix's step. */
   private static final long NEXT_COIN = 0x9e3779b97f4a7c15L;
 
   private final List<SumTable> tables;
-  private final ErrorBudget credit;
+  private final ErrorBudget errorBudget;
   private final TrafficTotals totals;
   private final ReportWriter reporter;
   private final SplittableRandom random;
@@ -47,12 +47,12 @@ final class SumReports {
 
   SumReports(
       List<SumTable> tables,
-      ErrorBudget credit,
+      ErrorBudget errorBudget,
       TrafficTotals totals,
       ReportWriter reporter,
       SplittableRandom random) {
     this.tables = tables;
-    this.credit = credit;
+    this.errorBudget = errorBudget;
     this.totals = totals;
     this.reporter = reporter;
     this.random = random;
@@ -88,24 +88,24 @@ final class SumReports {
    *
    * @param switches in the fleet
    */
-  void close(int[] held, SamplingThresholds gates, int switches) {
+  void close(int[] held, SamplingThresholds thresholds, int switches) {
     boolean roomy =
         switches <= ErrorBudgetAllocator.SMALL_FLEET && reporter.room() > Budgets.CLOSING_BYTES / 2;
     long[] quanta = closingQuanta(held, roomy ? FEW_ENTRIES : 0);
     long least = (long) (LoadShedding.MIN_PART * Budgets.CLOSING_BYTES);
     long room = Math.max(least, reporter.ownRoom());
-    fit(quanta, room, bytes -> credit.spareThoseInside(bytes, room));
+    fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes, room));
     fit(quanta, room, this::keepOverruns);
     // Room was kept for the others, by an estimate. They are a little late rather than coarse.
     fit(quanta, room + least, bytes -> Long.MAX_VALUE);
-    roundAndReport(quanta, gates);
+    roundAndReport(quanta, thresholds);
   }
 
   /** What the close would report now. */
   long closingBytes(int[] held, boolean onlyReserved) {
     int[] bytes = new int[slots.length];
     // A glance is too rough to hold each slot against its reservation.
-    long all = expectBytes(closingQuanta(held, 0), onlyReserved ? 1 : GLANCE, bytes);
+    long all = expectBytes(closingQuanta(held, 0), onlyReserved ? 1 : ESTIMATE_STRIDE, bytes);
     return onlyReserved ? all - keepOverruns(bytes) : all;
   }
 
@@ -126,7 +126,8 @@ final class SumReports {
   private long[] closingQuanta(int[] held, int exactEntries) {
     long[] quanta = new long[slots.length];
     for (int slot = 0; slot < quanta.length; slot++) {
-      quanta[slot] = held[slot] == 0 ? 0 : credit.quantum(slot, held[slot] > exactEntries ? 1 : 0);
+      quanta[slot] =
+          held[slot] == 0 ? 0 : errorBudget.quantum(slot, held[slot] > exactEntries ? 1 : 0);
     }
     return quanta;
   }
@@ -143,11 +144,11 @@ final class SumReports {
       if (over <= 0) {
         return;
       }
-      // Coarsening roughly halves a measurement's reports.
+      // Degrading roughly halves a measurement's reports.
       while (over > 0) {
-        int slot = credit.nextToCoarsen(bytes, Reservation::uplinkBytes);
-        credit.coarsen(slot);
-        quanta[slot] = credit.quantum(slot, 1);
+        int slot = errorBudget.nextToDegrade(bytes, Reservation::uplinkBytes);
+        errorBudget.degrade(slot);
+        quanta[slot] = errorBudget.quantum(slot, 1);
         int saved = 1 + bytes[slot] / 2;
         over -= saved;
         bytes[slot] -= saved;
@@ -157,7 +158,7 @@ final class SumReports {
 
   /** What reports with these quanta would take, from a glance at the tables. */
   long roughBytes(long[] quanta) {
-    return expectBytes(quanta, GLANCE, new int[slots.length]);
+    return expectBytes(quanta, ESTIMATE_STRIDE, new int[slots.length]);
   }
 
   /** From every {@code step}th entry. Adds each slot's part to {@code bytes}. */
@@ -185,7 +186,7 @@ final class SumReports {
   /**
    * Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards.
    *
-   * @param closing the last gates, for the summaries; null before the close
+   * @param closing the last sampling thresholds, for the summaries; null before the close
    */
   private void roundAndReport(long[] quanta, SamplingThresholds closing) {
     long[] lost = new long[slots.length];
@@ -195,14 +196,14 @@ final class SumReports {
     }
     for (int slot = 0; slot < slots.length; slot++) {
       long quantum = Math.max(1, Math.abs(quanta[slot]));
-      credit.spendOnRounding(slot, quanta[slot], lost[slot]);
+      errorBudget.spendOnRounding(slot, quanta[slot], lost[slot]);
       for (int i = 0; i < first.length; i++) {
         report(tables.get(i), first[i][slot] - 1, slot, quantum);
       }
       long mass = totals.matched(slots[slot]);
       if (closing != null && mass > 0) {
-        int gateCode = closing.of(slot) > 1 ? LogScale.floor(closing.of(slot)) : 0;
-        Summary summary = credit.summary(slot, mass, gateCode);
+        int thresholdCode = closing.of(slot) > 1 ? LogScale.floor(closing.of(slot)) : 0;
+        Summary summary = errorBudget.summary(slot, mass, thresholdCode);
         reporter.report(slots[slot].id(), block, quantum, summary);
       } else if (block.size() > 0) {
         reporter.report(slots[slot].id(), block, quantum, null);

@@ -9,7 +9,7 @@ import org.highwater.core.flow.Header;
 /**
  * Counts of one address family, for all sum measurements together. Entries lie back to back as
  * {@code tag, address words, any extra words, count}, where the tag is the masked header and the
- * slot; a separate index finds them, so that a sweep is one pass over memory.
+ * slot; a separate index finds them, so that an eviction pass is one pass over memory.
  *
  * <p>Updates are staged, and then applied a step at a time for the whole list. That way the
  * processor has many cache misses in flight, and only a new key can cost it a mispredicted branch.
@@ -44,7 +44,7 @@ final class SumTable extends CacheLinePadding {
   /** An entry's number plus 1. */
   private char[] index;
 
-  /** A sweep may sift many times, so the index is only rebuilt for the next update. */
+  /** An eviction pass may evict many times, so the index is only rebuilt for the next update. */
   private boolean indexed;
 
   private int size;
@@ -131,9 +131,9 @@ final class SumTable extends CacheLinePadding {
    * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
    *
    * @param held null for a table without slots
-   * @param door null to let every new key in
+   * @param insertPolicy null to let every new key in
    */
-  void apply(int count, int[] held, InsertPolicy door) {
+  void apply(int count, int[] held, InsertPolicy insertPolicy) {
     makeRoom(size + count + 1);
     if (!indexed) {
       reindex();
@@ -146,7 +146,7 @@ final class SumTable extends CacheLinePadding {
     fetch(count);
     int missed = stride == 3 ? addV4(count) : addLong(count);
     for (int i = 0; i < missed; i++) {
-      insert(found[i], held, door);
+      insert(found[i], held, insertPolicy);
     }
   }
 
@@ -254,7 +254,7 @@ final class SumTable extends CacheLinePadding {
   }
 
   /** Most often the home cell is empty. */
-  private void insert(int update, int[] held, InsertPolicy door) {
+  private void insert(int update, int[] held, InsertPolicy insertPolicy) {
     long[] all = entries;
     char[] cells = index;
     int from = update * stride;
@@ -268,7 +268,7 @@ final class SumTable extends CacheLinePadding {
     }
     int slot = (int) (staged[from] >>> SLOT_SHIFT);
     long weight = staged[from + stride - 1];
-    weight = door == null ? weight : door.admit(slot, hashes[update], weight);
+    weight = insertPolicy == null ? weight : insertPolicy.admit(slot, hashes[update], weight);
     if (weight != 0) {
       copy(staged, from, size * stride);
       setCount(size, weight);

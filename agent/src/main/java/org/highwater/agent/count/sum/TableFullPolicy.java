@@ -6,13 +6,13 @@ import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.plan.Reservation;
 
 /**
- * Makes room in tables that are too full even after sifting. It tries what costs least first:
+ * Makes room in tables that are too full even after evicting. It tries what costs least first:
  *
  * <ol>
  *   <li>it reports measurements early, while the uplink keeps up with that;
- *   <li>it coarsens those that are beyond their envelope;
+ *   <li>it degrades those that are beyond their envelope;
  *   <li>it reports early as far as the switch's own limit allows, since late is better than coarse;
- *   <li>it coarsens any, as the switch would otherwise miss the answer, and first those that have
+ *   <li>it degrades any, as the switch would otherwise miss the answer, and first those that have
  *       overrun their reservation.
  * </ol>
  */
@@ -20,17 +20,18 @@ final class TableFullPolicy {
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int PRIOR_REMOVED = 200;
 
-  private final ErrorBudget credit;
-  private final Evictor sifter;
+  private final ErrorBudget errorBudget;
+  private final Evictor evictor;
   private final SumReports reports;
   private final ReportWriter reporter;
 
   private SumSlot[] slots;
   private int[] held;
 
-  TableFullPolicy(ErrorBudget credit, Evictor sifter, SumReports reports, ReportWriter reporter) {
-    this.credit = credit;
-    this.sifter = sifter;
+  TableFullPolicy(
+      ErrorBudget errorBudget, Evictor evictor, SumReports reports, ReportWriter reporter) {
+    this.errorBudget = errorBudget;
+    this.evictor = evictor;
     this.reports = reports;
     this.reporter = reporter;
   }
@@ -45,41 +46,42 @@ final class TableFullPolicy {
 
   /**
    * @param target the most counters that may stay in use
-   * @param removed by slot, the entries that sifting has removed in this epoch
+   * @param removed by slot, the entries that evicting has removed in this epoch
    */
   void relieve(int target, int[] removed) {
-    if (sifter.counters() <= target) {
+    if (evictor.counters() <= target) {
       return;
     }
     long kept = reports.closingBytes(held, false) + reporter.pairBytesToCome();
     reportEarly(target, reporter.room() - kept, reporter.idleRoom(), removed);
-    coarsen(target, true);
+    degrade(target, true);
     reportEarly(target, reporter.ownRoom() - kept, Long.MAX_VALUE, removed);
-    coarsen(target, false);
+    degrade(target, false);
   }
 
   /**
-   * Doubles the credit of those furthest over their reservation, which frees up to half of each.
+   * Doubles the error budget of those furthest over their reservation, which frees up to half of
+   * each.
    */
-  private void coarsen(int target, boolean onlyBeyondEnvelope) {
-    while (sifter.counters() > target) {
+  private void degrade(int target, boolean onlyBeyondEnvelope) {
+    while (evictor.counters() > target) {
       int[] each = new int[slots.length];
-      Arrays.setAll(each, slot -> held[slot] + sifter.sieveCounters(slot));
-      long wanted = sifter.counters() - target;
+      Arrays.setAll(each, slot -> held[slot] + evictor.countMinCounters(slot));
+      long wanted = evictor.counters() - target;
       if (onlyBeyondEnvelope) {
-        wanted = Math.min(wanted, credit.spareThoseInside(each, target));
+        wanted = Math.min(wanted, errorBudget.spareThoseInside(each, target));
         if (wanted <= 0) {
           return;
         }
       }
       while (wanted > 0) {
-        int slot = credit.nextToCoarsen(each, Reservation::counters);
-        credit.coarsen(slot);
+        int slot = errorBudget.nextToDegrade(each, Reservation::counters);
+        errorBudget.degrade(slot);
         int freed = 1 + each[slot] / 2;
         wanted -= freed;
         each[slot] -= freed;
       }
-      sifter.sift(held, true);
+      evictor.evict(held, true);
     }
   }
 
@@ -88,17 +90,18 @@ final class TableFullPolicy {
    * @param enoughBytes it begins no further measurement after so many
    */
   private void reportEarly(int target, long roomBytes, long enoughBytes, int[] removed) {
-    int wanted = sifter.counters() - target;
+    int wanted = evictor.counters() - target;
     long[] quanta = new long[slots.length];
     long bytes = 0;
     for (int slot;
         wanted > 0 && bytes < enoughBytes && (slot = slowestToRefill(quanta, removed)) >= 0; ) {
       long more = (long) held[slot] * (slots[slot].key().bytes(false) + 1);
       if (bytes + more > roomBytes) {
-        // The others would spend their credit and the last room, for the few counters they hold.
+        // The others would spend their error budget and the last room, for the few counters they
+        // hold.
         break;
       }
-      quanta[slot] = credit.earlyQuantum(slot);
+      quanta[slot] = errorBudget.earlyQuantum(slot);
       bytes += more;
       wanted -= held[slot];
     }

@@ -1,5 +1,5 @@
 /**
- * Counts bytes and packets by key, spending each measurement's credit of error to stay small. Start
- * at {@code SumCounter}.
+ * Counts bytes and packets by key, spending each measurement's error budget to stay small. Start at
+ * {@code SumCounter}.
  */
 package org.highwater.agent.count.sum;

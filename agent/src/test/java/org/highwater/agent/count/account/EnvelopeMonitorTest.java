@@ -7,36 +7,36 @@ import org.junit.jupiter.api.Test;
 /** The envelope is 1,000. */
 class EnvelopeMonitorTest {
   private long traffic;
-  private final EnvelopeMonitor watch =
+  private final EnvelopeMonitor envelopes =
       new EnvelopeMonitor(slot -> traffic / 1000.0, slot -> traffic, 1.15);
 
   @Test
   void aFastStartIsNoEvidence() {
     afterAnEpochOf(990);
     traffic = 1_000;
-    assertThat(watch.part(0, 100)).isLessThanOrEqualTo(1);
+    assertThat(envelopes.part(0, 100)).isLessThanOrEqualTo(1);
     traffic = 1_001;
-    assertThat(watch.part(0, 100)).isGreaterThan(1);
+    assertThat(envelopes.part(0, 100)).isGreaterThan(1);
   }
 
   @Test
   void aStormThatGoesOnIsKnownEarly() {
     afterAnEpochOf(1_500);
     traffic = 150;
-    assertThat(watch.part(0, 500)).isGreaterThan(1);
+    assertThat(envelopes.part(0, 500)).isGreaterThan(1);
   }
 
   @Test
   void aStormThatHasEndedIsForgiven() {
     afterAnEpochOf(15_000);
     traffic = 100;
-    assertThat(watch.part(0, 500)).isLessThan(1);
+    assertThat(envelopes.part(0, 500)).isLessThan(1);
   }
 
   private void afterAnEpochOf(long amount) {
-    watch.open(new int[] {-1});
+    envelopes.open(new int[] {-1});
     traffic = amount;
-    watch.close();
-    watch.open(new int[] {0});
+    envelopes.close();
+    envelopes.open(new int[] {0});
   }
 }

@@ -9,43 +9,45 @@ import org.junit.jupiter.api.Test;
 
 class CountMinFilterTest {
   @Test
-  void noKeyLosesMoreThanTheDepthHoweverItIsRepacked() {
+  void noKeyLosesMoreThanTheMaxUndercountHoweverItIsRepacked() {
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      CountMinFilter sieve = new CountMinFilter();
+      CountMinFilter countMin = new CountMinFilter();
       long[] lost = new long[1 + random.nextInt(300)];
-      for (int sweep = 0; sweep < 60; sweep++) {
+      for (int runEvictionPass = 0; runEvictionPass < 60; runEvictionPass++) {
         long allowed =
-            sieve.depth() + 1 + random.nextLong(1 + (sieve.depth() >> random.nextInt(6)));
+            countMin.maxUndercount()
+                + 1
+                + random.nextLong(1 + (countMin.maxUndercount() >> random.nextInt(6)));
         long usual = 1 + (allowed >> random.nextInt(20));
         int entries = 1 + random.nextInt(500);
-        int most = sieve.counters() + random.nextInt(40);
-        boolean ready = sieve.deepen(allowed, usual * entries, entries, most);
+        int most = countMin.counters() + random.nextInt(40);
+        boolean ready = countMin.raiseMaxUndercount(allowed, usual * entries, entries, most);
         for (int entry = 0; ready && entry < entries; entry++) {
           int key = random.nextInt(lost.length);
           long count = 1 + random.nextLong(2 * usual);
-          lost[key] += count - sieve.pour(Hashing.scramble(key), count);
+          lost[key] += count - countMin.absorb(Hashing.scramble(key), count);
         }
-        assertThat(sieve.counters()).isLessThanOrEqualTo(most);
+        assertThat(countMin.counters()).isLessThanOrEqualTo(most);
         assertThat(Arrays.stream(lost).max().orElseThrow())
-            .isLessThanOrEqualTo(sieve.depth())
+            .isLessThanOrEqualTo(countMin.maxUndercount())
             .isLessThanOrEqualTo(allowed);
       }
     }
   }
 
-  /** With cells of one byte, each of these counts took a 255th of the depth. */
+  /** With cells of one byte, each of these counts took a 255th of the maximum undercount. */
   @Test
   void tinyCountsDoNotFillIt() {
-    CountMinFilter sieve = new CountMinFilter();
+    CountMinFilter countMin = new CountMinFilter();
     int refused = 0;
-    for (int sweep = 1, key = 0; sweep <= 100; sweep++) {
-      sieve.deepen(100L * sweep, 10_000, 10_000, 1_000);
+    for (int runEvictionPass = 1, key = 0; runEvictionPass <= 100; runEvictionPass++) {
+      countMin.raiseMaxUndercount(100L * runEvictionPass, 10_000, 10_000, 1_000);
       for (int entry = 0; entry < 10_000; entry++) {
-        refused += (int) sieve.pour(Hashing.scramble(key++), 1);
+        refused += (int) countMin.absorb(Hashing.scramble(key++), 1);
       }
     }
     assertThat(refused).isZero();
-    assertThat(sieve.counters()).as("a table alone would need 100").isLessThan(65);
+    assertThat(countMin.counters()).as("a table alone would need 100").isLessThan(65);
   }
 }

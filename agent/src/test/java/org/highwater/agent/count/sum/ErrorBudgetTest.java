@@ -9,17 +9,17 @@ import org.junit.jupiter.api.Test;
 class ErrorBudgetTest {
   /** A slack that wrapped around was reported as none, which made answers wrong. */
   @Test
-  void aMeasurementCoarsenedAtEverySweepNeverStatesLessSlack() {
+  void aMeasurementDegradedAtEveryEvictionPassNeverStatesLessSlack() {
     TrafficTotals totals = new TrafficTotals();
-    ErrorBudget credit = new ErrorBudget(totals, new NetworkVolumeEstimate(totals));
-    credit.open(new SumSlot[1]);
+    ErrorBudget errorBudget = new ErrorBudget(totals, new NetworkVolumeEstimate(totals));
+    errorBudget.open(new SumSlot[1]);
     long stated = 1;
-    for (int sweep = 0; sweep < 1_000; sweep++) {
-      credit.coarsen(0);
-      credit.spendOnSweep(0, 1L << Math.min(57, sweep));
-      long slack = credit.summary(0, 1, 0).slack();
+    for (int runEvictionPass = 0; runEvictionPass < 1_000; runEvictionPass++) {
+      errorBudget.degrade(0);
+      errorBudget.spendOnEviction(0, 1L << Math.min(57, runEvictionPass));
+      long slack = errorBudget.summary(0, 1, 0).slack();
       assertThat(slack).isGreaterThanOrEqualTo(stated);
-      assertThat(credit.isCoarsened(0)).isTrue();
+      assertThat(errorBudget.isDegraded(0)).isTrue();
       stated = slack;
     }
   }

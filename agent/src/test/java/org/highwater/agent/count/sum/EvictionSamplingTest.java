@@ -28,7 +28,10 @@ import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Test;
 
-/** One switch of very many samples keys again and again, and declares only its last floor. */
+/**
+ * One switch of very many samples keys again and again, and declares only its last eviction
+ * threshold.
+ */
 class EvictionSamplingTest {
   private static final int WATCHED = 5_000;
   private static final int ROUNDS = 400;
@@ -49,7 +52,7 @@ class EvictionSamplingTest {
       long soFar = round * 2 * WATCHED * BYTES;
       meter.tune(Tuning.newBuilder().setEpoch(1).setBytesAtLeast(NETWORK_TIMES * soFar).build());
       for (int key = 0; key < WATCHED; key++) {
-        // The watched come late and light, so that they meet floors near the last one.
+        // The watched come late and light, so that they meet eviction thresholds near the last one.
         boolean watched = round > ROUNDS * 3 / 4;
         int bytes = watched ? 4 * BYTES : BYTES;
         errors[key] -= watched ? bytes : 0;
@@ -60,13 +63,13 @@ class EvictionSamplingTest {
     meter.measure(batch, 0, batch.size);
     meter.seal(InputQuality.EXACT);
 
-    double floor = LogScale.value(summary.floorCode());
-    assertThat(floor).isGreaterThan(20 * BYTES);
+    double evictionThreshold = LogScale.value(summary.floorCode());
+    assertThat(evictionThreshold).isGreaterThan(20 * BYTES);
     assertThat(summary.slack()).isZero();
     double deviation = Math.sqrt(summary.variance());
     assertThat(Arrays.stream(errors).average().orElseThrow())
         .isBetween(-0.05 * deviation, 0.05 * deviation);
-    for (double tilt : new double[] {-0.3 / floor, 0.3 / floor}) {
+    for (double tilt : new double[] {-0.3 / evictionThreshold, 0.3 / evictionThreshold}) {
       double moment = Arrays.stream(errors).mapToDouble(e -> Math.exp(tilt * e)).sum() / WATCHED;
       double declared = tilt * tilt * summary.variance() / 2;
       assertThat(Math.log(moment)).isBetween(0.2 * declared, declared);

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class FlowCacheTest {
   private final SplittableRandom random = new SplittableRandom(1);
-  private final FlowCache tally = new FlowCache(random);
+  private final FlowCache cache = new FlowCache(random);
   private final TrafficTotals totals = new TrafficTotals();
 
   private static void addUp(RecordBatch batch, long ignored, Map<List<Long>, List<Long>> flows) {
@@ -51,20 +51,20 @@ class FlowCacheTest {
   @Test
   void releasesEachFlowOnceWithAllOfItsTraffic() {
     for (boolean forAll : new boolean[] {false, true, false}) {
-      tally.clear(false);
+      cache.clear(false);
       // Filters see the flags, and nothing is thinned for them.
-      tally.follow(forAll ? 1 << 20 : 0, forAll ? 1 << 10 : 0);
+      cache.follow(forAll ? 1 << 20 : 0, forAll ? 1 << 10 : 0);
       Map<List<Long>, List<Long>> given = new HashMap<>();
       for (int i = 0; i < 40; i++) {
         RecordBatch batch = someRecords();
-        tally.add(batch, 0, batch.size, !forAll);
+        cache.add(batch, 0, batch.size, !forAll);
         addUp(batch, forAll ? 0 : 0xffffL << Header.FLAGS_SHIFT, given);
       }
-      assertThat(tally.size()).isEqualTo(given.size());
+      assertThat(cache.size()).isEqualTo(given.size());
 
       Map<List<Long>, List<Long>> released = new HashMap<>();
-      for (int first = 0; first < tally.size(); first += RecordBatch.CAPACITY) {
-        addUp(tally.flowsFrom(first), 0, released);
+      for (int first = 0; first < cache.size(); first += RecordBatch.CAPACITY) {
+        addUp(cache.flowsFrom(first), 0, released);
       }
       assertThat(released).isEqualTo(given);
     }
@@ -72,22 +72,22 @@ class FlowCacheTest {
 
   /** Each kind of record has a port of its own. */
   @Test
-  void thinningHasNoBiasAndErrsNoMoreThanTheLastGate() {
+  void thinningHasNoBiasAndErrsNoMoreThanTheLastSamplingThreshold() {
     long[][] kinds = {{1, 40}, {1, 1_500}, {2, 0}, {0, 64}, {6, 2_000}, {40, 60_000}};
     int batches = 60;
     int runs = 600;
-    long[] lastGates = {0, 0};
+    long[] lastThresholds = {0, 0};
     double[] errors = new double[2 * kinds.length];
     double[] squares = new double[errors.length];
     double[] truth = new double[errors.length];
     for (int run = 0; run < runs; run++) {
-      tally.clear(false);
+      cache.clear(false);
       Arrays.fill(truth, 0);
       for (int step = 0; step < batches; step++) {
-        lastGates = new long[] {step, 900L * step};
-        tally.follow(lastGates[1], lastGates[0]);
-        if (tally.isWorthThinning()) {
-          tally.thin();
+        lastThresholds = new long[] {step, 900L * step};
+        cache.follow(lastThresholds[1], lastThresholds[0]);
+        if (cache.isWorthThinning()) {
+          cache.thin();
         }
         RecordBatch batch = new RecordBatch();
         for (int kind = 0; !batch.isFull(); kind = (kind + 1) % kinds.length) {
@@ -96,11 +96,11 @@ class FlowCacheTest {
           truth[2 * kind] += kinds[kind][0];
           truth[2 * kind + 1] += kinds[kind][1];
         }
-        tally.add(batch, 0, batch.size, true);
+        cache.add(batch, 0, batch.size, true);
       }
       double[] error = Arrays.stream(truth).map(value -> -value).toArray();
-      for (int first = 0; first < tally.size(); first += RecordBatch.CAPACITY) {
-        RecordBatch flows = tally.flowsFrom(first);
+      for (int first = 0; first < cache.size(); first += RecordBatch.CAPACITY) {
+        RecordBatch flows = cache.flowsFrom(first);
         for (int row = 0; row < flows.size; row++) {
           error[2 * (int) flows.header[row]] += flows.packets[row];
           error[2 * (int) flows.header[row] + 1] += flows.bytes[row];
@@ -114,21 +114,21 @@ class FlowCacheTest {
     assertThat(squares[0]).isPositive();
     for (int i = 0; i < errors.length; i++) {
       double variance = squares[i] / runs;
-      assertThat(variance).isLessThanOrEqualTo(truth[i] * lastGates[i % 2]);
+      assertThat(variance).isLessThanOrEqualTo(truth[i] * lastThresholds[i % 2]);
       assertThat(Math.abs(errors[i] / runs)).isLessThanOrEqualTo(4 * Math.sqrt(variance / runs));
     }
   }
 
   @Test
   void declinesTrafficThatOneWordCouldNotHold() {
-    tally.clear(false);
-    assertThat(tally.canAddUp(totals)).isTrue();
+    cache.clear(false);
+    assertThat(cache.canAddUp(totals)).isTrue();
     totals.bytes = 1L << 38;
-    assertThat(tally.canAddUp(totals)).isFalse();
+    assertThat(cache.canAddUp(totals)).isFalse();
 
-    tally.clear(false);
+    cache.clear(false);
     totals.bytes = 0;
     totals.packets = 1L << 25;
-    assertThat(tally.canAddUp(totals)).isFalse();
+    assertThat(cache.canAddUp(totals)).isFalse();
   }
 }
