@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
@@ -25,17 +25,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes the answers of one group of measurements. From the participants' declarations it computes
- * each query's bound and cutoff. From their sketches it finds the buckets that can hold a key at
- * the cutoff. From the reducers' totals for those keys it makes the answers, and proposes them.
- * Nothing is approximated on the way: the answers are those that one machine would make.
+ * each query's bound and cutoff. It divides the search for keys at the cutoff into shards, and from
+ * their reducers' totals it makes the answers, and proposes them. Nothing is approximated on the
+ * way: the answers are those that one machine would make.
  */
 final class Assembler {
   private static final Logger LOG = LoggerFactory.getLogger(Assembler.class);
 
-  /** A partition for so many words of rows takes its reducer a few milliseconds. */
-  private static final int PARTITION_WORDS = 1 << 20;
-
-  private static final int MAX_PARTITIONS = 64;
+  /** A task of so many words takes some 50 microseconds, about as long as its messages do. */
+  private static final int MIN_TASK_WORDS = 1 << 14;
 
   /** What all participants have declared for one query. */
   private static final class Total {
@@ -56,6 +54,7 @@ final class Assembler {
 
   private final Merge merge;
   private final int group;
+  private final List<Declarations> declarations = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
 
   private final List<Asked> questions = new ArrayList<>();
@@ -71,10 +70,19 @@ final class Assembler {
     this.group = group;
   }
 
-  /**
-   * @param declarations one from each participant
-   */
-  void start(List<Declarations> declarations) {
+  void onDeclarations(Declarations more) {
+    if (more.getPartitionSeed() != merge.rows.schema().partitioner().seed()) {
+      // One of the two logs is so far behind that it lacks this epoch's secret.
+      merge.fail();
+      return;
+    }
+    declarations.add(more);
+    if (declarations.size() == merge.participants().size()) {
+      start();
+    }
+  }
+
+  private void start() {
     note("declared");
     Map<Long, AnswerBuilder.Wanted> wanted = new HashMap<>();
     AnswerLog log = merge.host.log();
@@ -96,20 +104,20 @@ final class Assembler {
       return;
     }
     merge.run(
-        () -> plan(wanted, declarations),
+        () -> plan(wanted),
         planned -> {
           scans = planned;
           note("bounded");
           if (scans.getScansCount() == 0) {
             answer();
           } else {
-            awaited = merge.participants().size();
-            merge.sendToAll(merge.message(group).setSketchRequest(scans));
+            awaited = scans.getShards();
+            merge.sendToAll(merge.message(group, 0).setScans(scans));
           }
         });
   }
 
-  private Scans plan(Map<Long, AnswerBuilder.Wanted> wanted, List<Declarations> declarations) {
+  private Scans plan(Map<Long, AnswerBuilder.Wanted> wanted) {
     Map<Long, Total> totals = new TreeMap<>();
     for (Declarations from : declarations) {
       for (Declaration each : from.getDeclarationsList()) {
@@ -124,7 +132,7 @@ final class Assembler {
     Map<List<Integer>, AnswerBuilder.Basis> bases = new HashMap<>();
     Map<ScanKey, Integer> indexes = new HashMap<>();
     List<Scan.Builder> planned = new ArrayList<>();
-    long words = 0;
+    List<Total> scanned = new ArrayList<>();
     for (Map.Entry<Long, Total> entry : totals.entrySet()) {
       AnswerBuilder.Wanted each = wanted.get(entry.getKey());
       Total total = entry.getValue();
@@ -141,21 +149,41 @@ final class Assembler {
         index = indexes.computeIfAbsent(key, unused -> planned.size());
         if (index == planned.size()) {
           planned.add(Scan.newBuilder().setQuery(entry.getKey()).setCutoff(Long.MAX_VALUE));
-          words += total.words;
+          scanned.add(total);
         }
         Scan.Builder scan = planned.get(index).setLevel(total.declared.level());
         scan.setCutoff(Math.min(scan.getCutoff(), question.cutoff()));
-        boolean coupons = each.query().measurement().measure().isDistinct();
-        long full = Math.min(scan.getCutoff(), coupons ? Sketch.MAX_COUPON_CUTOFF : Long.MAX_VALUE);
-        scan.setBuckets(Sketch.sizeFor(total.declared.mass(), full, total.words));
       }
       questions.add(new Asked(question, index));
     }
-    Scans.Builder request = Scans.newBuilder();
-    planned.forEach(request::addScans);
-    return request
-        .setPartitions((int) Math.min(MAX_PARTITIONS, 1 + words / PARTITION_WORDS))
-        .build();
+    return divide(planned, scanned);
+  }
+
+  /** Deals the scans' partitions over the group's shards, in turn. */
+  private Scans divide(List<Scan.Builder> planned, List<Total> totals) {
+    int shards = partitionsFor(totals.stream().mapToLong(total -> total.words).sum());
+    Scans.Builder request = Scans.newBuilder().setShards(shards);
+    int nextShard = 0;
+    for (int i = 0; i < planned.size(); i++) {
+      Scan.Builder scan = planned.get(i);
+      Total total = totals.get(i);
+      int partitions = partitionsFor(total.words);
+      double mass = (double) total.declared.mass() / partitions;
+      request.addScans(
+          scan.setPartitions(partitions)
+              .setFirstShard(nextShard)
+              .setBuckets(Sketch.sizeFor(mass, scan.getCutoff(), total.words / partitions)));
+      nextShard = (nextShard + partitions) % shards;
+    }
+    return request.build();
+  }
+
+  private int partitionsFor(long words) {
+    long allWords = declarations.stream().mapToLong(Declarations::getWords).sum();
+    return Partitioner.atMost(
+        Math.min(
+            Partitioner.MAX_PARTITIONS * words / Math.max(1, allWords),
+            words / declarations.size() / MIN_TASK_WORDS));
   }
 
   private static List<Contributor> contributors(List<Declarations> all, List<Integer> sets) {
@@ -175,54 +203,17 @@ final class Assembler {
     return contributors;
   }
 
-  void onSketches(Parts sketches) {
-    if (isCompletedBy(sketches)) {
-      note("sketched");
-      List<List<ByteString>> byScan = takeParts();
-      merge.run(
-          () -> candidates(byScan),
-          request -> {
-            note("pruned");
-            awaited = scans.getPartitions();
-            merge.sendToAll(merge.message(group).setCountRequest(request));
-          });
-    }
-  }
-
-  private Scans candidates(List<List<ByteString>> sketches) {
-    Scans.Builder request = scans.toBuilder();
-    for (int i = 0; i < sketches.size(); i++) {
-      Scan scan = scans.getScans(i);
-      request.setScans(
-          i, scan.toBuilder().setCandidates(Sketch.candidates(sketches.get(i), scan.getBuckets())));
-    }
-    return request.build();
-  }
-
   void onTotals(Parts totals) {
-    if (isCompletedBy(totals)) {
+    parts.addAll(totals.getPartsList());
+    if (totals.getLast() && --awaited == 0) {
       answer();
     }
   }
 
-  private boolean isCompletedBy(Parts more) {
-    parts.addAll(more.getPartsList());
-    return more.getLast() && --awaited == 0;
-  }
-
-  private List<List<ByteString>> takeParts() {
-    List<List<ByteString>> byScan = new ArrayList<>();
-    scans.getScansList().forEach(scan -> byScan.add(new ArrayList<>()));
-    parts.forEach(part -> byScan.get(part.getScan()).add(part.getData()));
-    parts.clear();
-    return byScan;
-  }
-
   private void answer() {
     note("counted");
-    List<List<ByteString>> totals = takeParts();
     merge.run(
-        () -> propose(totals),
+        this::propose,
         decided -> {
           note("proposed");
           decided.whenCompleteAsync(
@@ -230,10 +221,10 @@ final class Assembler {
                 if (failure == null) {
                   note("committed");
                   LOG.debug(
-                      "Epoch {}, group {} in {} partitions:{}",
+                      "Epoch {}, group {} in {} shards:{}",
                       merge.request.getEpoch(),
                       group,
-                      scans.getPartitions(),
+                      scans.getShards(),
                       steps);
                   report(count);
                 } else {
@@ -245,13 +236,10 @@ final class Assembler {
   }
 
   /** Completes with the number of answers, once the log has decided. */
-  private CompletableFuture<Integer> propose(List<List<ByteString>> totals) {
-    List<KeyTable> tables = new ArrayList<>();
-    for (int scan = 0; scan < totals.size(); scan++) {
-      KeyTable keys = merge.newTable(scans.getScans(scan).getQuery());
-      totals.get(scan).forEach(data -> keys.addSums(data.toByteArray()));
-      tables.add(keys);
-    }
+  private CompletableFuture<Integer> propose() {
+    List<KeyTable> tables =
+        scans.getScansList().stream().map(scan -> merge.newTable(scan.getQuery())).toList();
+    parts.forEach(part -> tables.get(part.getScan()).addSums(part.getData().toByteArray()));
     List<Answer> answers = new ArrayList<>();
     for (Asked each : questions) {
       long query = each.question().wanted().query().number();
@@ -270,6 +258,6 @@ final class Assembler {
   }
 
   private void report(int answers) {
-    merge.send(merge.request.getInitiator(), merge.message(group).setProposed(answers));
+    merge.send(merge.request.getInitiator(), merge.message(group, 0).setProposed(answers));
   }
 }

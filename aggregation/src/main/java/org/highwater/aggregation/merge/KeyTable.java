@@ -3,8 +3,8 @@ package org.highwater.aggregation.merge;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.rows.Schema;
-import org.highwater.core.flow.Hashing;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.KeyLayout;
@@ -19,7 +19,6 @@ final class KeyTable {
   static final long MAX_SUM = 1L << 62;
 
   private static final int FIRST_CAPACITY = 64;
-  private static final long ODD = 0x9e3779b97f4a7c15L;
 
   /** A key as answers show it, and what was observed for it. */
   record Observed(List<Object> key, long value) {}
@@ -55,26 +54,7 @@ final class KeyTable {
     entries = new long[FIRST_CAPACITY * stride];
   }
 
-  /** It only picks buckets, partitions and cells, so a collision costs time and nothing else. */
-  static long hash(long seed, long[] key, int from, int words) {
-    long hash = Hashing.fold(key[from] ^ seed, ODD);
-    for (int word = 1; word < words; word++) {
-      hash = Hashing.fold(hash ^ key[from + word], ODD);
-    }
-    return hash * ODD;
-  }
-
-  /** The same, for a key of one word. */
-  static long hash(long seed, long key) {
-    return Hashing.fold(key ^ seed, ODD) * ODD;
-  }
-
-  /** By bits of the hash that neither a sketch's bucket nor this table's cell depends on. */
-  static int partition(long hash, int partitions) {
-    return ((int) hash & 0xfffe) * partitions >>> 16;
-  }
-
-  static void writeKey(ByteSink sink, boolean v6, long[] key, int from, int keyBytes) {
+  private static void writeKey(ByteSink sink, boolean v6, long[] key, int from, int keyBytes) {
     sink.oneByte(v6 ? 1 : 0);
     for (int done = 0; done < keyBytes; done += 8) {
       sink.fixed(key[from + done / 8], Math.min(8, keyBytes - done));
@@ -89,7 +69,7 @@ final class KeyTable {
     for (int word = 0; word < words; word++) {
       scratch[word] = source.fixed(Math.min(8, keyBytes - 8 * word));
     }
-    return number(hash(seed, scratch, 0, words), v6, scratch, 0, words);
+    return number(KeyHash.of(seed, scratch, 0, words), v6, scratch, 0, words);
   }
 
   /** The key's number, which is the size before the call if the key is new. */
@@ -146,10 +126,6 @@ final class KeyTable {
 
   void set(int number, long sum) {
     sums[number] = sum;
-  }
-
-  int partitionOf(int number, int partitions) {
-    return partition(entries[number * stride], partitions);
   }
 
   /** Writes a key and its sum. */

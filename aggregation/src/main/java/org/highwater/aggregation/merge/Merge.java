@@ -1,7 +1,6 @@
 package org.highwater.aggregation.merge;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,7 +22,7 @@ import org.highwater.wire.message.Parts;
 /**
  * One coordinator's part in one merge: what its three roles share. Every participant is a {@link
  * Scanner} of its own switches, the {@link Assembler} of some groups of measurements, and a {@link
- * Reducer} of some keys. Used by one thread, which hands tasks to the workers.
+ * Reducer} of some shards. Used by one thread, which hands tasks to the workers.
  */
 final class Merge {
   /** Parts are sent in messages of about this size, so that a link's progress can be seen. */
@@ -66,9 +65,9 @@ final class Merge {
     return reducerOf(group, 0);
   }
 
-  String reducerOf(int group, int partition) {
+  String reducerOf(int group, int shard) {
     return participants()
-        .get(Math.floorMod(request.getEpoch() + group + partition, participants().size()));
+        .get(Math.floorMod(request.getEpoch() + group + shard, participants().size()));
   }
 
   KeyLayout layoutOf(PlannedQuery query) {
@@ -85,8 +84,8 @@ final class Merge {
   }
 
   /**
-   * The same for a task of a scan or a reducer, of which there are many. The largest group ends
-   * last, so its tasks go first, and the others' fill the time that it spends on the network.
+   * The same for a task of a scan, of which there are many. The largest group ends last, so its
+   * tasks go first, and the others' fill the time that it spends on the network.
    *
    * @param weight the size of the task's group
    */
@@ -113,29 +112,12 @@ final class Merge {
             });
   }
 
-  /** Runs a task for each input, and passes on all their results, in order. */
-  <I, T> void runAll(int weight, List<I> inputs, Function<I, T> task, Consumer<List<T>> onDone) {
-    List<T> results = new ArrayList<>(Collections.nCopies(inputs.size(), null));
-    int[] left = {inputs.size()};
-    for (int i = 0; i < inputs.size(); i++) {
-      int place = i;
-      run(
-          weight,
-          () -> task.apply(inputs.get(place)),
-          result -> {
-            results.set(place, result);
-            if (--left[0] == 0) {
-              onDone.accept(results);
-            }
-          });
-    }
-    if (inputs.isEmpty()) {
-      onDone.accept(results);
-    }
+  MergeMessage.Builder message(int group, int shard) {
+    return MergeMessage.newBuilder().setMerge(id).setGroup(group).setShard(shard);
   }
 
-  MergeMessage.Builder message(int group) {
-    return MergeMessage.newBuilder().setMerge(id).setGroup(group);
+  static Part part(int scan, ByteString data) {
+    return Part.newBuilder().setScan(scan).setData(data).build();
   }
 
   void send(String to, MergeMessage.Builder message) {
@@ -149,14 +131,11 @@ final class Merge {
   }
 
   /**
+   * Sends all the parts of one shard's step.
+   *
    * @param step puts some of the parts into a message
-   * @param last whether these are the last parts of this step for that participant
    */
-  void sendParts(
-      String to,
-      List<Part> parts,
-      boolean last,
-      Function<Parts.Builder, MergeMessage.Builder> step) {
+  void sendParts(String to, List<Part> parts, Function<Parts.Builder, MergeMessage.Builder> step) {
     Parts.Builder some = Parts.newBuilder();
     int bytes = 0;
     for (Part part : parts) {
@@ -168,16 +147,14 @@ final class Merge {
       some.addParts(part);
       bytes += part.getData().size();
     }
-    if (last || some.getPartsCount() > 0) {
-      send(to, step.apply(some.setLast(last)));
-    }
+    send(to, step.apply(some.setLast(true)));
   }
 
   /** Stops, and tells the initiator, which will start another merge. */
   void fail() {
     if (!isStopped()) {
       stop();
-      host.transport().send(request.getInitiator(), message(0).setFailed(true).build());
+      host.transport().send(request.getInitiator(), message(0, 0).setFailed(true).build());
     }
   }
 

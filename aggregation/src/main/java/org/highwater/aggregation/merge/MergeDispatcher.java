@@ -2,7 +2,6 @@ package org.highwater.aggregation.merge;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,9 +12,9 @@ import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.time.Clock;
-import org.highwater.wire.message.Declarations;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
+import org.highwater.wire.message.Scans;
 
 /**
  * The merges that one coordinator takes part in. It passes each message to the role that it is for.
@@ -73,18 +72,24 @@ public final class MergeDispatcher {
     final Merge merge;
     final Scanner scanner;
     final Map<Integer, Assembler> assemblers = new HashMap<>();
-    final Map<Integer, Reducer> reducers = new HashMap<>();
-    final List<Declarations> declarations = new ArrayList<>();
+    final Map<Shard, Reducer> reducers = new HashMap<>();
 
     Roles(Merge merge) {
       this.merge = merge;
       scanner = new Scanner(merge);
     }
 
-    Reducer reducer(int group) {
-      return reducers.computeIfAbsent(group, unused -> new Reducer(merge, group));
+    Assembler assembler(int group) {
+      return assemblers.computeIfAbsent(group, unused -> new Assembler(merge, group));
+    }
+
+    Reducer reducer(int group, int shard) {
+      return reducers.computeIfAbsent(
+          new Shard(group, shard), unused -> new Reducer(merge, group, shard));
     }
   }
+
+  private record Shard(int group, int index) {}
 
   private final Host host;
   private final Map<Long, Roles> running = new LinkedHashMap<>();
@@ -114,16 +119,14 @@ public final class MergeDispatcher {
       return;
     }
     int group = message.getGroup();
+    int shard = message.getShard();
     switch (message.getStepCase()) {
-      case DECLARATIONS -> onDeclarations(roles, message.getDeclarations());
-      case SKETCH_REQUEST -> roles.scanner.onSketchRequest(group, message.getSketchRequest());
-      case SKETCHES -> roles.assemblers.get(group).onSketches(message.getSketches());
-      case COUNT_REQUEST -> {
-        roles.scanner.onCountRequest(group, message.getCountRequest());
-        roles.reducer(group).onCountRequest(message.getCountRequest());
-      }
-      case COUNTS -> roles.reducer(group).onCounts(message.getCounts());
-      case TOTALS -> roles.assemblers.get(group).onTotals(message.getTotals());
+      case DECLARATIONS -> roles.assembler(group).onDeclarations(message.getDeclarations());
+      case SCANS -> onScans(roles, group, message.getScans());
+      case SKETCHES -> roles.reducer(group, shard).onParts(message.getSketches());
+      case CANDIDATES -> roles.scanner.onCandidates(group, shard, message.getCandidates());
+      case COUNTS -> roles.reducer(group, shard).onParts(message.getCounts());
+      case TOTALS -> roles.assembler(group).onTotals(message.getTotals());
       case END -> roles.merge.stop();
       default -> {}
     }
@@ -145,15 +148,11 @@ public final class MergeDispatcher {
     roles.scanner.poll();
   }
 
-  private void onDeclarations(Roles roles, Declarations declarations) {
-    Merge merge = roles.merge;
-    roles.declarations.add(declarations);
-    if (roles.declarations.size() == merge.participants().size()) {
-      for (int group = 0; group < merge.request.getGroups(); group++) {
-        if (merge.assemblerOf(group).equals(host.name())) {
-          roles.assemblers.put(group, new Assembler(merge, group));
-          roles.assemblers.get(group).start(roles.declarations);
-        }
+  private void onScans(Roles roles, int group, Scans scans) {
+    roles.scanner.onScans(group, scans);
+    for (int shard = 0; shard < scans.getShards(); shard++) {
+      if (roles.merge.reducerOf(group, shard).equals(host.name())) {
+        roles.reducer(group, shard).onScans(scans);
       }
     }
   }

@@ -1,9 +1,11 @@
 package org.highwater.aggregation.merge;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
@@ -14,73 +16,92 @@ import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
 
 /**
- * Adds up all participants' counts for some partitions of one group's keys, and sends the keys that
- * reach their cutoff to the assembler. A large group has many partitions, on all participants, so
- * even a single measurement is merged by every core of every coordinator.
+ * Finds the heavy keys of one shard. It adds up all participants' sketches, and tells them which
+ * buckets can hold a key at the cutoff. Then it adds up their counts for those buckets' keys, and
+ * sends the keys that reach the cutoff to the assembler. A large group has many shards, on all
+ * participants, so even a single measurement is merged by every core of every coordinator.
  */
 final class Reducer {
   private final Merge merge;
   private final int group;
-  private final List<Part> parts = new ArrayList<>();
+  private final int shard;
+  private List<Part> parts = new ArrayList<>();
   private int finishedSenders;
+  private boolean pruned;
 
-  /** Null until it arrives. A quicker participant's counts can come first. */
+  /** Null until it arrives. A quicker participant's sketches can come first. */
   private Scans request;
 
-  Reducer(Merge merge, int group) {
+  Reducer(Merge merge, int group, int shard) {
     this.merge = merge;
     this.group = group;
+    this.shard = shard;
   }
 
-  void onCountRequest(Scans scans) {
+  void onScans(Scans scans) {
     request = scans;
-    reduceIfComplete();
+    stepIfComplete();
   }
 
-  void onCounts(Parts counts) {
-    parts.addAll(counts.getPartsList());
-    finishedSenders += counts.getLast() ? 1 : 0;
-    reduceIfComplete();
+  /** Takes sketches, or counts. No count can come until every sketch has. */
+  void onParts(Parts more) {
+    parts.addAll(more.getPartsList());
+    finishedSenders += more.getLast() ? 1 : 0;
+    stepIfComplete();
   }
 
-  private void reduceIfComplete() {
+  private void stepIfComplete() {
     if (request == null || finishedSenders < merge.participants().size()) {
       return;
     }
-    for (int partition = 0; partition < request.getPartitions(); partition++) {
-      if (merge.reducerOf(group, partition).equals(merge.host.name())) {
-        int own = partition;
-        List<Part> its = parts.stream().filter(part -> part.getPartition() == own).toList();
-        merge.run(
-            request.getPartitions(),
-            () -> reduce(its),
-            totals ->
-                merge.sendParts(
-                    merge.assemblerOf(group), totals, true, merge.message(group)::setTotals));
-      }
+    List<Part> received = parts;
+    parts = new ArrayList<>();
+    finishedSenders = 0;
+    // These tasks are short and every participant waits for them, so they go ahead of the scans.
+    if (pruned) {
+      merge.run(
+          () -> forEachScan(received, this::totals),
+          totals ->
+              merge.sendParts(
+                  merge.assemblerOf(group), totals, merge.message(group, shard)::setTotals));
+    } else {
+      pruned = true;
+      merge.run(
+          () -> forEachScan(received, (scan, data) -> Sketch.candidates(data, scan.getBuckets())),
+          candidates ->
+              merge.sendToAll(
+                  merge
+                      .message(group, shard)
+                      .setCandidates(Parts.newBuilder().addAllParts(candidates))));
     }
-    parts.clear();
   }
 
-  private List<Part> reduce(List<Part> counts) {
+  private List<Part> forEachScan(
+      List<Part> received, BiFunction<Scan, List<byte[]>, ByteString> reduce) {
     Map<Integer, List<byte[]>> byScan = new TreeMap<>();
-    for (Part part : counts) {
+    for (Part part : received) {
       byScan
           .computeIfAbsent(part.getScan(), scan -> new ArrayList<>())
           .add(part.getData().toByteArray());
     }
-    List<Part> totals = new ArrayList<>();
+    List<Part> reduced = new ArrayList<>();
     byScan.forEach(
-        (scan, data) ->
-            totals.add(Scanner.part(scan, 0, reduce(request.getScans(scan), data).toByteString())));
-    return totals;
+        (scan, data) -> reduced.add(Merge.part(scan, reduce.apply(request.getScans(scan), data))));
+    return reduced;
   }
 
-  private ByteSink reduce(Scan scan, List<byte[]> counts) {
+  private ByteString totals(Scan scan, List<byte[]> counts) {
     Measurement measurement = merge.queries.get(scan.getQuery()).measurement();
     KeyTable keys = merge.newTable(scan.getQuery());
     if (measurement.measure().isDistinct()) {
-      CouponLists.count(counts, keys, PairSampling.of(measurement), scan, merge.request.getSeed());
+      CouponSets coupons = CouponSets.ofThread();
+      coupons.read(counts, keys);
+      coupons.count(
+          keys,
+          PairSampling.of(measurement),
+          scan.getLevel(),
+          scan.getCutoff(),
+          merge.request.getSeed());
     } else {
       counts.forEach(keys::addSums);
     }
@@ -89,6 +110,6 @@ final class Reducer {
     for (int key : keys.largest(scan.getCutoff(), ListingCutoff.MAX_KEYS + 1)) {
       keys.writeSum(key, totals);
     }
-    return totals;
+    return totals.toByteString();
   }
 }

@@ -7,9 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.core.plan.PlannedQuery;
@@ -19,6 +17,7 @@ import org.highwater.wire.frame.Frame;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Declarations;
 import org.highwater.wire.message.Part;
+import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
 
@@ -28,21 +27,15 @@ import org.highwater.wire.message.Scans;
  * answer wholly or not at all.
  */
 final class Scanner {
-  /** A few milliseconds of scanning. */
-  private static final int TASK_WORDS = 1 << 19;
-
-  /** Some batches of one scan. */
-  private record Slice(int scan, RowScan rows, List<RowBatch> batches) {}
-
-  /** What one slice has for each partition. */
-  private record Counts(Slice slice, ByteSink[] partitions) {}
-
   private final Merge merge;
   private final long scanByMs;
   private final List<Contribution> given = new ArrayList<>();
 
   /** By query. Workers add to it, each before the assembler can ask about that query. */
   private final Map<Long, RowScan> scans = new ConcurrentHashMap<>();
+
+  /** By group. */
+  private final Map<Integer, Scans> requests = new HashMap<>();
 
   private int waitingFor;
 
@@ -109,19 +102,25 @@ final class Scanner {
       Frame.writeSeal(seals.varint(each.device()), each.seal());
     }
     ByteString allSeals = seals.toByteString();
-    for (String assembler : merge.participants()) {
+    long words = batches.stream().mapToLong(RowBatch::words).sum();
+    for (int each = 0; each < merge.request.getGroups(); each++) {
+      int group = each;
+      List<PlannedQuery> queries =
+          merge.queries.values().stream().filter(query -> merge.groupOf(query) == group).toList();
       merge.run(
-          () -> declarations(assembler, contributors, indexes).setSeals(allSeals),
-          declarations -> merge.send(assembler, merge.message(0).setDeclarations(declarations)));
+          () ->
+              declarations(queries, contributors, indexes)
+                  .setSeals(allSeals)
+                  .setWords(words)
+                  .setPartitionSeed(merge.rows.schema().partitioner().seed()),
+          declarations ->
+              merge.send(
+                  merge.assemblerOf(group), merge.message(group, 0).setDeclarations(declarations)));
     }
   }
 
   private Declarations.Builder declarations(
-      String assembler, List<Contributor> contributors, Map<Integer, Integer> indexes) {
-    List<PlannedQuery> queries =
-        merge.queries.values().stream()
-            .filter(query -> merge.assemblerOf(merge.groupOf(query)).equals(assembler))
-            .toList();
+      List<PlannedQuery> queries, List<Contributor> contributors, Map<Integer, Integer> indexes) {
     int slots = 1 + indexes.values().stream().mapToInt(index -> index).max().orElse(-1);
     Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
     merge
@@ -160,120 +159,60 @@ final class Scanner {
         .setWords(batches.stream().mapToLong(rows::words).sum());
   }
 
-  void onSketchRequest(int group, Scans request) {
-    List<Sketch> sketches = new ArrayList<>();
-    request.getScansList().forEach(scan -> sketches.add(new Sketch(scan.getBuckets())));
-    merge.runAll(
-        request.getPartitions(),
-        // Each slice of a sketch costs a pass over all its buckets, so there are few.
-        tasks(request, merge.host.workers().threads()),
-        task -> {
-          for (Slice slice : task) {
-            Scan scan = request.getScans(slice.scan());
-            slice.rows().sketch(slice.batches(), scan, sketches.get(slice.scan()));
-          }
-          return task;
-        },
-        done ->
-            merge.run(
-                () ->
-                    IntStream.range(0, sketches.size())
-                        .mapToObj(scan -> part(scan, 0, sketches.get(scan).toBytes()))
-                        .toList(),
-                parts ->
-                    merge.sendParts(
-                        merge.assemblerOf(group), parts, true, merge.message(group)::setSketches)));
-  }
-
-  void onCountRequest(int group, Scans request) {
-    int partitions = request.getPartitions();
-    merge.runAll(
-        partitions,
-        tasks(request, Integer.MAX_VALUE),
-        task -> count(task, request),
-        counted -> {
-          // Each partition is sent as it is combined, so that the links work meanwhile.
-          int[] left = {partitions};
-          for (int partition = 0; partition < partitions; partition++) {
-            int own = partition;
-            merge.run(
-                partitions,
-                () -> combine(counted, own, request),
-                parts -> sendCounts(group, partitions, parts, --left[0] == 0));
-          }
-        });
-  }
-
-  private static List<Counts> count(List<Slice> task, Scans request) {
-    List<Counts> counts = new ArrayList<>();
-    for (Slice slice : task) {
-      Scan scan = request.getScans(slice.scan());
-      counts.add(
-          new Counts(slice, slice.rows().count(slice.batches(), scan, request.getPartitions())));
+  /** Sketches each shard of a group for its reducer. */
+  void onScans(int group, Scans request) {
+    requests.put(group, request);
+    for (int each = 0; each < request.getShards(); each++) {
+      int shard = each;
+      merge.run(
+          request.getShards(),
+          () -> sketch(request, shard),
+          parts ->
+              merge.sendParts(
+                  merge.reducerOf(group, shard), parts, merge.message(group, shard)::setSketches));
     }
-    return counts;
   }
 
-  private List<Part> combine(List<List<Counts>> counted, int partition, Scans request) {
-    Map<Integer, List<byte[]>> byScan = new TreeMap<>();
-    for (List<Counts> task : counted) {
-      for (Counts each : task) {
-        ByteSink sink = each.partitions()[partition];
-        if (sink.size() > 0) {
-          byScan
-              .computeIfAbsent(each.slice().scan(), scan -> new ArrayList<>())
-              .add(sink.toArray());
-        }
+  private List<Part> sketch(Scans request, int shard) {
+    List<Part> parts = new ArrayList<>();
+    for (int index = 0; index < request.getScansCount(); index++) {
+      Scan scan = request.getScans(index);
+      int partition = partitionIn(request, scan, shard);
+      if (partition < scan.getPartitions()) {
+        Sketch sketch = scans.get(scan.getQuery()).sketch(batches, scan, partition);
+        parts.add(Merge.part(index, sketch.toBytes()));
       }
     }
-    List<Part> parts = new ArrayList<>();
-    byScan.forEach(
-        (index, written) -> {
-          Scan scan = request.getScans(index);
-          for (ByteSink piece : scans.get(scan.getQuery()).combine(written, scan).sinks) {
-            parts.add(part(index, partition, piece.toByteString()));
-          }
-        });
     return parts;
   }
 
-  private void sendCounts(int group, int partitions, List<Part> parts, boolean last) {
-    for (int first = 0; first < Math.min(partitions, merge.participants().size()); first++) {
-      String reducer = merge.reducerOf(group, first);
-      List<Part> its =
-          parts.stream()
-              .filter(part -> merge.reducerOf(group, part.getPartition()).equals(reducer))
-              .toList();
-      merge.sendParts(reducer, its, last, merge.message(group)::setCounts);
-    }
+  /** Counts one shard's candidate keys for its reducer. */
+  void onCandidates(int group, int shard, Parts candidates) {
+    Scans request = requests.get(group);
+    merge.run(
+        request.getShards(),
+        () -> count(request, shard, candidates),
+        parts ->
+            merge.sendParts(
+                merge.reducerOf(group, shard), parts, merge.message(group, shard)::setCounts));
   }
 
-  static Part part(int scan, int partition, ByteString data) {
-    return Part.newBuilder().setScan(scan).setPartition(partition).setData(data).build();
+  private List<Part> count(Scans request, int shard, Parts candidates) {
+    List<Part> parts = new ArrayList<>();
+    for (Part each : candidates.getPartsList()) {
+      Scan scan = request.getScans(each.getScan());
+      MessageSplitter counts =
+          scans
+              .get(scan.getQuery())
+              .count(
+                  batches, scan, partitionIn(request, scan, shard), Sketch.bitsOf(each.getData()));
+      counts.sinks.forEach(piece -> parts.add(Merge.part(each.getScan(), piece.toByteString())));
+    }
+    return parts;
   }
 
-  /** At least one task. Small scans share one, and a large scan is cut into so many at most. */
-  private List<List<Slice>> tasks(Scans request, int maxSlices) {
-    List<List<Slice>> tasks = new ArrayList<>(List.of(new ArrayList<>()));
-    long inTask = 0;
-    for (int scan = 0; scan < request.getScansCount(); scan++) {
-      RowScan rows = scans.get(request.getScans(scan).getQuery());
-      long limit = Math.max(TASK_WORDS, batches.stream().mapToLong(rows::words).sum() / maxSlices);
-      for (int from = 0, to = 0; from < batches.size(); from = to) {
-        long words = 0;
-        while (to < batches.size() && words <= limit) {
-          words += rows.words(batches.get(to++));
-        }
-        if (inTask > 0 && inTask + words > TASK_WORDS) {
-          tasks.add(new ArrayList<>());
-          inTask = 0;
-        }
-        if (words > 0) {
-          tasks.get(tasks.size() - 1).add(new Slice(scan, rows, batches.subList(from, to)));
-          inTask += words;
-        }
-      }
-    }
-    return tasks;
+  /** Which of the scan's partitions the shard has; beyond the last if it has none. */
+  private static int partitionIn(Scans request, Scan scan, int shard) {
+    return Math.floorMod(shard - scan.getFirstShard(), request.getShards());
   }
 }

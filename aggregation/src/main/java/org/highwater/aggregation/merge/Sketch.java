@@ -4,39 +4,47 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Adds up one measurement's reports by a hash of their key: one row of a count-min sketch (Cormode
- * and Muthukrishnan, 2005). A bucket is never less than any key in it, so only the keys of buckets
- * that reach the cutoff need to be counted. This is the pruning round of TPUT (Cao and Wang, 2004),
- * with buckets in place of keys.
+ * Adds up the reports of one partition by a hash of their key: one row of a count-min sketch
+ * (Cormode and Muthukrishnan, 2005). A bucket is never less than any key in it, so only the keys of
+ * buckets that reach the cutoff need to be counted. This is the pruning round of TPUT (Cao and
+ * Wang, 2004), with buckets in place of keys.
  *
  * <p>Buckets are kept as fractions of the cutoff, always rounded up and saturating at it: 16 bits
  * here, and 8 between coordinators. The sketch's size and its rounding decide how many light keys
  * are counted along with the heavy ones, and never an answer.
  */
 final class Sketch {
-  static final int MAX_BUCKETS = 1 << 22;
+  /** At two bytes each, so many fit in a core's second-level cache. */
+  private static final int MAX_BUCKETS = 1 << 18;
 
-  /** A scan's own counters stop here, so that adding one more amount cannot wrap around. */
-  static final int MAX_COUNT = 1 << 29;
-
-  /** A sketch of coupons is sized for a cutoff of at most this, or its counters would all stop. */
-  static final int MAX_COUPON_CUTOFF = 512;
-
-  private static final int MIN_BUCKETS = 1 << 10;
-
-  /** The mean bucket should hold no more than this part of the cutoff. */
+  /** The mean bucket holds at most this part of the cutoff, so that few reach it by chance. */
   private static final double FILL = 0.2;
 
+  /** The cutoff, in a bucket's units. */
   private static final int FULL = 255 * 256;
 
   private final char[] buckets;
+  private final int bucketShift;
+  private final long cutoff;
 
-  Sketch(int size) {
+  /** Amounts are shifted right by this, which brings the cutoff below 2^24. */
+  private final int amountShift;
+
+  /** From a shifted amount to a bucket's units, with 32 fractional bits. */
+  private final long scale;
+
+  /**
+   * @param size a power of two
+   */
+  Sketch(int size, long cutoff) {
     buckets = new char[size];
+    bucketShift = bucketShift(size);
+    this.cutoff = Math.max(1, cutoff);
+    amountShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(this.cutoff) - 24);
+    scale = ((long) FULL << 32) / (this.cutoff >>> amountShift) + 1;
   }
 
   /**
@@ -44,7 +52,9 @@ final class Sketch {
    * @param rows at least the number of reports, which limits the size since a mass may be a lie
    */
   static int sizeFor(double mass, long cutoff, long rows) {
-    double wanted = Math.min(rows / 2.0, Math.max(MIN_BUCKETS, mass / cutoff / FILL));
+    double wanted = Math.min(rows / 2.0, (mass / cutoff + (double) rows / FULL) / FILL);
+    // Below some hundreds of buckets, too many light keys would share one with a heavy key.
+    wanted = Math.max(wanted, Math.min(rows / 2.0, Long.SIZE * 16));
     int bounded = (int) Math.max(Long.SIZE, Math.min(MAX_BUCKETS, wanted));
     return Integer.highestOneBit(2 * bounded - 1);
   }
@@ -54,38 +64,19 @@ final class Sketch {
     return Long.numberOfLeadingZeros(size) + 1;
   }
 
-  /** A scan counts in units of 2 to this power, which keeps the cutoff below 2^24 of them. */
-  static int unitShift(long cutoff) {
-    return Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(cutoff) - 24);
+  /** An amount as a fraction of the cutoff, rounded up, for {@link #add}. */
+  int fractionOf(long amount) {
+    long shifted = (Math.min(amount, cutoff) + (1L << amountShift) - 1) >>> amountShift;
+    return (int) ((shifted * scale + 0xffff_ffffL) >>> 32);
   }
 
-  /**
-   * Adds the counters of one scan of coupons. One that has stopped at 255 may stand for any number,
-   * so it fills its bucket. Several threads may call it.
-   */
-  synchronized void addCoupons(byte[] counters, long cutoff) {
-    int[] parts = new int[256];
-    Arrays.setAll(
-        parts, count -> (int) Math.min(FULL, ((long) count * FULL + cutoff - 1) / cutoff));
-    parts[255] = FULL;
-    for (int i = 0; i < buckets.length; i++) {
-      buckets[i] = (char) Math.min(FULL, buckets[i] + parts[counters[i] & 0xff]);
-    }
-  }
-
-  /** Adds the counters of one scan of sums. Several threads may call it. */
-  synchronized void addSums(int[] counters, long cutoff) {
-    // In 32 fractional bits, rounded up, and with the cutoff rounded down.
-    long units = cutoff >>> unitShift(cutoff);
-    long scale = ((long) FULL << 32) / units + 1;
-    for (int i = 0; i < buckets.length; i++) {
-      long part = (Math.min(counters[i], units) * scale + 0xffff_ffffL) >>> 32;
-      buckets[i] = (char) Math.min(FULL, buckets[i] + part);
-    }
+  void add(long hash, int fraction) {
+    int bucket = (int) (hash >>> bucketShift);
+    buckets[bucket] = (char) Math.min(FULL, buckets[bucket] + fraction);
   }
 
   /** A byte for each bucket, in which 255 is the cutoff. */
-  synchronized ByteString toBytes() {
+  ByteString toBytes() {
     byte[] bytes = new byte[buckets.length];
     for (int i = 0; i < bytes.length; i++) {
       bytes[i] = (byte) ((buckets[i] + 255) >>> 8);
@@ -94,26 +85,20 @@ final class Sketch {
   }
 
   /** The buckets in which these sketches together reach the cutoff, as a bit set. */
-  static ByteString candidates(List<ByteString> sketches, int size) {
-    List<ByteBuffer> all = sketches.stream().map(ByteString::asReadOnlyByteBuffer).toList();
+  static ByteString candidates(List<byte[]> sketches, int size) {
+    char[] sums = new char[size];
+    for (byte[] sketch : sketches) {
+      for (int i = 0; i < size; i++) {
+        sums[i] = (char) (sums[i] + (sketch[i] & 0xff));
+      }
+    }
     ByteBuffer bits = ByteBuffer.allocate(size / 8).order(ByteOrder.LITTLE_ENDIAN);
-    byte[] bytes = new byte[Math.min(size, 1 << 12)];
-    int[] sums = new int[bytes.length];
-    for (int done = 0; done < size; done += bytes.length) {
-      for (ByteBuffer sketch : all) {
-        sketch.get(bytes);
-        for (int i = 0; i < bytes.length; i++) {
-          sums[i] += bytes[i] & 0xff;
-        }
+    for (int first = 0; first < size; first += Long.SIZE) {
+      long word = 0;
+      for (int i = 0; i < Long.SIZE; i++) {
+        word |= (long) ((254 - sums[first + i]) >>> 31) << i;
       }
-      for (int first = 0; first < sums.length; first += Long.SIZE) {
-        long word = 0;
-        for (int i = 0; i < Long.SIZE; i++) {
-          word |= (long) ((254 - sums[first + i]) >>> 31) << i;
-          sums[first + i] = 0;
-        }
-        bits.putLong(word);
-      }
+      bits.putLong(word);
     }
     return UnsafeByteOperations.unsafeWrap(bits.array());
   }

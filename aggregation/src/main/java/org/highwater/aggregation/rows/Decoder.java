@@ -13,7 +13,6 @@ import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.plan.Plan;
-import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 
@@ -74,7 +73,7 @@ public final class Decoder {
   public EpochRows acquire(long epoch, Plan plan) {
     EpochReports held = store.epochs().get(epoch);
     if (held == null) {
-      return new EpochRows(new EpochReports(epoch, pool), new Schema(plan.activeIn(epoch)), pool);
+      return new EpochRows(new EpochReports(epoch, pool), new Schema(plan, epoch), pool);
     }
     EpochRows rows = rowsOf(held, plan);
     rows.retain();
@@ -84,13 +83,12 @@ public final class Decoder {
   private EpochRows rowsOf(EpochReports held, Plan plan) {
     Cached cached = cache.get(held.epoch());
     if (cached == null || cached.checkedAgainst != plan) {
-      List<PlannedQuery> queries = plan.activeIn(held.epoch());
       // A node whose log was behind has skipped the blocks of queries that it did not know.
-      if (cached == null || !cached.rows.schema().covers(queries)) {
+      if (cached == null || !cached.rows.schema().covers(plan, held.epoch())) {
         if (cached != null) {
           cached.rows.release();
         }
-        cached = new Cached(new EpochRows(held, new Schema(queries), pool));
+        cached = new Cached(new EpochRows(held, new Schema(plan, held.epoch()), pool));
         cache.put(held.epoch(), cached);
         live.add(cached.rows);
       }

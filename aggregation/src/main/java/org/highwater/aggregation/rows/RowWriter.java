@@ -15,28 +15,36 @@ import org.highwater.wire.frame.Summary;
 
 /**
  * Decodes frames into one {@link RowBatch}. Runs are first written in the order of the frames, to a
- * buffer that each thread keeps, and then copied to pooled chunks in the order of their sections.
+ * buffer that each thread keeps, and then copied to pooled chunks by measurement and partition.
  */
 final class RowWriter {
   /** Enough for a usual batch. A buffer that had to grow beyond this is not kept. */
   private static final int BUFFER_WORDS = 1 << 19;
 
+  /** A run takes about as long to start as eight rows to read, so partitions leave it that long. */
+  private static final int MIN_RUN_WORDS = 8;
+
   private static final ThreadLocal<long[]> BUFFER =
       ThreadLocal.withInitial(() -> new long[2 * Runs.MAX_WORDS]);
+
+  private static final ThreadLocal<long[]> PARTITIONED = ThreadLocal.withInitial(() -> new long[0]);
 
   private final Schema schema;
   private final ReportReader[] readers;
   private final Block block = new Block();
 
-  /** For each finished run: its section, and where its header is in the buffer. */
-  private final IntArrayList runSections = new IntArrayList();
+  /**
+   * For each finished run: twice its measurement's index, plus 1 unless it is a declaration; and
+   * where its header is in the buffer.
+   */
+  private final IntArrayList runLists = new IntArrayList();
 
   private final IntArrayList runStarts = new IntArrayList();
   private long[] buffer = BUFFER.get();
   private int size;
 
   private int contribution;
-  private int section;
+  private int list;
   private int shape;
 
   /** Of the open run; -1 if there is none. */
@@ -77,7 +85,7 @@ final class RowWriter {
   private int addBlock(int index) {
     ReportReader reader = readerOf(index);
     reader.open(block);
-    section = RowBatch.rowSection(index);
+    list = 2 * index + 1;
     int reports = 0;
     int level = 0;
     if (reader instanceof PairReader pairs) {
@@ -140,7 +148,7 @@ final class RowWriter {
 
   private void declare(int index, int level, Summary summary) {
     if (level > 0 || summary != null) {
-      section = RowBatch.declarationSection(index);
+      list = 2 * index;
       beginRun(Runs.DECLARATION);
       if (summary != null) {
         Runs.write(summary, buffer, size);
@@ -164,7 +172,7 @@ final class RowWriter {
   private void endRun(int level) {
     if (runStart >= 0) {
       buffer[runStart] = Runs.header(contribution, shape, level, size - runStart - 1);
-      runSections.add(section);
+      runLists.add(list);
       runStarts.add(runStart);
       runStart = -1;
     }
@@ -172,39 +180,147 @@ final class RowWriter {
 
   /** Returns null if the pool has no room for it. */
   RowBatch finish(Arena arena) {
-    int sections = 2 * schema.size();
-    // Links each section's runs into a list.
-    int[] first = new int[sections];
+    // Links the runs of each measurement's declarations, and of its rows, into a list.
+    int[] first = new int[2 * schema.size()];
     int[] next = new int[runStarts.size()];
     Arrays.fill(first, -1);
     for (int run = next.length - 1; run >= 0; run--) {
-      next[run] = first[runSections.getInt(run)];
-      first[runSections.getInt(run)] = run;
+      next[run] = first[runLists.getInt(run)];
+      first[runLists.getInt(run)] = run;
     }
-    List<long[]> chunks = new ArrayList<>();
-    int[] starts = new int[sections + 1];
-    long[] chunk = null;
-    int used = ChunkPool.CHUNK_WORDS;
-    for (int each = 0; each < sections; each++) {
+    Output output = new Output(arena);
+    int[] firstSections = new int[schema.size() + 1];
+    IntArrayList starts = new IntArrayList();
+    for (int each = 0; each < first.length; each++) {
+      starts.clear();
+      int words = 0;
       for (int run = first[each]; run >= 0; run = next[run]) {
-        int from = runStarts.getInt(run);
-        int length = 1 + Runs.wordsAfter(buffer[from]);
-        if (used + length > ChunkPool.CHUNK_WORDS) {
-          if (used < ChunkPool.CHUNK_WORDS) {
-            chunk[used] = Runs.header(0, Runs.PADDING, 0, ChunkPool.CHUNK_WORDS - used - 1);
-          }
-          chunk = arena.takeWords();
-          if (chunk == null) {
-            return null;
-          }
-          chunks.add(chunk);
-          used = 0;
-        }
-        System.arraycopy(buffer, from, chunk, used, length);
-        used += length;
+        starts.add(runStarts.getInt(run));
+        words += Runs.wordsAfter(buffer[runStarts.getInt(run)]);
       }
-      starts[each + 1] = (chunks.size() - 1) * ChunkPool.CHUNK_WORDS + used;
+      int partitions = each % 2 == 0 ? 1 : partitionsFor(words, starts.size());
+      if (partitions > 1) {
+        partition(each / 2, starts, words, partitions, output);
+      } else {
+        for (int run = 0; run < starts.size(); run++) {
+          int at = starts.getInt(run);
+          output.addRun(buffer[at], buffer, at + 1);
+        }
+        output.endSection();
+      }
+      firstSections[each / 2 + 1] = output.starts.size() - 1;
     }
-    return new RowBatch(chunks.toArray(long[][]::new), starts);
+    return output.full
+        ? null
+        : new RowBatch(
+            output.chunks.toArray(long[][]::new), output.starts.toIntArray(), firstSections);
+  }
+
+  /** Rounds up where a merge rounds down, so that a merge seldom wants more than a batch has. */
+  private int partitionsFor(int words, int runs) {
+    long byShare = 2L * Partitioner.MAX_PARTITIONS * words / Math.max(1, size);
+    return Partitioner.atMost(Math.min(byShare, words / Math.max(1, runs) / MIN_RUN_WORDS));
+  }
+
+  /** Sorts each run's rows by partition, and then copies each partition's part of every run. */
+  private void partition(
+      int measurement, IntArrayList starts, int words, int partitions, Output output) {
+    long[] sorted = PARTITIONED.get().length < words ? new long[buffer.length] : PARTITIONED.get();
+    if (sorted.length <= BUFFER_WORDS) {
+      PARTITIONED.set(sorted);
+    }
+    // Run r's rows of partition p will begin at bounds[r * partitions + p].
+    int[] bounds = new int[starts.size() * partitions + 1];
+    byte[] ofRow = new byte[Runs.MAX_WORDS];
+    for (int run = 0; run < starts.size(); run++) {
+      sortRun(measurement, starts.getInt(run), partitions, ofRow, sorted, bounds, run * partitions);
+    }
+    for (int partition = 0; partition < partitions; partition++) {
+      for (int run = 0, at = partition; run < starts.size(); run++, at += partitions) {
+        if (bounds[at + 1] > bounds[at]) {
+          long header = Runs.withWords(buffer[starts.getInt(run)], bounds[at + 1] - bounds[at]);
+          output.addRun(header, sorted, bounds[at]);
+        }
+      }
+      output.endSection();
+    }
+  }
+
+  /** A counting sort. It keeps the order within a partition, where a key's rows are together. */
+  private void sortRun(
+      int measurement,
+      int start,
+      int partitions,
+      byte[] ofRow,
+      long[] sorted,
+      int[] bounds,
+      int firstBound) {
+    long[] words = buffer;
+    int length = Runs.wordsAfter(words[start]);
+    int keyWords = schema.keyWords(measurement, Runs.shapeOf(words[start]));
+    Partitioner partitioner = schema.partitioner();
+    int ends = firstBound + 1;
+    for (int at = 0; at < length; at += keyWords + 1) {
+      ofRow[at] = (byte) partitioner.of(words, start + 1 + at, keyWords, partitions);
+      bounds[ends + ofRow[at]] += keyWords + 1;
+    }
+    // Each partition's end starts at its beginning, and moves up as its rows are copied.
+    for (int partition = 0, position = bounds[firstBound]; partition < partitions; partition++) {
+      int partitionWords = bounds[ends + partition];
+      bounds[ends + partition] = position;
+      position += partitionWords;
+    }
+    for (int at = 0; at < length; at += keyWords + 1) {
+      int to = bounds[ends + ofRow[at]];
+      bounds[ends + ofRow[at]] = to + keyWords + 1;
+      sorted[to] = words[start + 1 + at];
+      for (int word = 1; word <= keyWords; word++) {
+        sorted[to + word] = words[start + 1 + at + word];
+      }
+    }
+  }
+
+  /** The chunks and sections of a batch that is being written. */
+  private static final class Output {
+    final List<long[]> chunks = new ArrayList<>();
+    final IntArrayList starts = IntArrayList.of(0);
+
+    /** Whether the pool has refused a chunk, after which nothing is written. */
+    boolean full;
+
+    private final Arena arena;
+    private long[] chunk;
+    private int used = ChunkPool.CHUNK_WORDS;
+
+    Output(Arena arena) {
+      this.arena = arena;
+    }
+
+    void addRun(long header, long[] words, int from) {
+      int length = Runs.wordsAfter(header);
+      if (used + length < ChunkPool.CHUNK_WORDS || nextChunk()) {
+        chunk[used] = header;
+        System.arraycopy(words, from, chunk, used + 1, length);
+        used += 1 + length;
+      }
+    }
+
+    private boolean nextChunk() {
+      if (used < ChunkPool.CHUNK_WORDS) {
+        chunk[used] = Runs.header(0, Runs.PADDING, 0, ChunkPool.CHUNK_WORDS - used - 1);
+        used = ChunkPool.CHUNK_WORDS;
+      }
+      chunk = full ? null : arena.takeWords();
+      full = chunk == null;
+      if (!full) {
+        chunks.add(chunk);
+        used = 0;
+      }
+      return !full;
+    }
+
+    void endSection() {
+      starts.add((chunks.size() - 1) * ChunkPool.CHUNK_WORDS + used);
+    }
   }
 }

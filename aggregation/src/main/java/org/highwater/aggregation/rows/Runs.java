@@ -4,7 +4,8 @@ import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.wire.frame.Summary;
 
 /**
- * A cursor over the runs of one measurement in a {@link RowBatch}. It owns their layout.
+ * A cursor over the runs of one partition of a measurement in a {@link RowBatch}. It owns their
+ * layout.
  *
  * <p>A run is a header word and then rows of one shape from one contribution, so leaving a switch
  * out of an answer is skipping its runs. A row is a key and a value: the amount of a sum, or the
@@ -27,7 +28,7 @@ public final class Runs {
   static final int PADDING = 4;
 
   /** Padding is shorter than the longest run, so this wastes at most an eighth of a chunk. */
-  static final int MAX_WORDS = ChunkPool.CHUNK_WORDS / 8;
+  public static final int MAX_WORDS = ChunkPool.CHUNK_WORDS / 8;
 
   static final int SUMMARY_WORDS = 4;
 
@@ -42,8 +43,51 @@ public final class Runs {
   private int position;
   private int end;
 
+  private final Schema schema;
+  private final int measurement;
+  private final int partition;
+  private final int partitions;
+
+  /**
+   * Whether the batch has fewer partitions than this cursor, so that runs hold others' rows too.
+   */
+  private boolean mixed;
+
+  private long[] selected;
+
+  /**
+   * @param measurement its index in the schema
+   * @param partitions a power of two
+   */
+  public Runs(Schema schema, int measurement, int partition, int partitions) {
+    this.schema = schema;
+    this.measurement = measurement;
+    this.partition = partition;
+    this.partitions = partitions;
+  }
+
   static long header(int contribution, int shape, int level, int words) {
     return (long) contribution << 40 | (long) shape << 32 | (long) level << 16 | words;
+  }
+
+  /** The hash of the key of the row that begins at {@code at}. */
+  public static long hashAt(long seed, long[] words, int at, int keyWords) {
+    return keyWords == 0
+        ? KeyHash.of(seed, words[at] >>> 32)
+        : KeyHash.of(seed, words, at, keyWords);
+  }
+
+  /** The amount or coupon of the row that begins at {@code at}. */
+  public static long valueAt(long[] words, int at, int keyWords) {
+    return keyWords == 0 ? words[at] & 0xffff_ffffL : words[at + keyWords];
+  }
+
+  static long withWords(long header, int words) {
+    return header & ~0xffffL | words;
+  }
+
+  static int shapeOf(long header) {
+    return (int) (header >>> 32) & 0xff;
   }
 
   static int wordsAfter(long header) {
@@ -58,19 +102,23 @@ public final class Runs {
     words[at + 3] = (long) summary.inputRate() << 32 | codes;
   }
 
-  /** Starts on the rows of the measurement with this index in the epoch's {@link Schema}. */
-  public void openRows(RowBatch batch, int measurement) {
-    open(batch, RowBatch.rowSection(measurement));
+  public void openRows(RowBatch batch) {
+    int held = batch.partitions(measurement);
+    int first = batch.firstSections[measurement] + 1 + partition * held / partitions;
+    open(batch, first, Math.max(1, held / partitions));
+    mixed = held < partitions;
   }
 
-  public void openDeclarations(RowBatch batch, int measurement) {
-    open(batch, RowBatch.declarationSection(measurement));
+  /** Starts on the declarations of the whole measurement. */
+  public void openDeclarations(RowBatch batch) {
+    open(batch, batch.firstSections[measurement], 1);
+    mixed = false;
   }
 
-  private void open(RowBatch batch, int section) {
+  private void open(RowBatch batch, int section, int sections) {
     chunks = batch.chunks;
     position = batch.starts[section];
-    end = batch.starts[section + 1];
+    end = batch.starts[section + sections];
   }
 
   /** Moves to the next run; false at the end. */
@@ -82,10 +130,30 @@ public final class Runs {
       to = from + wordsAfter(header);
       position += 1 + wordsAfter(header);
       if (shape() != PADDING) {
+        if (mixed) {
+          selectOwnRows();
+        }
         return true;
       }
     }
     return false;
+  }
+
+  private void selectOwnRows() {
+    selected = selected == null ? new long[MAX_WORDS] : selected;
+    int keyWords = keyWords();
+    int size = 0;
+    for (int at = from; at < to; at += keyWords + 1) {
+      selected[size] = words[at];
+      for (int word = 1; word <= keyWords; word++) {
+        selected[size + word] = words[at + word];
+      }
+      boolean own = schema.partitioner().of(words, at, keyWords, partitions) == partition;
+      size += own ? keyWords + 1 : 0;
+    }
+    words = selected;
+    from = 0;
+    to = size;
   }
 
   /** The index of the run's contribution in its epoch. */
@@ -94,7 +162,12 @@ public final class Runs {
   }
 
   public int shape() {
-    return (int) (header >>> 32) & 0xff;
+    return shapeOf(header);
+  }
+
+  /** The words of each row's key. A narrow row's has none of its own. */
+  public int keyWords() {
+    return schema.keyWords(measurement, shape());
   }
 
   /** Of a declaration; 0 for a sum. */

@@ -3,7 +3,9 @@ package org.highwater.aggregation.rows;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.frame.KeyLayout;
 
@@ -13,9 +15,12 @@ public final class Schema {
   private final List<KeyLayout> layouts = new ArrayList<>();
   private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
 
-  Schema(List<PlannedQuery> queries) {
+  private final Partitioner partitioner;
+
+  Schema(Plan plan, long epoch) {
+    partitioner = partitionerOf(plan, epoch);
     indexes.defaultReturnValue(-1);
-    for (PlannedQuery query : queries) {
+    for (PlannedQuery query : plan.activeIn(epoch)) {
       if (indexes.putIfAbsent(query.measurement().id(), measurements.size()) < 0) {
         measurements.add(query.measurement());
         layouts.add(new KeyLayout(query.measurement().key()));
@@ -23,8 +28,24 @@ public final class Schema {
     }
   }
 
-  boolean covers(List<PlannedQuery> queries) {
-    return queries.stream().allMatch(query -> indexOf(query.measurement().id()) >= 0);
+  /** The seed is secret, so that nobody can choose traffic that all falls in one partition. */
+  private static Partitioner partitionerOf(Plan plan, long epoch) {
+    return new Partitioner(Hashing.draw(plan.secrets().inForce(epoch).value(), epoch));
+  }
+
+  /** Whether rows that were decoded by this schema will do for that plan. */
+  boolean covers(Plan plan, long epoch) {
+    return partitioner.equals(partitionerOf(plan, epoch))
+        && plan.activeIn(epoch).stream().allMatch(query -> indexOf(query.measurement().id()) >= 0);
+  }
+
+  public Partitioner partitioner() {
+    return partitioner;
+  }
+
+  /** The words of a row's key. A narrow row's has none of its own. */
+  int keyWords(int measurement, int shape) {
+    return shape == Runs.NARROW ? 0 : keyWords(layout(measurement).bytes(shape == Runs.V6));
   }
 
   int size() {

@@ -12,6 +12,7 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.wire.frame.KeyLayout;
@@ -40,7 +41,7 @@ class KeyTableTest {
           .asLongBuffer()
           .get(words);
       int number = expected.computeIfAbsent(LAYOUT.read(v6, key), k -> expected.size());
-      long hash = collide ? 0 : KeyTable.hash(seed, words, 0, words.length);
+      long hash = collide ? 0 : KeyHash.of(seed, words, 0, words.length);
       assertThat(table.number(hash, v6, words, 0, words.length)).isEqualTo(number);
     }
     assertThat(table.size()).isEqualTo(expected.size());

@@ -20,6 +20,7 @@ import java.util.function.IntPredicate;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -275,7 +276,7 @@ class MergeTest {
       observed.forEach(
           (key, value) -> {
             long[] words = wordsOf(key.packed().array(), ByteOrder.LITTLE_ENDIAN);
-            long hash = KeyTable.hash(1, words, 0, words.length);
+            long hash = KeyHash.of(1, words, 0, words.length);
             table.add(table.number(hash, key.v6(), words, 0, words.length), value);
           });
       AnswerBuilder.Basis basis =

@@ -1,6 +1,5 @@
 package org.highwater.core.bound;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.Hashing;
 
@@ -29,13 +28,12 @@ public final class CouponCount {
   }
 
   /**
-   * Sorts one key's {@link #tagged} coupons in place, drops what a switch sent more than once, and
-   * takes the tags off. All that one switch sent for the key must be in the same call.
+   * Of one key's {@link #tagged} coupons, in rising order, drops what a switch sent more than once,
+   * and takes the tags off. All that one switch sent for the key must be in the same call.
    *
    * @return how many coupons are left, at the start of the array
    */
   public static int oncePerSwitch(PairSampling sampling, long[] tagged, int size) {
-    Arrays.sort(tagged, 0, size);
     int left = 0;
     long last = -1;
     for (int i = 0; i < size; i++) {

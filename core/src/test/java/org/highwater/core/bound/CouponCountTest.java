@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.highwater.core.bound.PairSampling.LOSSY;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,7 @@ class CouponCountTest {
         }
       }
     }
+    Arrays.sort(tagged, 0, size);
     size = CouponCount.oncePerSwitch(LOSSY, tagged, size);
 
     double deviation = Math.sqrt(coupons * PASS * (1 - PASS));

@@ -3,6 +3,7 @@ package org.highwater.agent.count.pair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.DistinctBound;
@@ -99,6 +100,7 @@ class LossyPairFilterTest {
         }
       }
       int reports = size;
+      Arrays.sort(arrived, 0, size);
       size = CouponCount.oncePerSwitch(PairSampling.LOSSY, arrived, size);
       assertThat(reports).as("the scene must cause repeats").isGreaterThan(size * 11 / 10);
       long observed = CouponCount.count(PairSampling.LOSSY, arrived, size, cut, random.nextLong());
