@@ -1,0 +1,68 @@
+package org.highwater.agent.count.sum;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.InputQuality;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Part of an absolute threshold's error budget is there before any traffic. A count-min filter that
+ * took it at once filled while it was small, and then let no key out of the table for a second.
+ */
+class AbsoluteThresholdCountersTest {
+  private static final int SWITCHES = 2;
+  private static final int RECORDS = 10_000_000;
+  private static final int BYTES = 1_000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Epochs.LENGTH_MS / 2})
+  void lightKeysTakeFewCountersWheneverTheirTrafficBegins(int startMs) {
+    Plan plan = plan();
+    SplittableRandom random = new SplittableRandom(1);
+    Meter meter = new Meter((epoch, frame, isLast) -> {}, random.split(), false);
+    meter.open(1, plan, new PlanCompiler().compile(plan, 1));
+    RecordBatch batch = new RecordBatch();
+    for (long sent = 0; sent < RECORDS; sent += batch.size) {
+      meter.observe(startMs + (int) ((Epochs.LENGTH_MS - startMs) * sent / RECORDS), 0);
+      for (batch.size = 0; !batch.isFull(); ) {
+        batch.add(0, 0, random.nextInt(1 << 24), 0, 1, Header.of(false, 1, 2, 17, 0), 1, BYTES);
+      }
+      meter.measure(batch, 0, batch.size);
+    }
+    meter.seal(InputQuality.EXACT);
+
+    assertThat(meter.stats().getCountersNeeded()).isLessThan(10_000);
+    assertThat(meter.stats().getThrottled()).isZero();
+    assertThat(meter.reportBytes()).isLessThan(10_000);
+  }
+
+  private static Plan plan() {
+    double own = (double) RECORDS * BYTES;
+    List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
+    Threshold threshold = Threshold.absolute(own / 100);
+    Query query = new Query("", key, Measure.BYTES, Filter.ALL, threshold, 0.1, 1e-6);
+    Measurement measurement = new Measurement(0, Filter.ALL, key, Measure.BYTES, false);
+    Envelope envelope = new Envelope(1.25 * SWITCHES * own, 1.25 * own);
+    PlannedQuery planned =
+        new PlannedQuery(1, query, measurement, envelope, 0, PlannedQuery.STANDING, 1, 1);
+    return new Plan(1, 1, 0, 1, SWITCHES, List.of(planned));
+  }
+}
