@@ -206,7 +206,7 @@ than the fleet and sends none. A liar whose statistics message agrees with its p
 
 ### Do budget transfer, early flushes and the tuner pay?
 
-Yes, all three, so none was deleted. The same study with `--policy ours,no-lending,no-advance,no-tuning`, on 4,000 switches:
+Yes, all three, so none was deleted. The same study with `--policy ours,no-budget-transfer,no-early-flush,no-tuning`, on 4,000 switches:
 
 | | switched off | calm: MB | MB after the close | ms to the last seal | `ok` at twice the traffic | `ok` in a storm's second epoch |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |

@@ -138,7 +138,7 @@ mattered was outside the product: **two of the eight defects in `lab/defects` no
 | --- | --- |
 | the patches `2-on-time` and `5-refused` | they apply again, and `.ci/run` checks that all do. They were not planted and run again |
 | the coordinator had two each of `Ration`, `Outbox` and `Receipt`, and shared `Packing` with the lab | `admit.Portion`, `alert.Deliveries`, `peer.Custody`, `admit.PackedKeys` |
-| *advance* was a switch's report and a merger's first reading; *lend* was of credit and of counters; *overflow*, *vouch* and *ahead* each had a second meaning; *spill* was another word for reporting early | `ShardMerge.workAhead`, `SumCounter.cede`, and other renames. [The word list](../../ARCHITECTURE.md#words) has the new words |
+| *advance* was a switch's report and a merger's first reading; *lend* was of credit and of counters; *overflow*, *vouch* and *ahead* each had a second meaning; *spill* was another word for reporting early | `ShardMerge.workAhead`, `SumCounter.cede`, and other renames. [The word list](../../docs/glossary.md) has the new words |
 | `lab.micro.Rehearsal` did not say what it is | `LoneSwitch` |
 | a merge's occasions were strings | `Occasion` |
 | `QueryBook` (302 lines) also worded quotas, and `CollectorTest` (319) also tested sFlow | `QuotaUse`, `SflowCollectorTest`. No Java file is over 300 lines |

@@ -22,7 +22,7 @@ public record AdmissionSettings(
     DeviceSet trustedSwitches,
     TimeBudget timeBudget,
     int mergeThreads) {
-  /** A little over half of eight cores, at the cost in docs/performance/growth.md. */
+  /** A little over half of eight cores, at the cost in journal/runs/growth.md. */
   public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 16_000_000;
 
   /** Traffic entering the whole network, and its busiest switch. */

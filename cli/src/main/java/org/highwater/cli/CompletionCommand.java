@@ -5,6 +5,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
+/**
+ * The {@code completion} command. Print tab completion for bash and zsh: source <(highwater
+ * completion)
+ */
 @Command(
     name = "completion",
     description = "Print tab completion for bash and zsh: source <(highwater completion)")

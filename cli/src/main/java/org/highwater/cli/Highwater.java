@@ -18,7 +18,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
-/** The {@code highwater} command. */
+/** The {@code highwater} command. Live, network-wide threshold queries over backbone traffic. */
 @Command(
     name = "highwater",
     description = "Live, network-wide threshold queries over backbone traffic.",

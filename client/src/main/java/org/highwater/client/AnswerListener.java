@@ -2,7 +2,10 @@ package org.highwater.client;
 
 import java.net.URI;
 
-/** Hears a stream, on that stream's own thread. A slow listener slows only its own stream. */
+/**
+ * Receives a stream's answers, on that stream's own thread. A slow listener slows only its own
+ * stream.
+ */
 @FunctionalInterface
 public interface AnswerListener {
   /** An exception thrown here ends the stream. */

@@ -92,7 +92,7 @@ public final class AnswerStream implements AutoCloseable {
   /** Returns why this coordinator stopped serving. */
   private String follow(URI coordinator, int failedRounds) {
     // If no coordinator at all is quick enough, the network is slow, and hurrying does not help.
-    int timeoutMs = (int) settings.silence().toMillis() << Math.min(failedRounds / 2, 3);
+    int timeoutMs = (int) settings.idleTimeout().toMillis() << Math.min(failedRounds / 2, 3);
     HttpURLConnection connection = null;
     try {
       connection = connect(coordinator, timeoutMs);

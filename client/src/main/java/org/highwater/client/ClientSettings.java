@@ -11,16 +11,16 @@ import java.util.List;
  * @param coordinators their API addresses, tried in this order
  * @param authority a PEM file of the authorities to trust for HTTPS; null for the JDK's own
  * @param attemptTimeout how long one coordinator gets to reply at first; doubles with each round
- * @param patience how long a request is retried in all
- * @param silence how long a stream may be quiet before it moves to another coordinator
+ * @param totalTimeout how long a request is retried in all
+ * @param idleTimeout how long a stream may be quiet before it moves to another coordinator
  */
 public record ClientSettings(
     List<URI> coordinators,
     String token,
     Path authority,
     Duration attemptTimeout,
-    Duration patience,
-    Duration silence) {
+    Duration totalTimeout,
+    Duration idleTimeout) {
   public ClientSettings {
     if (coordinators.isEmpty()) {
       throw new IllegalArgumentException("at least one coordinator is needed");
@@ -37,7 +37,11 @@ public record ClientSettings(
         coordinators.stream().map(uri -> URI.create(uri.toString().replaceAll("/+$", ""))).toList();
   }
 
-  /** The silence is three of the comments that a healthy coordinator sends every 250 ms. */
+  /**
+   * Returns the defaults. A stream times out after missing three of the heartbeats that a
+   * coordinator sends every 250 ms. The other two times were chosen by judgement, to outlast an
+   * election.
+   */
   public static ClientSettings of(List<URI> coordinators, String token) {
     return new ClientSettings(
         coordinators,
@@ -49,19 +53,19 @@ public record ClientSettings(
   }
 
   public ClientSettings withAuthority(Path pem) {
-    return new ClientSettings(coordinators, token, pem, attemptTimeout, patience, silence);
+    return new ClientSettings(coordinators, token, pem, attemptTimeout, totalTimeout, idleTimeout);
   }
 
   public ClientSettings withAttemptTimeout(Duration timeout) {
-    return new ClientSettings(coordinators, token, authority, timeout, patience, silence);
+    return new ClientSettings(coordinators, token, authority, timeout, totalTimeout, idleTimeout);
   }
 
-  public ClientSettings withPatience(Duration limit) {
-    return new ClientSettings(coordinators, token, authority, attemptTimeout, limit, silence);
+  public ClientSettings withTotalTimeout(Duration limit) {
+    return new ClientSettings(coordinators, token, authority, attemptTimeout, limit, idleTimeout);
   }
 
-  public ClientSettings withSilence(Duration limit) {
-    return new ClientSettings(coordinators, token, authority, attemptTimeout, patience, limit);
+  public ClientSettings withIdleTimeout(Duration limit) {
+    return new ClientSettings(coordinators, token, authority, attemptTimeout, totalTimeout, limit);
   }
 
   /** Leaves out the token. */

@@ -21,9 +21,13 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
-/** Sends a request to one coordinator after another, until one gives a definite reply. */
+/**
+ * Sends a request to one coordinator after another, until one gives a definite reply. Between
+ * rounds it waits, with exponential backoff and jitter.
+ */
 final class Failover {
-  private static final long LONGEST_PAUSE_MS = 500;
+  /** Keeps a retry prompt after an election. Chosen by judgement. */
+  private static final long MAX_BACKOFF_MS = 500;
 
   private final ClientSettings settings;
   private final HttpClient http;
@@ -43,7 +47,7 @@ final class Failover {
 
   Reply send(Request request) {
     List<URI> coordinators = settings.coordinators();
-    long deadlineMs = nowMs() + settings.patience().toMillis();
+    long deadlineMs = nowMs() + settings.totalTimeout().toMillis();
     Map<URI, String> failures = new LinkedHashMap<>();
     int first = preferred;
     for (int round = 0; ; round++) {
@@ -132,7 +136,7 @@ final class Failover {
 
   /** Jittered, so that clients that lost a coordinator together do not come back together. */
   static long pauseMs(int round) {
-    long longest = Math.min(LONGEST_PAUSE_MS, 50L << Math.min(round, 4));
+    long longest = Math.min(MAX_BACKOFF_MS, 50L << Math.min(round, 4));
     return ThreadLocalRandom.current().nextLong(longest / 2, longest + 1);
   }
 

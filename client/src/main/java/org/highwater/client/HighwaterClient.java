@@ -28,7 +28,8 @@ import org.highwater.core.query.Query;
  * }</pre>
  *
  * <p>Calls throw {@link ProblemException} when the cluster says no, and {@link
- * UnavailableException} when no coordinator gave a definite reply within the settings' patience.
+ * UnavailableException} when no coordinator gave a definite reply within the settings' total
+ * timeout.
  */
 public final class HighwaterClient implements AutoCloseable {
   private final ClientSettings settings;

@@ -101,7 +101,7 @@ class HighwaterClientTest {
 
   @Test
   void givingUpNamesTheCoordinators() {
-    var settings = ClientSettings.of(List.of(DEAD), "t").withPatience(Duration.ofSeconds(1));
+    var settings = ClientSettings.of(List.of(DEAD), "t").withTotalTimeout(Duration.ofSeconds(1));
     try (var client = HighwaterClient.connect(settings)) {
       assertThatThrownBy(client::list)
           .isInstanceOf(UnavailableException.class)

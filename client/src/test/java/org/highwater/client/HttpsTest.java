@@ -76,7 +76,7 @@ class HttpsTest {
     return HighwaterClient.connect(
         ClientSettings.of(List.of(address), "t")
             .withAuthority(trusted)
-            .withSilence(Duration.ofSeconds(30)));
+            .withIdleTimeout(Duration.ofSeconds(30)));
   }
 
   private static boolean streams(HighwaterClient client) {

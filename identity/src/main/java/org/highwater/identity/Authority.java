@@ -49,7 +49,10 @@ import org.highwater.wire.tls.Credentials;
 public final class Authority {
   public static final String CERTIFICATE_FILE = "ca.pem";
   private static final String KEY_FILE = "ca.key";
+
+  /** Ten years, since replacing the authority means replacing every certificate. */
   private static final Duration OWN_VALIDITY = Duration.ofDays(3653);
+
   private static final Duration DEFAULT_VALIDITY = Duration.ofDays(365);
 
   /** So that a node whose clock is behind accepts a new certificate. */

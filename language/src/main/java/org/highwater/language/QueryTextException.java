@@ -3,7 +3,7 @@ package org.highwater.language;
 import org.antlr.v4.runtime.Token;
 import org.highwater.core.json.InvalidQueryException;
 
-/** A mistake in query text, with its place and a way to mend it. The message holds all three. */
+/** A mistake in query text, with its place and a way to fix it. The message holds all three. */
 public final class QueryTextException extends InvalidQueryException {
   private static final int EXCERPT_REACH = 60;
 

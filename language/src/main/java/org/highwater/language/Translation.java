@@ -23,7 +23,7 @@ import org.highwater.language.grammar.QueryLanguageParser.QueryContext;
 import org.highwater.language.grammar.QueryLanguageParser.WordsContext;
 
 /**
- * Turns one parsed query into JSON and has {@link QueryJson} judge that, so the two forms cannot
+ * Turns one parsed query into JSON and has {@link QueryJson} validate that, so the two forms cannot
  * come to accept different queries. It remembers which word gave each field, to point back at it.
  */
 final class Translation {

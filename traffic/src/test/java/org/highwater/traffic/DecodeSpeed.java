@@ -11,7 +11,7 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.ipfix.IpfixWriter;
 
-/** Times the reading of cached files, system calls included. journal/trace-decoding.md runs it. */
+/** Times the reading of cached files, system calls included. journal/packet-path.md runs it. */
 final class DecodeSpeed {
   private static final int RECORDS = 8 << 20;
   private static final int PASSES = 9;

@@ -16,7 +16,7 @@ import org.highwater.core.query.Query;
 /**
  * What a query takes of each switch's processor. A switch that runs out falls behind and drops out
  * of every answer, so this only has to catch links that are near that. The costs are in nanoseconds
- * on a busy 32-core AMD EPYC VM; journal/counting-on-several-cores.md holds them against a switch.
+ * on a busy 32-core AMD EPYC VM; journal/packet-path.md holds them against a switch.
  *
  * <p>A switch's threads share the selecting, and the counting of <em>plain</em> sums, which have no
  * filter. The rest is <em>serial</em>: only the switch's own thread can do it.

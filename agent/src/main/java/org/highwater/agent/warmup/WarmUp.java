@@ -14,7 +14,7 @@ import org.highwater.core.time.Epochs;
  * of traffic is as quick as any other. A real {@link Switch} measures, closes and reports epochs of
  * synthetic traffic in virtual time. It opens no socket, and nothing of it is kept.
  *
- * <p>journal/switch-warm-up.md has the measurements.
+ * <p>journal/switch-process.md has the measurements.
  */
 public final class WarmUp {
   /** The system property that sets the most time to spend. 0 skips the warm-up. */

@@ -10,7 +10,7 @@ import org.highwater.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The {@code highwater audit} command. */
+/** The {@code audit} command. Show who changed what, oldest first. */
 @Command(name = "audit", description = "Show who changed what, oldest first.")
 public final class AuditCommand extends RemoteCommand {
   @Option(names = "--limit", paramLabel = "N", description = "How many entries, up to 10000.")

@@ -20,7 +20,9 @@ import org.highwater.core.json.QueryJson;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** The {@code highwater backup} group. */
+/**
+ * The {@code backup} command. Save what operators have set up, and restore it into a new cluster.
+ */
 @Command(
     name = "backup",
     description = "Save what operators have set up, and restore it into a new cluster.",

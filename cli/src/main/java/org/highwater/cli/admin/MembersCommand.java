@@ -13,7 +13,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code highwater members} group. */
+/** The {@code members} command. List, add and remove the cluster's coordinators. */
 @Command(
     name = "members",
     description = "List, add and remove the cluster's coordinators.",

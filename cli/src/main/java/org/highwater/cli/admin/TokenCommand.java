@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code highwater token} group. */
+/** The {@code token} command. Issue and revoke the tokens of the API. */
 @Command(
     name = "token",
     description = "Issue and revoke the tokens of the API.",

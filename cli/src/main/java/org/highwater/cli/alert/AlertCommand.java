@@ -18,7 +18,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code highwater alert} group. */
+/**
+ * The {@code alert} command. Be told when a key enters or leaves an answer, or a query is degraded.
+ */
 @Command(
     name = "alert",
     description = "Be told when a key enters or leaves an answer, or a query is degraded.",

@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/** The {@code destination} command. Where alerts may be sent. */
 @Command(
     name = "destination",
     description = "Where alerts may be sent. Only an administrator can change this.",

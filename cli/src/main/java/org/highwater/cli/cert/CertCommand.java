@@ -18,7 +18,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code highwater cert} group. */
+/**
+ * The {@code cert} command. Issue, rotate and revoke the certificates of switches and coordinators.
+ */
 @Command(
     name = "cert",
     description = "Issue, rotate and revoke the certificates of switches and coordinators.",

@@ -15,6 +15,7 @@ import org.highwater.identity.NodeCertificate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
+/** The {@code revoke} command. Have the cluster refuse certificates from now on. */
 @Command(
     name = "revoke",
     description = "Have the cluster refuse certificates from now on. With none, list the revoked.")

@@ -17,7 +17,10 @@ import org.highwater.client.UnavailableException;
 import org.highwater.core.answer.DeviceSet;
 import picocli.CommandLine.Command;
 
-/** The {@code highwater status} command. */
+/**
+ * The {@code status} command. Show the coordinators, the switches, the answers' health and the room
+ * that is left.
+ */
 @Command(
     name = "status",
     description = {

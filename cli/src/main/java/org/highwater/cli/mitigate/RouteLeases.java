@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
  * the next renewal.
  */
 final class RouteLeases {
-  /** Whatever a sender's clock says. */
-  private static final Duration LONGEST_LEASE = Duration.ofMinutes(5);
+  /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */
+  private static final Duration MAX_LEASE = Duration.ofMinutes(5);
 
   private record Lease(Route route, Instant end) {}
 
@@ -70,7 +70,7 @@ final class RouteLeases {
         if (!wanted.contains(route) && wanted.size() >= mostRoutes) {
           throw new RoutePolicy.Refused("the limit of " + mostRoutes + " routes is reached");
         }
-        Instant latest = now.plus(LONGEST_LEASE);
+        Instant latest = now.plus(MAX_LEASE);
         leases.put(labels, new Lease(route, end.isAfter(latest) ? latest : end));
         renewed.add(route);
       } catch (RoutePolicy.Refused refusal) {

@@ -18,7 +18,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code highwater devices name} command. */
+/** The {@code name} command. Give switches names, which queries can use and tables show. */
 @Command(
     name = "name",
     description = "Give switches names, which queries can use and tables show.",

@@ -7,7 +7,10 @@ import org.highwater.agent.process.SwitchProcess;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** Help and checking. The launch script sends a plain run straight to {@link SwitchProcess}. */
+/**
+ * Provides the help and the configuration check of {@code highwater switch}. The launch script
+ * sends a plain run straight to {@link SwitchProcess}.
+ */
 @Command(
     name = "switch",
     description = {

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** The {@code add} command. Submit a query. */
 @Command(
     name = "add",
     description = "Submit a query. It is answered every 5 seconds until it is cancelled.",

@@ -25,6 +25,7 @@ import org.highwater.language.QueryText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/** The {@code apply} command. Make your standing queries match files kept in version control. */
 @Command(
     name = "apply",
     description = {

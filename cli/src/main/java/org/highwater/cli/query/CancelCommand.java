@@ -9,6 +9,7 @@ import org.highwater.client.HighwaterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
+/** The {@code cancel} command. Cancel queries. */
 @Command(
     name = "cancel",
     description = "Cancel queries. Their answers are kept until retention ends.")

@@ -12,6 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
+/** The {@code convert} command. Check a query and print it as text or JSON. */
 @Command(
     name = "convert",
     description = "Check a query and print it as text or JSON. Needs no cluster.")

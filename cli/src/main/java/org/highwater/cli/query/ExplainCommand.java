@@ -11,6 +11,10 @@ import org.highwater.core.json.DeviceNames;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/**
+ * The {@code explain} command. Say whether a query would fit and what it would cost, without adding
+ * it.
+ */
 @Command(
     name = "explain",
     description = "Say whether a query would fit and what it would cost, without adding it.")

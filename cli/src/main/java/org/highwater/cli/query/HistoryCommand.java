@@ -25,6 +25,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/** The {@code history} command. Show a query's past answers, or one key's past values. */
 @Command(name = "history", description = "Show a query's past answers, or one key's past values.")
 final class HistoryCommand extends RemoteCommand {
   @Parameters(paramLabel = "QUERY", description = "Its id or name.")

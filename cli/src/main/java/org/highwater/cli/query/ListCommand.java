@@ -12,6 +12,7 @@ import org.highwater.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
+/** The {@code list} command. List the standing queries. */
 @Command(name = "list", description = "List the standing queries.")
 final class ListCommand extends RemoteCommand {
   private static final Pattern LIST = Pattern.compile(" IN \\(([^)]*)\\)");

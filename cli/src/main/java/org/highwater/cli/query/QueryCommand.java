@@ -2,7 +2,7 @@ package org.highwater.cli.query;
 
 import picocli.CommandLine.Command;
 
-/** The {@code highwater query} group. */
+/** The {@code query} command. Add, watch and cancel standing queries. */
 @Command(
     name = "query",
     description = "Add, watch and cancel standing queries.",

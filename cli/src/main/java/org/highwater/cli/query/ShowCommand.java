@@ -13,6 +13,7 @@ import org.highwater.client.SavedQuery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
+/** The {@code show} command. Show a query, what it costs, and its newest answer. */
 @Command(name = "show", description = "Show a query, what it costs, and its newest answer.")
 final class ShowCommand extends RemoteCommand {
   @Parameters(paramLabel = "QUERY", description = "Its id or name.")

@@ -20,7 +20,10 @@ import org.highwater.client.UnavailableException;
 
 /** Prints some queries' answers as they are published, until each has had its last. */
 final class Watch implements AnswerListener {
-  /** The stream does not say when a query is cancelled, so that is asked this often. */
+  /**
+   * The stream does not say when a query is cancelled, so the command polls for that, a little less
+   * often than once an epoch.
+   */
   private static final long RECHECK_SECONDS = 6;
 
   private final HighwaterClient client;

@@ -16,6 +16,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/**
+ * The {@code watch} command. Show answers and revisions as they are published, through any
+ * failover.
+ */
 @Command(
     name = "watch",
     description = {

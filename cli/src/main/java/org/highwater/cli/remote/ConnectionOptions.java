@@ -80,7 +80,7 @@ public final class ConnectionOptions {
     return ClientSettings.of(addresses, token.strip())
         .withAuthority(
             authority != null ? authority : variable.apply("CA").map(Path::of).orElse(null))
-        .withPatience(timeout);
+        .withTotalTimeout(timeout);
   }
 
   private static CommandException missing(String message) {

@@ -3,7 +3,7 @@ package org.highwater.core.budget;
 import java.util.List;
 import java.util.Locale;
 
-/** Something that there is only so much of, and that a query can be refused for. */
+/** A limited resource that queries are charged against. A query is refused if one runs out. */
 public enum Budget {
   COUNTERS("counters on one switch"),
   UPLINK("report bytes an epoch from one switch"),

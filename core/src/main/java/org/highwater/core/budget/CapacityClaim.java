@@ -5,22 +5,24 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 
 /**
- * What an admission assumed, which travels through the log with the query.
+ * The capacity that an admission decision assumed. It travels through the log with the query.
  *
- * <p>Coordinators assess at the same time, each against the plan that it has. The log then puts
- * their bookings in order, and each holds only if the queries that got in ahead of it fit in the
- * room that it left. So nothing is overbooked, and only the last few to fit are assessed twice.
+ * <p>This is optimistic concurrency control. Coordinators assess queries concurrently, each against
+ * the plan that it has. The log then orders their claims, and a claim holds only if the queries
+ * that were saved ahead of it fit in the capacity that it left free. So capacity is never
+ * oversubscribed, and only the last few queries to fit are assessed twice.
  *
  * @param planVersion of the plan that it was assessed against
- * @param cost to be saved with the query, for the bookings that follow
+ * @param cost to be saved with the query, for the claims that follow
  * @param roomLeft with that plan and this query; never negative
  */
 public record CapacityClaim(long planVersion, Cost cost, Cost roomLeft) {
   /**
-   * Deterministic, for the ledger to call as it applies the submission. If it is false, nothing is
-   * saved and the query is assessed again.
+   * Returns whether the claim still holds. The state machine calls this as it applies the
+   * submission, so it must be deterministic. If it returns false, nothing is saved and the query is
+   * assessed again.
    *
-   * @param plan the ledger's, just before this query would be added
+   * @param plan the state machine's plan, just before this query would be added
    * @param reservedCost the saved {@link #cost} of a query of the plan, by number
    */
   public boolean holds(Plan plan, LongFunction<Cost> reservedCost) {

@@ -4,7 +4,8 @@ import java.util.Map;
 import org.highwater.core.plan.Envelope;
 
 /**
- * Larger envelopes for some standing queries, which the ledger saves if the booking still holds.
+ * Larger envelopes for some standing queries, which the state machine saves if the claim still
+ * holds.
  *
  * @param envelopes by query number
  */

@@ -5,7 +5,7 @@ import java.util.OptionalDouble;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Query;
 
-/** Whether a query fits. */
+/** Admission's decision on one query: admitted with a cost, or refused with counter-offers. */
 public sealed interface Verdict {
   /** The traffic that was assumed. */
   Envelope envelope();
@@ -13,7 +13,7 @@ public sealed interface Verdict {
   /** What the query would add to the plan's cost. */
   Cost cost();
 
-  /** It fits, provided that the booking still holds when the log reaches it. */
+  /** It fits, provided that its claim still holds when the log reaches it. */
   record Admitted(Envelope envelope, CapacityClaim claim) implements Verdict {
     @Override
     public Cost cost() {

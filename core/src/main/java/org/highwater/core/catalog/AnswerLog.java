@@ -5,7 +5,10 @@ import java.util.concurrent.CompletableFuture;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 
-/** The saved state as coordinators see it. Safe for any thread; reads are from memory and cheap. */
+/**
+ * What the report path needs of the replicated state: the plan, which answers exist, and a way to
+ * propose more. Safe for any thread; reads are from memory and cheap.
+ */
 public interface AnswerLog {
   /** The newest revision of one answer. */
   record Published(int revision, DeviceSet contributors) {}
@@ -15,7 +18,9 @@ public interface AnswerLog {
   /** Whether this node has caught up since it started, so that the reads here are recent. */
   boolean caughtUp();
 
-  /** Whether it is in touch with the log's majority now, so that it has missed no change. */
+  /**
+   * Whether it is in contact with a majority of the voters now, so that it has missed no change.
+   */
   boolean inTouch();
 
   /** For a query of the plan: the first of its epochs that has no answer yet. */

@@ -3,9 +3,10 @@ package org.highwater.core.catalog;
 import java.util.List;
 
 /**
- * Which coordinators hold a switch's reports. Each switch has its own order of the coordinators,
- * and the first few in it are its holders. Switches and coordinators both compute that order here,
- * over the coordinators' addresses for switches in alphabetical order.
+ * Decides which coordinators hold a switch's reports. Each switch has its own preference list of
+ * the coordinators: the first working one is its home, and the next ones are its standbys. Switches
+ * and coordinators both compute that list here, over the coordinators' addresses for switches in
+ * alphabetical order.
  */
 public final class Placement {
   /** Three copies outlive any two coordinators, and more would only fill the links. */
@@ -20,8 +21,8 @@ public final class Placement {
   }
 
   /**
-   * A coordinator's place in a switch's order, from 0. First places are spread evenly over the
-   * fleet, and so are the second places of the switches that share a first.
+   * A coordinator's rank in a switch's preference list, from 0. Homes are spread evenly over the
+   * fleet, and so are the first standbys of the switches that share a home.
    *
    * @param index of the coordinator's address among all {@code count} of them
    */

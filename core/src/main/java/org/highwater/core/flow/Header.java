@@ -1,6 +1,15 @@
 package org.highwater.core.flow;
 
-/** Packs a record's ports, protocol, TCP flags and address family into one word. */
+/**
+ * Packs a record's ports, protocol, TCP flags and address family into one word, so that one mask
+ * selects a key's fields.
+ *
+ * <pre>
+ * bits  0-15  source port        bits 40-55  TCP flags
+ * bits 16-31  destination port   bit  56     1 for IPv6
+ * bits 32-39  protocol           bits 57-63  0
+ * </pre>
+ */
 public final class Header {
   public static final int SRC_PORT_SHIFT = 0;
   public static final int DST_PORT_SHIFT = 16;

@@ -14,9 +14,13 @@ public record InputSampling(int rate, int largestPacketBytes, long jumboBytes, l
   /** The largest IP packet in a standard Ethernet frame. */
   public static final int STANDARD_PACKET_BYTES = 1_500;
 
+  /** The largest jumbo frame that routers commonly carry. */
   public static final int JUMBO_PACKET_BYTES = 9_216;
 
-  /** Unless its {@code jumboBytes} cover them, a switch lost at most this part of its samples. */
+  /**
+   * Unless its {@code jumboBytes} cover them, a switch lost at most this fraction of its samples.
+   * The bound for sampled input assumes it (docs/accuracy.md).
+   */
   public static final double MAX_LOST_PART = 0.1;
 
   /** The switch saw every packet. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
  * low 32 bits of its {@code Low} column, with all other bits 0.
  */
 public final class RecordBatch {
+  /** The switch keeps a row's number in one byte, so this cannot be larger. */
   public static final int CAPACITY = 256;
 
   public final long[] timeMs = new long[CAPACITY];

@@ -4,7 +4,8 @@ import java.util.List;
 import org.highwater.core.time.Epochs;
 
 /**
- * What one switch says about one epoch, apart from its reports.
+ * One switch's statistics for one epoch: the volume and a sample of its traffic, and its use of its
+ * budgets. Admission and monitoring read them. No answer depends on them.
  *
  * @param sample drawn uniformly from the epoch's records; busy switches send more
  * @param flowSample drawn uniformly from its different flows, with no packets or bytes
@@ -12,10 +13,10 @@ import org.highwater.core.time.Epochs;
  * @param addressPairs about how many different pairs of addresses
  * @param countersPeak the most counters that it held at once
  * @param countersNeeded counters still in use right after making room, at the worst moment: what
- *     the plan needs there, as opposed to what it was lent
+ *     the plan needs there, as opposed to the spare counters that it used
  * @param reportBytes the size of the epoch's reports
  * @param sampledPairs pairs reported for distinct counts
- * @param throttled how many measurements were coarsened to keep a budget
+ * @param throttled how many measurements were degraded to keep a budget
  * @param helpers how many threads it may start beside its own
  * @param forecast whether it is scaled up from part of the epoch, and says nothing of budgets
  */
@@ -51,12 +52,19 @@ public record TrafficStats(
     public static final Input DIRECT = new Input(InputSampling.NONE, 0, 0, 0);
   }
 
-  /** From so many records an epoch a switch is busy: it tells progress and is tuned more often. */
+  /**
+   * A switch with this many records an epoch is busy: it reports its progress, and is tuned, more
+   * often. Chosen by judgement.
+   */
   public static final int BUSY_RECORDS = 40_000;
 
-  /** From so many records an epoch, a switch starts its helpers. Below it one core is enough. */
+  /**
+   * A switch with this many records an epoch starts its helper threads. It is about an eighth of
+   * what one core was measured to carry with 500 queries (docs/performance.md).
+   */
   public static final long HELPED_RECORDS = 3_000_000;
 
+  /** Statistics this old are still used, so a few may be lost or late. Chosen by judgement. */
   private static final int FRESH_EPOCHS = 4;
 
   /** Whether it still describes the switch. */

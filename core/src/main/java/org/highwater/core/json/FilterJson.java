@@ -30,7 +30,7 @@ import org.highwater.core.query.Range;
  * one filter are equal objects and their queries can share a measurement.
  */
 final class FilterJson {
-  /** Every switch holds every filter, so a filter's size is bounded. */
+  /** Every switch holds every filter, so a filter's size is bounded. Chosen by judgement. */
   private static final int MAX_VALUES = 4096;
 
   private static final int MAX_PORT = 65_535;

@@ -17,6 +17,7 @@ public final class LabelTable {
   /** The number of an address that no prefix contains. */
   public static final int NONE = 0;
 
+  /** At most 65,536 entries of 4 bytes, so that the first table stays in a core's cache. */
   private static final int MAX_LEADING_BITS = 16;
 
   private final V4Intervals v4;

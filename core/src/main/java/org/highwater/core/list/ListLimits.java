@@ -1,6 +1,10 @@
 package org.highwater.core.list;
 
-/** What prefix lists may take of a switch's memory, and how fast coordinators send them. */
+/**
+ * What prefix lists may take of a switch's memory, and how fast coordinators send them. The sizes
+ * and rates were chosen by judgement. journal/prefix-lists.md has the memory and the delivery times
+ * that were then measured at these limits.
+ */
 public final class ListLimits {
   /** A switch's classifier has a bit for each address's label in each list, in one word. */
   public static final int MAX_LISTS = 24;
@@ -22,15 +26,15 @@ public final class ListLimits {
 
   private static final int SWITCH_BYTES_PER_MS = 4 * CHUNK_BYTES / 1_000;
 
-  /** The part of those rates that a list's first epoch counts on. */
-  private static final double RELIED_ON = 0.75;
+  /** The fraction of those rates that is assumed when a list's first epoch is chosen. */
+  private static final double ASSUMED_RATE_FRACTION = 0.75;
 
   private ListLimits() {}
 
-  /** How long it takes to send so many bytes to every switch, even with one coordinator down. */
+  /** Returns how long it takes to send a list to every switch, even with one coordinator down. */
   public static long sendingMs(long bytes, int switches, int coordinators) {
     double fleetMs =
         (double) bytes * switches / COORDINATOR_BYTES_PER_MS / Math.max(1, coordinators - 1);
-    return (long) (Math.max(fleetMs, (double) bytes / SWITCH_BYTES_PER_MS) / RELIED_ON);
+    return (long) (Math.max(fleetMs, (double) bytes / SWITCH_BYTES_PER_MS) / ASSUMED_RATE_FRACTION);
   }
 }

@@ -45,7 +45,7 @@ public final class PrefixList {
   /** In UTF-8. */
   public static final int MAX_LABEL_BYTES = 128;
 
-  /** A label's number takes so many bytes, here and in a key. */
+  /** The width of a label's number, here and in a key: enough for {@link #MAX_PREFIXES} labels. */
   public static final int NUMBER_BYTES = 3;
 
   /** What a list can be called. */

@@ -2,23 +2,30 @@ package org.highwater.core.plan;
 
 import org.highwater.core.time.Epochs;
 
-/** What one switch can spare. */
+/** The limits on one switch's counters, uplink and send buffer, and how they are divided. */
 public final class Budgets {
+  /** For all queries together. A requirement of the product, as are the uplink and send buffer. */
   public static final int COUNTERS = 64_000;
 
-  /** A filter's exact totals and its gates. */
+  /** The words of state of a filter: its exact totals and its sampling thresholds. */
   public static final int COUNTERS_PER_FILTER = 5;
 
-  /** A measurement's thresholds, error so far, and use of both budgets. */
+  /** The words of state of a measurement: its thresholds, error so far, and use of both budgets. */
   public static final int COUNTERS_PER_MEASUREMENT = 11;
 
-  /** A sweep leaves the table of sums at most this full. The rest is room to go on. */
+  /**
+   * An eviction pass leaves the table of sums at most this full, so that the next pass is not due
+   * at once. Chosen by judgement.
+   */
   public static final double MAX_FILL_AFTER_EVICTION = 0.94;
 
-  /** In any sliding second, over all sockets, with framing, TLS and resends. */
+  /** 2 Mbps, in any sliding second, over all sockets, with framing, TLS and resends. */
   public static final int UPLINK_BYTES_PER_SECOND = 250_000;
 
-  /** What is left for reports in an epoch after the pacer's margin, headers and control traffic. */
+  /**
+   * What is left for reports in an epoch after the pacer's margin, headers and control traffic: 80%
+   * of the uplink.
+   */
   public static final int REPORT_BYTES_PER_EPOCH = 1_000_000;
 
   public static final int REPORT_BYTES_PER_MS = REPORT_BYTES_PER_EPOCH / Epochs.LENGTH_MS;
@@ -31,17 +38,20 @@ public final class Budgets {
 
   /**
    * A switch sends no more than this beyond what its home has acknowledged. So if the home fails,
-   * little of the uplink's second has been spent on frames that must be sent again.
+   * little of the uplink's second has been spent on frames that must be sent again. It is about a
+   * quarter of a second of the uplink.
    */
   public static final int UNACKNOWLEDGED_BYTES = 64_000;
 
+  /** Encoded reports that wait to be sent or acknowledged: ten seconds of a full uplink. */
   public static final int SEND_BUFFER_BYTES = 2_500_000;
 
   private Budgets() {}
 
   /**
-   * How many records a statistics message samples. Busy switches, and those of a small fleet, keep
-   * more.
+   * Returns how many records a switch samples in an epoch for admission. The fleet samples about
+   * 32,768 in all, and a busy switch at least one record in 4,000, up to 256. The sizes were chosen
+   * by judgement, to keep a statistics message small beside the reports.
    */
   public static int sampleSize(long records, int switches) {
     long ofBusy = Math.min(256, records / 4_000);

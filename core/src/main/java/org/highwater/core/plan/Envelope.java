@@ -6,8 +6,8 @@ package org.highwater.core.plan;
  *
  * @param spread how many times the busiest switch's traffic the total usually is. The two limits do
  *     not show that, since they allow for the worst case. It decides cost only.
- * @param epsilonPart the part of a sum's epsilon that switches may spend on counting; the rest is
- *     left to routers' packet sampling
+ * @param epsilonPart the fraction of a sum's epsilon that switches may spend on counting; the rest
+ *     is left to routers' packet sampling
  * @param reserved what that traffic was expected to cost a switch
  */
 public record Envelope(

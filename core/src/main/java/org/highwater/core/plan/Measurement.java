@@ -6,14 +6,15 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 
 /**
- * What switches run. Queries that differ only in threshold and accuracy share one.
+ * What the switches count for a query: a filter, a key, and a sum or distinct count. Queries that
+ * differ only in threshold and accuracy share one.
  *
  * @param id the same on every node, and never reused
  * @param filter the {@linkplain org.highwater.core.query.Query#effectiveFilter effective} one
  * @param exactPairs for a distinct count: whether pairs get long fingerprints and a duplicate
- *     filter that next to never errs, which low thresholds and tight bounds need
- * @param lossyFilter for any other distinct count: whether its duplicate filter holds back a known
- *     part of the new pairs, which takes far fewer counters
+ *     filter that almost never errs, which low thresholds and tight bounds need
+ * @param lossyFilter for any other distinct count: whether its duplicate filter suppresses a known
+ *     fraction of the new pairs, which takes far fewer counters
  */
 public record Measurement(
     long id,
@@ -22,7 +23,10 @@ public record Measurement(
     Measure measure,
     boolean exactPairs,
     boolean lossyFilter) {
-  /** A frame has a section for each shard: the measurements whose ids are equal modulo this. */
+  /**
+   * A frame has a section for each shard: the measurements whose ids are equal modulo this. It is
+   * part of the wire format, and must fit the one word in which a frame lists its sections.
+   */
   public static final int SHARDS = 60;
 
   /** Without a lossy filter. */

@@ -3,7 +3,8 @@ package org.highwater.core.query;
 import java.util.List;
 
 /**
- * What an operator asks. {@code name} may be empty.
+ * A heavy-hitter query: which keys have a measure above the threshold in an epoch, among the
+ * traffic that passes the filter? {@code name} may be empty.
  *
  * @param epsilon the accuracy asked for, relative to the threshold
  * @param delta the chance allowed that anything in one answer is wrong

@@ -10,12 +10,15 @@ public final class Epochs {
   /** Reports that arrive up to this long after the close are promised a place in a revision. */
   public static final int LATE_REPORT_MS = 30_000;
 
-  /** A forecast from less of an epoch than this would be mostly noise. */
+  /** A forecast from less of an epoch than this would be mostly noise. Chosen by judgement. */
   public static final int MIN_FORECAST_MS = 250;
 
   private Epochs() {}
 
-  /** What an amount so far is multiplied by to forecast the whole epoch's. It starts out low. */
+  /**
+   * Returns the factor that extrapolates an amount so far, linearly, to the whole epoch. Before
+   * {@link #MIN_FORECAST_MS} it underestimates.
+   */
   public static double forecastFactor(int elapsedMs) {
     return (double) LENGTH_MS / Math.max(MIN_FORECAST_MS, elapsedMs);
   }

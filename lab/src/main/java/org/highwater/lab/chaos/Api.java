@@ -18,12 +18,12 @@ import org.highwater.lab.history.Recording;
 
 /** Plain HTTP to one named coordinator, with no retries of its own and every call recorded. */
 final class Api {
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final Target target;
   private final Recording recording;
   private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(PATIENCE).build();
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(TIMEOUT).build();
 
   Api(Target target, Recording recording) {
     this.target = target;
@@ -127,7 +127,7 @@ final class Api {
   }
 
   private HttpRequest.Builder anonymous(String coordinator, String path) {
-    return HttpRequest.newBuilder(target.apis().get(coordinator).resolve(path)).timeout(PATIENCE);
+    return HttpRequest.newBuilder(target.apis().get(coordinator).resolve(path)).timeout(TIMEOUT);
   }
 
   private static JsonNode trimList(String text) {

@@ -70,7 +70,7 @@ public final class Clients implements AutoCloseable {
       repeat(0, () -> reader.follow(coordinator, () -> true));
       repeat(200, () -> api.isReady(coordinator));
       repeat(100, () -> reread(coordinator));
-      repeat(7_000, () -> survey(coordinator));
+      repeat(7_000, () -> pollStatus(coordinator));
     }
     roam(reader("roaming"));
     stall(reader("stalling"));
@@ -165,7 +165,7 @@ public final class Clients implements AutoCloseable {
 
   private void stall(StreamReader reader) {
     AtomicLong readUntilMs = new AtomicLong(startMs + Epochs.LENGTH_MS);
-    StreamReader.Patience stalling =
+    StreamReader.KeepReading stalling =
         () -> {
           if (System.currentTimeMillis() > readUntilMs.get()) {
             while (!finishing && System.currentTimeMillis() < readUntilMs.get() + STALL_MS) {
@@ -187,7 +187,7 @@ public final class Clients implements AutoCloseable {
     }
   }
 
-  private void survey(String coordinator) throws InterruptedException {
+  private void pollStatus(String coordinator) throws InterruptedException {
     api.list(coordinator);
     api.devices(coordinator);
     api.misbehave(coordinator);

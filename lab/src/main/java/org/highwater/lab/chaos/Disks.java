@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.Programs;
 
-/** Does to a coordinator's data directory what disks and their keepers do. */
+/** Does to a coordinator's data directory what failing disks and careless operators do. */
 final class Disks implements AutoCloseable {
   private static final String SIZE = "4G";
 

@@ -105,7 +105,7 @@ final class Operators {
     query.put(
         "name",
         query.path("name").asText("greedy") + "." + prefix + "." + serial.incrementAndGet());
-    Call call = settle(coordinator -> api.submit(coordinator, query));
+    Call call = retryUntilDefinite(coordinator -> api.submit(coordinator, query));
     if (call.status() != 201) {
       return Optional.empty();
     }
@@ -115,12 +115,12 @@ final class Operators {
   }
 
   private void cancel(String id) throws InterruptedException {
-    Call call = settle(coordinator -> api.cancel(coordinator, id));
+    Call call = retryUntilDefinite(coordinator -> api.cancel(coordinator, id));
     standing.remove(id);
     lastEpoch.accumulateAndGet(call.reply().path("last_epoch").asLong(), Math::max);
   }
 
-  private Call settle(Request request) throws InterruptedException {
+  private Call retryUntilDefinite(Request request) throws InterruptedException {
     int next = ThreadLocalRandom.current().nextInt(coordinators.size());
     while (true) {
       Call call = request.send(coordinators.get(next++ % coordinators.size()));

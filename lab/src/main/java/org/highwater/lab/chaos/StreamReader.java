@@ -51,7 +51,7 @@ final class StreamReader {
    *
    * @param goOn asked after each line; it may sleep, to be a client that stops reading
    */
-  void follow(String coordinator, Patience goOn) throws InterruptedException {
+  void follow(String coordinator, KeepReading goOn) throws InterruptedException {
     HttpURLConnection connection = null;
     try {
       URI uri =
@@ -71,7 +71,7 @@ final class StreamReader {
     Thread.sleep(50);
   }
 
-  interface Patience {
+  interface KeepReading {
     boolean holds() throws InterruptedException;
   }
 
@@ -101,7 +101,7 @@ final class StreamReader {
   }
 
   /** An event counts only once its blank line has come, since a kill can cut it anywhere. */
-  private void read(InputStream stream, String coordinator, Patience goOn)
+  private void read(InputStream stream, String coordinator, KeepReading goOn)
       throws IOException, InterruptedException {
     BufferedReader lines = new BufferedReader(new InputStreamReader(stream, UTF_8), 1 << 16);
     String id = "";

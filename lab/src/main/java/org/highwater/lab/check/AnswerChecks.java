@@ -15,7 +15,7 @@ import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
 
-/** Holds every reading of an answer to every other: that it exists, and stays as it was. */
+/** Checks every reading of an answer against every other: that it exists, and stays as it was. */
 final class AnswerChecks {
   private final History history;
   private final Findings findings;

@@ -22,9 +22,9 @@ import org.highwater.lab.oracle.Replay;
 import org.highwater.lab.traffic.Workload;
 
 /**
- * Holds envelopes to the oracle's count of the traffic at all switches, and every degraded answer
- * and revision to the envelope that was in force in its epoch. No fault excuses one, and neither
- * does a storm.
+ * Checks envelopes against the oracle's count of the traffic at all switches, and every degraded
+ * answer and revision against the envelope that was in force in its epoch. No fault excuses one,
+ * and neither does a storm.
  */
 final class EnvelopeChecks {
   private static final double MIN_COVERED = 0.98;

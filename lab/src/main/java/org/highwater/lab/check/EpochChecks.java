@@ -11,7 +11,10 @@ import org.highwater.lab.history.Fault;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
 
-/** Holds each epoch's answers to what its faults leave owing: time, contributors and status. */
+/**
+ * Checks each epoch's answers against what is still promised despite its faults: time, contributors
+ * and status.
+ */
 final class EpochChecks {
   private static final double MIN_SHARE = 0.99;
   private static final long REVISED_WITHIN_MS = 10_000;

@@ -9,7 +9,8 @@ import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
 
 /**
- * What is still owed for an epoch that an outage excuses from the deadline and its contributors.
+ * Checks what is still promised for an epoch that an outage excuses from the deadline and its
+ * contributors.
  */
 final class OutageChecks {
   /** An overdue answer may wait this long for the switches' backlog, and then has a deadline. */

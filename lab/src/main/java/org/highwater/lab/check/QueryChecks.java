@@ -13,11 +13,11 @@ import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.History;
 
-/** Holds submissions, cancels and lists to each other. */
+/** Checks submissions, cancels and lists against each other. */
 final class QueryChecks {
   private static final long FIRST_EPOCH_WITHIN_MS = 10_000;
 
-  /** Only for so long must a cancelled query and its answers be kept. */
+  /** How long a cancelled query and its answers must be kept. */
   static final long RETENTION_MS = 3_600_000;
 
   private final History history;

@@ -18,7 +18,7 @@ import org.highwater.lab.oracle.AnswerForm;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.traffic.Workload;
 
-/** Holds every revision to the exact oracle, over exactly the contributors that it lists. */
+/** Checks every revision against the exact oracle, over exactly the contributors that it lists. */
 final class TruthChecks {
   private final History history;
   private final Conditions conditions;

@@ -29,6 +29,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
+/**
+ * The {@code bench} command. Run a scenario on real processes, check its answers, and print what
+ * clients saw.
+ */
 @Command(
     name = "bench",
     sortOptions = false,

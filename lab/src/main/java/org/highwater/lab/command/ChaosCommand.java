@@ -20,6 +20,10 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/**
+ * The {@code chaos} command. Break a cluster under load, record what its clients see, and check
+ * every promise.
+ */
 @Command(
     name = "chaos",
     sortOptions = false,

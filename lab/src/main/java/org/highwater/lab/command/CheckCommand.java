@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** The {@code check} command. Check the record that 'lab chaos' left against every promise. */
 @Command(
     name = "check",
     sortOptions = false,

@@ -21,6 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
+/** The {@code compare} command. Measure Highwater against packet sampling on the same traffic. */
 @Command(
     name = "compare",
     sortOptions = false,
@@ -93,9 +94,9 @@ final class CompareCommand implements Callable<Integer> {
       BytesComparison comparison = new BytesComparison(workload, sets);
       TemporaryCluster.use(lab, directory, cluster -> comparison.run(cluster, epochs, out));
     } else {
-      SideBySideRun rivals = new SideBySideRun(workload, epochs, samplesPerSecond);
-      TemporaryCluster.use(lab, directory, cluster -> rivals.run(cluster, directory));
-      rivals.print(out);
+      SideBySideRun comparison = new SideBySideRun(workload, epochs, samplesPerSecond);
+      TemporaryCluster.use(lab, directory, cluster -> comparison.run(cluster, directory));
+      comparison.print(out);
     }
     return 0;
   }

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** The {@code cut} command. Cut processes off from the rest, until 'lab heal'. */
 @Command(
     name = "cut",
     description = {

@@ -6,6 +6,7 @@ import org.highwater.lab.launch.Cluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/** The {@code down} command. Stop a lab's processes, restarted and paused ones too. */
 @Command(name = "down", description = "Stop a lab's processes, restarted and paused ones too.")
 final class DownCommand implements Callable<Integer> {
   @Mixin DirectoryOption directory;

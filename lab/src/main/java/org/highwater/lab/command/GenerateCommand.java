@@ -15,7 +15,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code highwater lab generate}. */
+/**
+ * The {@code generate} command. Write a workload as IPFIX traces, one for each switch, with its
+ * queries.
+ */
 @Command(
     name = "generate",
     description = "Write a workload as IPFIX traces, one for each switch, with its queries.")

@@ -6,6 +6,7 @@ import org.highwater.lab.launch.Cluster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
+/** The {@code heal} command. End every cut. */
 @Command(name = "heal", description = "End every cut.")
 final class HealCommand implements Callable<Integer> {
   @Mixin DirectoryOption directory;

@@ -2,7 +2,7 @@ package org.highwater.lab.command;
 
 import picocli.CommandLine.Command;
 
-/** The {@code highwater lab} group. */
+/** The {@code lab} command. Start, break and measure test clusters. */
 @Command(
     name = "lab",
     description = "Start, break and measure test clusters.",

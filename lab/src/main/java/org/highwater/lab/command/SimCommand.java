@@ -11,6 +11,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
+/**
+ * The {@code sim} command. Run switches and coordinators through seeded faults, in virtual time.
+ */
 @Command(
     name = "sim",
     sortOptions = false,

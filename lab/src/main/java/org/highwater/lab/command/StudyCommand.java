@@ -20,7 +20,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code highwater lab study}. */
+/**
+ * The {@code study} command. Run admission, switches and coordinators in virtual time, and print
+ * tables.
+ */
 @Command(
     name = "study",
     description = "Run admission, switches and coordinators in virtual time, and print tables.")
@@ -30,7 +33,7 @@ final class StudyCommand implements Callable<Integer> {
   @Parameters(
       paramLabel = "STUDY",
       description = {
-        "policies: one trace through ours, its parts and its rivals.",
+        "policies: one trace through ours, its parts and the baselines.",
         "admission: what was reserved against what was used, through churn and greed.",
         "capacity: how much of the mix stands, through churn, more traffic and a storm.",
         "envelope: the admitted mix at the traffic it was promised, and through storms.",

@@ -18,6 +18,7 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
+/** The {@code up} command. Start a cluster on this machine, and leave it running. */
 @Command(
     name = "up",
     sortOptions = false,

@@ -17,8 +17,9 @@ import org.highwater.lab.oracle.Truth;
 import org.highwater.lab.traffic.Workload;
 
 /**
- * Holds each rival's keys to the whole network's traffic. The rivals are Highwater, pmacct, and
- * then the lossless samplers. A sampler lists the keys whose scaled-up value reaches the threshold.
+ * Checks each method's keys against the whole network's traffic. The methods are Highwater, pmacct,
+ * and then the lossless samplers. A sampler lists the keys whose scaled-up value reaches the
+ * threshold.
  */
 final class AccuracyScorer {
   /** The lowest cut-off that is tried for a distinct count. */
@@ -48,19 +49,19 @@ final class AccuracyScorer {
     Arrays.stream(mistakes).forEach(row -> Arrays.fill(row, Mistakes.NONE));
   }
 
-  /** By rival, over the epochs judged so far. */
+  /** By method, over the epochs scored so far. */
   List<Mistakes> mistakes(int query) {
     return List.of(mistakes[query]);
   }
 
-  void judge(long epoch) {
-    List<List<Map<List<Object>, Long>>> byRival = new ArrayList<>();
-    byRival.add(queries.stream().map(query -> byHighwater(query, epoch)).toList());
-    byRival.add(queries.parallelStream().map(query -> byPmacct(query, epoch)).toList());
+  void score(long epoch) {
+    List<List<Map<List<Object>, Long>>> byMethod = new ArrayList<>();
+    byMethod.add(queries.stream().map(query -> byHighwater(query, epoch)).toList());
+    byMethod.add(queries.parallelStream().map(query -> byPmacct(query, epoch)).toList());
     for (Sampling sampler : samplers) {
       List<Question> questions = queries.stream().map(q -> asked(q, q.filter())).toList();
       Oracle oracle = new Oracle(sampler, sampler.expectedSamples(epoch));
-      byRival.add(oracle.truths(epoch, all, questions).stream().map(Truth::values).toList());
+      byMethod.add(oracle.truths(epoch, all, questions).stream().map(Truth::values).toList());
     }
     List<Question> questions =
         IntStream.range(0, queries.size())
@@ -68,19 +69,19 @@ final class AccuracyScorer {
                 i ->
                     new Question(
                         queries.get(i),
-                        byRival.stream()
-                            .flatMap(rival -> rival.get(i).keySet().stream())
+                        byMethod.stream()
+                            .flatMap(method -> method.get(i).keySet().stream())
                             .distinct()
                             .toList()))
             .toList();
     List<Truth> truths = Oracle.of(workload).truths(epoch, all, questions);
     for (int i = 0; i < queries.size(); i++) {
-      for (int rival = 0; rival < byRival.size(); rival++) {
+      for (int method = 0; method < byMethod.size(); method++) {
         Query query = queries.get(i);
-        Map<List<Object>, Long> seen = byRival.get(rival).get(i);
-        mistakes[i][rival] =
-            mistakes[i][rival].plus(
-                rival > 0 && query.measure().isDistinct()
+        Map<List<Object>, Long> seen = byMethod.get(method).get(i);
+        mistakes[i][method] =
+            mistakes[i][method].plus(
+                method > 0 && query.measure().isDistinct()
                     ? Mistakes.atBestCutOff(query, truths.get(i), seen)
                     : Mistakes.of(query, truths.get(i), seen.keySet()));
       }

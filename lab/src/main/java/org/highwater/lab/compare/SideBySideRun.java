@@ -64,17 +64,17 @@ public final class SideBySideRun {
   /** Takes all cores. */
   public void print(PrintWriter out) {
     Sampling full = Sampling.fillingUplinks(workload, firstEpoch, Sampling.IDEAL_SAMPLE_BYTES);
-    AccuracyScorer judge =
+    AccuracyScorer scorer =
         new AccuracyScorer(workload, queries, highwater.dues(), pmacct, List.of(fed, full));
     for (long epoch = firstEpoch; epoch < firstEpoch + epochs; epoch++) {
-      judge.judge(epoch);
+      scorer.score(epoch);
     }
     out.printf("%d epochs of %s. Keys missed / falsely listed:%n%n", epochs, workload);
     out.println(
         "| query | keys due | Highwater | pmacct | its samples, lossless | full uplinks, lossless |");
     out.println("| --- | ---: | ---: | ---: | ---: | ---: |");
     for (int i = 0; i < queries.size(); i++) {
-      List<Mistakes> mistakes = judge.mistakes(i);
+      List<Mistakes> mistakes = scorer.mistakes(i);
       out.printf("| %s | %d |", queries.get(i).name(), mistakes.get(1).due());
       mistakes.forEach(one -> out.printf(" %d / %d |", one.missed(), one.wrongly()));
       out.println();

@@ -30,7 +30,7 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * Single-packet records a second through one switch on one core: reading and decoding IPFIX,
- * classifying, counting, sweeping, and encoding the reports of the close. One operation is a whole
+ * classifying, counting, evicting, and encoding the reports of the close. One operation is a whole
  * epoch of a {@code kestrel} switch; it goes round several different ones.
  */
 @State(Scope.Thread)

@@ -88,15 +88,16 @@ public final class Oracle {
   /** One truth for each question, from two passes over the contributors' records. */
   public List<Truth> truths(long epoch, DeviceSet contributors, List<Question> questions) {
     Function<String, Labels> lists = Labels.inEpoch(history, epoch);
-    List<ExactCount> tallies =
+    List<ExactCount> exactCounts =
         questions.stream()
             .map(question -> new ExactCount(question, lists, THREADS, expectedRecords))
             .toList();
-    Pass pass = new Pass(tallies, questions);
+    Pass pass = new Pass(exactCounts, questions);
     pass.run(epoch, contributors, true);
-    tallies.parallelStream().forEach(t -> t.chooseBuckets(pass.bytes.sum(), pass.packets.sum()));
+    exactCounts.parallelStream()
+        .forEach(t -> t.chooseBuckets(pass.bytes.sum(), pass.packets.sum()));
     pass.run(epoch, contributors, false);
-    return tallies.parallelStream().map(ExactCount::truth).toList();
+    return exactCounts.parallelStream().map(ExactCount::truth).toList();
   }
 
   public static Map<Scope, List<Claim>> byScope(List<Claim> claims) {
@@ -108,13 +109,13 @@ public final class Oracle {
   private record Job(int device, Replay.Piece piece) {}
 
   private final class Pass {
-    private final ExactCount[] tallies;
+    private final ExactCount[] exactCounts;
     private final Shortlist shortlist;
     private final LongAdder bytes = new LongAdder();
     private final LongAdder packets = new LongAdder();
 
-    Pass(List<ExactCount> tallies, List<Question> questions) {
-      this.tallies = tallies.toArray(ExactCount[]::new);
+    Pass(List<ExactCount> exactCounts, List<Question> questions) {
+      this.exactCounts = exactCounts.toArray(ExactCount[]::new);
       this.shortlist = new Shortlist(questions.stream().map(q -> q.query().filter()).toList());
     }
 
@@ -147,13 +148,13 @@ public final class Oracle {
         batchPackets += flow.packets;
         for (int list = 0; list < Shortlist.LISTS; list++) {
           for (int index : shortlist.list(list, flow)) {
-            tallies[index].take(thread, flow);
+            exactCounts[index].take(thread, flow);
           }
         }
       }
       for (int index : shortlist.unfiled()) {
         for (int row = 0; row < batch.size; row++) {
-          tallies[index].take(thread, flows[row]);
+          exactCounts[index].take(thread, flows[row]);
         }
       }
       if (first) {

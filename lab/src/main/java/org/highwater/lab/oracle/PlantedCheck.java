@@ -11,7 +11,7 @@ import org.highwater.lab.traffic.AddressPlan;
 import org.highwater.lab.traffic.Workload;
 
 /**
- * Holds answers to the three clauses for the planted keys alone. No other traffic has their
+ * Checks answers against the three clauses for the planted keys alone. No other traffic has their
  * addresses, so this needs only the planted records, and is cheap enough for every answer.
  */
 public final class PlantedCheck {

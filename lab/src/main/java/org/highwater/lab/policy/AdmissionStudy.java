@@ -17,8 +17,9 @@ import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.oracle.Oracle.Claim;
 
 /**
- * Holds admission to what then happens: submits the mix, churns it, fills what is left with greedy
- * queries, and cancels those again. A workload with a start epoch gets its mix while it is idle.
+ * Checks admission against what then happens: submits the mix, churns it, fills what is left with
+ * greedy queries, and cancels those again. A workload with a start epoch gets its mix while it is
+ * idle.
  */
 public final class AdmissionStudy {
   /** The greedy stop after this many refusals in a row. */

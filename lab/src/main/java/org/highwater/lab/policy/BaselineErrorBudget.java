@@ -4,12 +4,15 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 
-/** Deals out a query's allowed error as a policy would, for the real switch code to spend. */
+/** Divides a query's allowed error as a policy would, for the real switch code to spend. */
 final class BaselineErrorBudget extends ErrorBudgetAllocator {
   /** With no random error to leave room for, this much of the error can go to thresholds. */
   private static final double DETERMINISTIC_PART = 0.9;
 
-  /** Shrinking credit and price alike leaves the random quantum as it is, and next to no slack. */
+  /**
+   * Shrinking the error budget and the price alike leaves the random quantum as it is, and next to
+   * no slack.
+   */
   private static final double NO_SLACK = 1e-12;
 
   private final Policy policy;
@@ -19,7 +22,10 @@ final class BaselineErrorBudget extends ErrorBudgetAllocator {
   /** A local threshold, as a part of the query's; 0 for the highest that keeps the bound. */
   private final double localPart;
 
-  /** What our own policy's credit adds up to over all switches, as a part of the allowed error. */
+  /**
+   * What our own policy's error budget adds up to over all switches, as a part of the allowed
+   * error.
+   */
   private final double ourPart;
 
   BaselineErrorBudget(Policy policy, PlannedQuery planned, double lastThreshold, double localPart) {

@@ -96,7 +96,7 @@ public final class CapacityStudy {
     Workload storm = usual.with(new Event(Event.Kind.STORM_UP, simulation.epoch(), Event.FOREVER));
     runEpoch("storm", storm);
     int fewestInStorm = runPhase("storm", storm, STORM_ARRIVALS);
-    // A survey remembers three epochs.
+    // Admission remembers three epochs.
     for (int epoch = 0; epoch < 3; epoch++) {
       runEpoch("calm again", usual);
     }

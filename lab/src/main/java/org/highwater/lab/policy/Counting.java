@@ -7,7 +7,7 @@ import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 
-/** What turns one switch's records into frames: the product's meter, or a rival to it. */
+/** What turns one switch's records into frames: the product's meter, or a baseline. */
 interface Counting {
   void open(long epoch, Plan plan, CompiledPlan program);
 

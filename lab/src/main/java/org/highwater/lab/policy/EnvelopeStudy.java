@@ -19,8 +19,8 @@ import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
 
 /**
- * Holds admission to its envelopes: submits the mix, and then really runs it at the traffic that
- * the headroom promised, through storms beyond that, with an outage's backlog, and through a
+ * Checks admission against its envelopes: submits the mix, and then really runs it at the traffic
+ * that the headroom promised, through storms beyond that, with an outage's backlog, and through a
  * collapse. Each epoch is also merged without a third of the switches.
  */
 public final class EnvelopeStudy {

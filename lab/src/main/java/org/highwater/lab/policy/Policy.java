@@ -3,12 +3,12 @@ package org.highwater.lab.policy;
 import java.util.Locale;
 import org.highwater.wire.message.Tuning;
 
-/** A way to spend a switch's budgets: ours, ours with one mechanism switched off, or a rival. */
+/** A way to spend a switch's budgets: ours, ours with one mechanism switched off, or a baseline. */
 public enum Policy {
   OURS("ours"),
   NO_TUNING("ours, with switches told nothing of the network's traffic"),
-  NO_LENDING("ours, with no credit lent to busy switches"),
-  NO_ADVANCE("ours, with no sums reported in advance of the close"),
+  NO_BUDGET_TRANSFER("ours, with no error budget transferred to busy switches"),
+  NO_EARLY_FLUSH("ours, with no sums reported before the close"),
   NO_SHARING("ours, with a measurement for every query"),
   NO_GATE("ours, with every record counted"),
   NO_RANDOM("ours, with local thresholds alone"),
@@ -53,8 +53,8 @@ public enum Policy {
     if (tuning == null || this == NO_TUNING) {
       return null;
     }
-    boolean lends = this != NO_LENDING && this != EXACT && !dealsEvenly();
-    return lends ? tuning : tuning.toBuilder().clearLightBytes().clearShortBytes().build();
+    boolean transfers = this != NO_BUDGET_TRANSFER && this != EXACT && !dealsEvenly();
+    return transfers ? tuning : tuning.toBuilder().clearLightBytes().clearShortBytes().build();
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class PolicyRun {
 
   private final Workload workload;
   private final Policy policy;
-  private final AdmissionPolicy assessor;
+  private final AdmissionPolicy admission;
   private final VirtualFleet fleet;
   private final List<VirtualSwitch> switches;
   private final List<PlannedQuery> queries = new ArrayList<>();
@@ -55,13 +55,13 @@ public final class PolicyRun {
   private final long secret;
   private long version = 1;
   private long epoch;
-  private boolean studied;
+  private boolean refreshed;
   private double localPart;
 
   public PolicyRun(Workload workload, Policy policy, double headroom) {
     this.workload = workload;
     this.policy = policy;
-    assessor = new AdmissionPolicy(AdmissionSettings.withHeadroom(headroom));
+    admission = new AdmissionPolicy(AdmissionSettings.withHeadroom(headroom));
     SplittableRandom random = new SplittableRandom(~workload.seed());
     secret = random.nextLong();
     fleet = new VirtualFleet(workload.switches(), 1, policy, random);
@@ -79,7 +79,7 @@ public final class PolicyRun {
   }
 
   public Verdict assess(Query query) {
-    return studied().assess(query, catalog());
+    return refreshed().assess(query, catalog());
   }
 
   /** Assesses the query, and adds it to the plan if it fits. */
@@ -141,11 +141,11 @@ public final class PolicyRun {
   }
 
   public Capacity capacity() {
-    return studied().capacity(catalog());
+    return refreshed().capacity(catalog());
   }
 
   Map<Integer, Long> reservedBySwitch(Budget budget) {
-    return studied().reservedBySwitch(budget, catalog());
+    return refreshed().reservedBySwitch(budget, catalog());
   }
 
   Envelope envelopeOf(long number) {
@@ -159,7 +159,7 @@ public final class PolicyRun {
   /** Raises what the last epoch's answers call for, and returns how many envelopes grew. */
   int raiseEnvelopes() {
     Map<Long, Envelope> raised =
-        studied().raise(catalog()).map(EnvelopeIncrease::envelopes).orElse(Map.of());
+        refreshed().raise(catalog()).map(EnvelopeIncrease::envelopes).orElse(Map.of());
     version++;
     queries.replaceAll(
         was ->
@@ -181,23 +181,23 @@ public final class PolicyRun {
     outcome
         .claims()
         .forEach(claim -> lastThresholds.put(claim.answer().query(), claim.answer().threshold()));
-    outcome.claims().forEach(claim -> assessor.hear(claim.answer()));
+    outcome.claims().forEach(claim -> admission.hear(claim.answer()));
     stats.addLast(outcome.stats());
     if (stats.size() > STATS_EPOCHS) {
       stats.removeFirst();
     }
-    studied = false;
+    refreshed = false;
     epoch++;
     queries.removeIf(query -> query.lastEpoch() < epoch - STATS_EPOCHS);
     return outcome;
   }
 
-  private AdmissionPolicy studied() {
-    if (!studied) {
-      studied = true;
-      assessor.study(stats.stream().flatMap(List::stream).toList(), catalog());
+  private AdmissionPolicy refreshed() {
+    if (!refreshed) {
+      refreshed = true;
+      admission.study(stats.stream().flatMap(List::stream).toList(), catalog());
     }
-    return assessor;
+    return admission;
   }
 
   private Catalog catalog() {

@@ -22,13 +22,13 @@ import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.KeyLayout;
 
 /**
- * The rival to streaming: Cao and Wang's uniform-threshold rounds, with thresholds that follow
- * traffic. Switches count with local thresholds alone, and keep the result. In round one each
- * reports the keys above a part of its share of the cutoff. Keys that could still reach the cutoff
- * are the candidates, and in round two every switch is asked for those.
+ * The alternative to streaming: Cao and Wang's uniform-threshold rounds, with thresholds that
+ * follow traffic. Switches count with local thresholds alone, and keep the result. In round one
+ * each reports the keys above a part of its share of the cutoff. Keys that could still reach the
+ * cutoff are the candidates, and in round two every switch is asked for those.
  *
  * <p>A key that is no candidate cannot be listed, so the answers are those that the coordinators
- * made of everything kept, and only the bytes are worked out here. The rival is given every
+ * made of everything kept, and only the bytes are worked out here. This baseline is given every
  * advantage: memory to keep an epoch while it counts the next, the network's true traffic, and for
  * each measurement the best of several parts in hindsight. Sums only.
  */

@@ -59,7 +59,7 @@ public final class StormStudy {
   private long slowestMs;
 
   /**
-   * @param oneIn one switch in so many runs, and stands for the others
+   * @param oneIn n, if only one switch in n runs, and stands for the others
    */
   public StormStudy(Study study, int oneIn) {
     this(study, oneIn, admitMix(study));

@@ -25,7 +25,7 @@ final class VirtualFleet {
   private final int oneIn;
 
   /**
-   * @param oneIn one switch in so many runs
+   * @param oneIn n, if only one switch in n runs
    */
   VirtualFleet(int size, int oneIn, Policy policy, SplittableRandom random) {
     this.policy = policy;

@@ -22,7 +22,7 @@ import org.highwater.wire.message.Tuning;
 
 /**
  * One switch in virtual time. Its uplink loses nothing and drains at the budget's rate, and it
- * keeps the real one's timetable, to the nearest step.
+ * keeps the real one's reporting schedule, to the nearest step.
  */
 final class VirtualSwitch {
   static final int STEP_MS = 125;
@@ -51,7 +51,7 @@ final class VirtualSwitch {
   private final Backlog pressure = new Backlog();
   private final Counting counting;
   private final RecordBatch batch = new RecordBatch();
-  private final ReportSchedule timetable = new ReportSchedule();
+  private final ReportSchedule schedule = new ReportSchedule();
   private RecordSource source;
   private long epoch;
   private long records;
@@ -65,7 +65,7 @@ final class VirtualSwitch {
         policy.splitsMemoryEvenly()
             ? new EvenSplitCounting(this::send)
             : new HighwaterCounting(new Meter(this::send, random, false));
-    if (policy == Policy.NO_ADVANCE && counting instanceof HighwaterCounting ours) {
+    if (policy == Policy.NO_EARLY_FLUSH && counting instanceof HighwaterCounting ours) {
       ours.meter().disableEarlyFlush();
     }
   }
@@ -87,7 +87,7 @@ final class VirtualSwitch {
     source = workload.source(id, epoch, epoch);
     batch.size = 0;
     row = 0;
-    timetable.open(records);
+    schedule.open(records);
     records = 0;
     trafficBytes = 0;
     pressure.open(plan, reportBytes);
@@ -115,9 +115,9 @@ final class VirtualSwitch {
       lateBytes = Math.max(0, lateBytes - Math.max(0, drained - backlog));
       backlog = Math.max(0, backlog - drained);
     }
-    boolean due = timetable.isProgressDue(isBusy(), elapsedMs) || counting.hasUrgentProgress();
+    boolean due = schedule.isProgressDue(isBusy(), elapsedMs) || counting.hasUrgentProgress();
     progress = due ? counting.progress(elapsedMs) : null;
-    if (timetable.isFlushDue(elapsedMs)) {
+    if (schedule.isFlushDue(elapsedMs)) {
       counting.flush();
     }
     if (closing) {

@@ -1,2 +1,4 @@
-/** Runs the same traffic through our way of counting and its rivals, to compare their costs. */
+/**
+ * Runs the same traffic through our way of counting and through baselines, to compare their costs.
+ */
 package org.highwater.lab.policy;

@@ -21,21 +21,24 @@ final class BackboneLink {
     ACCESS
   }
 
-  /** Of 1,024 packets, so many are the only one of their pair. */
+  /** Of 1,024 packets, this many are the only one of their pair. */
   private static final int LONE = 172;
 
-  /** So many more belong to short flows, and the rest to long ones. */
+  /** This many more belong to short flows, and the rest to long ones. */
   private static final int SHORT = 105;
 
-  /** Of 1,024 other packets, so many follow the packet before them in its flow. */
+  /** Of 1,024 other packets, this many follow the packet before them in its flow. */
   private static final int FOLLOWING = 270;
 
   private static final int PACKETS_A_SHORT_FLOW = 3;
 
-  /** A short flow's packets fall within one part in so many of the epoch. */
+  /** A short flow's packets fall within 1/n of the epoch, for this n. */
   private static final int SHORT_LIFE = 10;
 
-  /** So many long flows send at a time, each for a burst of so many of the link's packets. */
+  /**
+   * How many long flows send at a time, and for how many of the link's packets each one's burst
+   * lasts.
+   */
   private static final int SENDING = 64;
 
   private static final int BURST_PACKETS = 4_096;

@@ -38,7 +38,7 @@ final class Background {
   private final long sharedSeed;
   private final long keySalt;
   private final int trainMask;
-  private final TrafficPhase era;
+  private final TrafficPhase phase;
   private final int[] blocks;
 
   /** What chooses the flows in place of the slots; null in all profiles but one. */
@@ -49,23 +49,24 @@ final class Background {
    */
   Background(Workload workload, int id, long epoch, Background previous) {
     this.epoch = epoch;
-    era = TrafficPhase.at(workload, epoch);
-    records = era.records(id, epoch);
+    phase = TrafficPhase.at(workload, epoch);
+    records = phase.records(id, epoch);
     startMs = Epochs.startMs(epoch);
     msPerRecord = ((long) Epochs.LENGTH_MS << 48) / records;
     double slots = slotsFor((double) records / workload.profile().recordsPerPair());
     slotsPerRecord = (long) (slots / records * 0x1p32);
     octaves = octavesUpTo(1 + slots / HEAD_SLOTS);
-    recordSeed = HashRandom.of(era.draw(Purpose.RECORDS, id), epoch);
-    ownSeed = era.draw(Purpose.OWN_FLOWS, id);
-    sharedSeed = era.draw(Purpose.SHARED_FLOWS, era.region(id));
-    keySalt = era.draw(Purpose.KEYS, 0);
+    recordSeed = HashRandom.of(phase.draw(Purpose.RECORDS, id), epoch);
+    ownSeed = phase.draw(Purpose.OWN_FLOWS, id);
+    sharedSeed = phase.draw(Purpose.SHARED_FLOWS, phase.region(id));
+    keySalt = phase.draw(Purpose.KEYS, 0);
     trainMask = workload.profile().hasSinglePackets() ? 0 : -1;
     link =
         workload.profile() == Profile.BACKBONE
             ? new BackboneLink(id, records, recordSeed, ownSeed)
             : null;
-    blocks = previous != null && previous.era.seed() == era.seed() ? previous.blocks : blocks(id);
+    blocks =
+        previous != null && previous.phase.seed() == phase.seed() ? previous.blocks : blocks(id);
   }
 
   long records() {
@@ -216,8 +217,8 @@ final class Background {
 
   /** Where flows come from: a quarter global, up to a quarter customers, the rest regional. */
   private int[] blocks(int id) {
-    int regional = AddressPlan.regionalBlock(era.region(id));
-    int[] customers = era.customersAt(id);
+    int regional = AddressPlan.regionalBlock(phase.region(id));
+    int[] customers = phase.customersAt(id);
     int[] table = new int[SHARED_BLOCKS + 4 * customers.length];
     for (int i = 0; i < table.length; i++) {
       if (i % 4 == 0) {

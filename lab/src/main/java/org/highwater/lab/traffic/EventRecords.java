@@ -7,9 +7,9 @@ import org.highwater.core.flow.Header;
 /**
  * The records that events add at one switch in one epoch.
  *
- * <p>Attacks are laid out over 4,000 <i>lanes</i>, one for each switch of the full network, of
- * which 3,000 are used. A smaller network deals the lanes over its switches, so that the totals
- * stay the same.
+ * <p>Attacks are laid out over 4,000 <i>virtual entry points</i>, one for each switch of the full
+ * network, of which 3,000 are used. A smaller network divides those over its switches, so that the
+ * totals stay the same.
  */
 public final class EventRecords {
   public static final String FLOOD_VICTIM = "203.0.113.0/24";
@@ -21,8 +21,8 @@ public final class EventRecords {
   /** Decoys are the next addresses or networks after the real attack's. */
   public static final int DECOYS = 3;
 
-  private static final int LANES = 4_000;
-  private static final int ATTACK_LANES = 3_000;
+  private static final int ENTRY_POINTS = 4_000;
+  private static final int ATTACK_ENTRY_POINTS = 3_000;
   private static final int MARKER_VICTIM = address("198.19.1.0");
   private static final int MARKER_SCANNER = address("198.18.0.1");
   private static final int BOTS = address("198.18.64.0");
@@ -72,7 +72,7 @@ public final class EventRecords {
       case SPREAD_PROPORTIONAL -> proportional();
       case SPREAD_SCAN -> {
         for (int i = 0; i <= DECOYS; i++) {
-          scan(address(SCANNER) + i, i == 0 ? ATTACK_LANES : 1_470);
+          scan(address(SCANNER) + i, i == 0 ? ATTACK_ENTRY_POINTS : 1_470);
         }
       }
       case STORM_UP, STORM_DOWN -> {}
@@ -89,17 +89,17 @@ public final class EventRecords {
     double bytes = level * evenThreshold(workload) / workload.switches();
     send(BOTS + (id & 0x3fff), MARKER_VICTIM + 1, DOWNLOAD, bytes);
     int destinations = (int) (level * 2_000);
-    for (int lane = id; lane < 2 * destinations; lane += workload.switches()) {
-      records.add(new PlantedRecord(MARKER_SCANNER, SCANNED + lane / 2, SYN, 1, 60));
+    for (int entryPoint = id; entryPoint < 2 * destinations; entryPoint += workload.switches()) {
+      records.add(new PlantedRecord(MARKER_SCANNER, SCANNED + entryPoint / 2, SYN, 1, 60));
     }
   }
 
   private void flood(int victim, double bytes) {
-    TrafficPhase era = TrafficPhase.at(workload, epoch);
-    for (int lane = id; lane < LANES; lane += workload.switches()) {
-      for (int part = 0; part < 4 && era.carriesAttack(lane); part++) {
-        int bot = lane * 4 + part;
-        send(BOTS + bot, victim + 1 + bot % 250, REFLECTED_DNS, bytes / ATTACK_LANES / 4);
+    TrafficPhase phase = TrafficPhase.at(workload, epoch);
+    for (int entryPoint = id; entryPoint < ENTRY_POINTS; entryPoint += workload.switches()) {
+      for (int part = 0; part < 4 && phase.carriesAttack(entryPoint); part++) {
+        int bot = entryPoint * 4 + part;
+        send(BOTS + bot, victim + 1 + bot % 250, REFLECTED_DNS, bytes / ATTACK_ENTRY_POINTS / 4);
       }
     }
   }
@@ -120,11 +120,11 @@ public final class EventRecords {
 
   /** About this many destinations, and exactly so if it is a multiple of 3,000. */
   private void scan(int scanner, int destinations) {
-    TrafficPhase era = TrafficPhase.at(workload, epoch);
-    int lanes = destinations * LANES / ATTACK_LANES;
-    for (int lane = id; lane < lanes; lane += workload.switches()) {
-      if (era.carriesAttack(lane % LANES)) {
-        records.add(new PlantedRecord(scanner, SCANNED + lane, SYN, 1, 60));
+    TrafficPhase phase = TrafficPhase.at(workload, epoch);
+    int entryPoints = destinations * ENTRY_POINTS / ATTACK_ENTRY_POINTS;
+    for (int entryPoint = id; entryPoint < entryPoints; entryPoint += workload.switches()) {
+      if (phase.carriesAttack(entryPoint % ENTRY_POINTS)) {
+        records.add(new PlantedRecord(scanner, SCANNED + entryPoint, SYN, 1, 60));
       }
     }
   }

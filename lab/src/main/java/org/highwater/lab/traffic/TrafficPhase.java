@@ -12,7 +12,7 @@ record TrafficPhase(Workload workload, long seed, double volume) {
   private static final int BUSY_ONE_IN = 100;
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
-  /** What a draw from the era's seed is for. */
+  /** What a draw from the phase's seed is for. */
   enum Purpose {
     BUSY,
     SIZE,

@@ -11,7 +11,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.RecordSource;
 import org.junit.jupiter.api.Test;
 
-/** Holds the generated links to what was measured on two short traces of a real one. */
+/** Checks the generated links against what was measured on two short traces of a real one. */
 class BackboneLinkTest {
   private static final Workload WORKLOAD = Workload.parse("backbone,seed=1");
 

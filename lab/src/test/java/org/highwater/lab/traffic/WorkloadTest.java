@@ -91,10 +91,10 @@ class WorkloadTest {
 
   @Test
   void aCustomerSendsThroughAtMostEightSwitches() {
-    TrafficPhase era = TrafficPhase.at(Workload.parse("wide,seed=5"), EPOCH);
+    TrafficPhase phase = TrafficPhase.at(Workload.parse("wide,seed=5"), EPOCH);
     int[] entries = new int[AddressPlan.CUSTOMERS];
     IntStream.range(0, 4_000)
-        .flatMap(id -> IntStream.of(era.customersAt(id)))
+        .flatMap(id -> IntStream.of(phase.customersAt(id)))
         .forEach(customer -> entries[customer]++);
     assertThat(IntStream.of(entries).distinct().sorted()).containsExactly(1, 2, 3, 4, 5, 6, 7, 8);
   }

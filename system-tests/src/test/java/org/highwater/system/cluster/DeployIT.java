@@ -70,7 +70,7 @@ class DeployIT {
     ClientSettings settings =
         ClientSettings.of(apis, Files.readString(etc.resolve("admin.token")).strip())
             .withAuthority(etc.resolve("ca.pem"))
-            .withPatience(Duration.ofMinutes(2));
+            .withTotalTimeout(Duration.ofMinutes(2));
     try (HighwaterClient client = HighwaterClient.connect(settings)) {
       Shell.await("the switch", () -> client.devices().get(0).path("connected").asBoolean());
       Reader reader = new Reader(client, client.submit(Examples.HEAVY_PREFIXES));

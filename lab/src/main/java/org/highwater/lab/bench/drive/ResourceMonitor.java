@@ -39,7 +39,8 @@ public final class ResourceMonitor implements AutoCloseable {
     this.switches = switches;
     this.client =
         HighwaterClient.connect(
-            ClientSettings.of(cluster.apis(), cluster.token()).withPatience(Duration.ofSeconds(3)));
+            ClientSettings.of(cluster.apis(), cluster.token())
+                .withTotalTimeout(Duration.ofSeconds(3)));
     long delayMs = Math.floorMod(AFTER_CLOSE_MS - System.currentTimeMillis(), Epochs.LENGTH_MS);
     timer.scheduleAtFixedRate(this::read, delayMs, Epochs.LENGTH_MS, TimeUnit.MILLISECONDS);
   }

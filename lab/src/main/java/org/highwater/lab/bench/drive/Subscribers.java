@@ -23,7 +23,7 @@ import org.highwater.client.StreamStart;
  */
 public final class Subscribers implements AnswerListener {
   /** A cancelled query is followed until its last answer is past revising. */
-  private static final int LINGER_EPOCHS = 9;
+  private static final int KEEP_AFTER_CANCEL_EPOCHS = 9;
 
   private static final int OVERLAP_MS = 1_000;
 
@@ -85,7 +85,8 @@ public final class Subscribers implements AnswerListener {
   /** Opens the new stream before the old one closes, so that no answer waits for the change. */
   private void widen(int operator, List<Submission> more) {
     Follower follower = followers.computeIfAbsent(operator, unused -> new Follower());
-    follower.queries.removeIf(query -> query.lastEpoch() < WallClock.epoch() - LINGER_EPOCHS);
+    follower.queries.removeIf(
+        query -> query.lastEpoch() < WallClock.epoch() - KEEP_AFTER_CANCEL_EPOCHS);
     // With nothing left to follow, the old stream's last event may be past the retention.
     boolean carriesOn = !follower.queries.isEmpty();
     follower.queries.addAll(more);

@@ -23,8 +23,8 @@ import org.highwater.lab.traffic.Workload;
  * cancelled, and must then fit again.
  */
 final class ChurnThenGreed implements Scenario {
-  /** Ever cheaper, to fill what the dearer ones left. */
-  private static final int[] COARSENESS = {1, 4, 16};
+  /** Ever cheaper, to fill what the more expensive ones left. */
+  private static final int[] THRESHOLD_FACTORS = {1, 4, 16};
 
   private static final int REFUSALS_IN_A_ROW = 6;
   private static final int MAX_GREEDY = 3_000;
@@ -43,10 +43,10 @@ final class ChurnThenGreed implements Scenario {
   @Override
   public void afterChurn(Operators operators, Workload workload) throws InterruptedException {
     int offered = 0;
-    for (int coarseness : COARSENESS) {
+    for (int thresholdFactor : THRESHOLD_FACTORS) {
       int refusals = 0;
       for (; refusals < REFUSALS_IN_A_ROW && offered < MAX_GREEDY; offered++) {
-        Submission submission = submit(operators, offered, greedy(offered, coarseness));
+        Submission submission = submit(operators, offered, greedy(offered, thresholdFactor));
         refusals = submission.isAdmitted() ? 0 : refusals + 1;
         if (submission.isAdmitted()) {
           greedy.add(submission);
@@ -83,7 +83,7 @@ final class ChurnThenGreed implements Scenario {
   }
 
   /** Unfiltered, with keys that no two share: sums of either kind, and distinct counts, in turn. */
-  private static Query greedy(int n, int coarseness) {
+  private static Query greedy(int n, int thresholdFactor) {
     int v4Length = 32 - n / 3 % 12;
     KeyPart src = KeyPart.prefix(Field.SRC_IP, v4Length, 127 - n / 36);
     KeyPart dst = KeyPart.prefix(Field.DST_IP, v4Length, 127 - n / 36);
@@ -96,8 +96,8 @@ final class ChurnThenGreed implements Scenario {
             : n % 3 == 0 ? Measure.BYTES : Measure.PACKETS,
         Filter.ALL,
         distinct
-            ? Threshold.absolute(2_000 * coarseness)
-            : new Threshold(Threshold.Basis.TOTAL, 0.001 * coarseness),
+            ? Threshold.absolute(2_000 * thresholdFactor)
+            : new Threshold(Threshold.Basis.TOTAL, 0.001 * thresholdFactor),
         distinct ? 0.25 : 0.05,
         Query.DEFAULT_DELTA);
   }

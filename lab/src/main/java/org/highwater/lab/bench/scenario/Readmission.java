@@ -20,8 +20,8 @@ final class Readmission {
     for (Submission submission : again) {
       if (!submission.isAdmitted()) {
         String budget = submission.problem().path("budget").asText();
-        double before = booked(first, budget);
-        leastShare = Math.min(leastShare, before > 0 ? booked(again, budget) / before : 0);
+        double before = reserved(first, budget);
+        leastShare = Math.min(leastShare, before > 0 ? reserved(again, budget) / before : 0);
       }
     }
     return Check.of(
@@ -33,7 +33,7 @@ final class Readmission {
         first.size());
   }
 
-  private static double booked(List<Submission> submissions, String budget) {
+  private static double reserved(List<Submission> submissions, String budget) {
     return submissions.stream()
         .filter(Submission::isAdmitted)
         .mapToDouble(submission -> submission.saved().json().path("cost").path(budget).asDouble())

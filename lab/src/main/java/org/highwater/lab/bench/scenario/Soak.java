@@ -10,8 +10,8 @@ import org.highwater.lab.bench.score.Quantiles;
 import org.highwater.lab.traffic.Profile;
 
 /**
- * An hour of churn with a short retention. The last quarter is held to the second, by which time
- * caches, heaps and the retained answers have had their growth.
+ * An hour of churn with a short retention. The last quarter is compared with the second, by which
+ * time caches, heaps and the retained answers have had their growth.
  */
 final class Soak implements Scenario {
   private static final double MAX_GROWTH = 1.25;

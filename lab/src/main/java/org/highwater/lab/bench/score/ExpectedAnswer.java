@@ -6,7 +6,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Submission;
 
 /**
- * The answer that one query is owed for one epoch.
+ * The answer that one query must have for one epoch.
  *
  * @param revisions from 0; empty if the answer never came
  * @param arrivedAtMs when a client had read revision 0

@@ -154,7 +154,7 @@ public final class ConsensusModel {
 
   byte[] commit(byte[] command) {
     entries.add(command);
-    timeline.witness(Arrays.hashCode(command));
+    timeline.addToHash(Arrays.hashCode(command));
     replicate();
     return seen.commit(entries.size(), command);
   }

@@ -17,7 +17,7 @@ import org.highwater.state.message.SavedMember;
 import org.highwater.state.message.Tick;
 import org.highwater.state.submit.AnswerProposer;
 
-/** The real report path, ledger and proposals of one coordinator, on a simulated host. */
+/** The real report path, state machine and proposals of one coordinator, on a simulated host. */
 public final class CoordinatorProcess {
   private static final int WORKERS = 4;
   private static final long HELD_BYTES = 1 << 30;
@@ -66,7 +66,7 @@ public final class CoordinatorProcess {
     Replica fresh = new Replica(host, consensus, metrics, event -> seen.read(host, event));
     replica = fresh;
     AnswerProposer proposals =
-        new AnswerProposer(replica.ledger, replica, this::timeMs, host, metrics);
+        new AnswerProposer(replica.state, replica, this::timeMs, host, metrics);
     Executor workers = task -> host.after(random.nextInt(1, 40 + mergeDelayMs), task);
     node =
         new ReportNode(
@@ -96,7 +96,7 @@ public final class CoordinatorProcess {
   private void keepUp() {
     if (consensus.leader() == host) {
       append(Command.newBuilder().setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS)), r -> {});
-      // The ledger takes this only when a new secret is due. Nothing is revoked here.
+      // The state machine takes this only when a new secret is due. Nothing is revoked here.
       append(
           Command.newBuilder().setRotateSecret(RotateSecret.newBuilder().setSecret(host.unixMs())),
           r -> {});

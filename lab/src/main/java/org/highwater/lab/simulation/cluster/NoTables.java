@@ -11,11 +11,13 @@ import org.highwater.state.store.Changes;
 import org.highwater.state.store.Table;
 import org.highwater.state.store.Tables;
 
-/** A ledger's disk, for one whose answers are read from memory as soon as they are published. */
+/**
+ * A state machine's disk, for one whose answers are read from memory as soon as they are published.
+ */
 final class NoTables implements Tables {
   /** Shows the reader every answer after a position, and returns the new position. */
-  static long readOn(ClusterState ledger, long position, Consumer<StreamEvent> reader) {
-    AnswerState answers = ledger.answers();
+  static long readOn(ClusterState state, long position, Consumer<StreamEvent> reader) {
+    AnswerState answers = state.answers();
     long from = Math.max(position, answers.goneThroughPosition());
     AnswerState.Page page = answers.recentAfter(from, (query, epoch) -> true, Integer.MAX_VALUE);
     page.events().forEach(reader);

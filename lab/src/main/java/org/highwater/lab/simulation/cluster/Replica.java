@@ -12,11 +12,13 @@ import org.highwater.lab.simulation.world.Host;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.model.StreamEvent;
 
-/** One process's end of the modelled log, with a real ledger that it fills from the start. */
+/**
+ * One process's end of the modelled log, with a real state machine that it fills from the start.
+ */
 final class Replica implements ReplicatedLog {
   private static final int RETRY_MS = 150;
 
-  final ClusterState ledger;
+  final ClusterState state;
 
   /** How many entries are applied or on their way here. */
   int offered;
@@ -32,13 +34,13 @@ final class Replica implements ReplicatedLog {
     this.host = host;
     this.consensus = consensus;
     this.reader = reader;
-    ledger = new ClusterState(new NoTables(), metrics);
+    state = new ClusterState(new NoTables(), metrics);
   }
 
   void applyUpTo(List<byte[]> entries, int size) {
     for (; applied < size; applied++) {
-      ledger.apply(applied + 1, entries.get(applied));
-      position = NoTables.readOn(ledger, position, reader);
+      state.apply(applied + 1, entries.get(applied));
+      position = NoTables.readOn(state, position, reader);
     }
   }
 

@@ -12,7 +12,10 @@ import org.highwater.lab.simulation.world.NetworkPath;
 
 /** Causes one fault now, and arranges for its end. */
 final class Injection {
-  /** A cold process adds up to this much to each task of a merge, for so long after its start. */
+  /**
+   * A cold process adds up to this much to each task of a merge, for the time below after its
+   * start.
+   */
   private static final int COLD_DELAY_MS = 40;
 
   private static final int COLD_MS = 15_000;

@@ -14,23 +14,23 @@ final class Accurate implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
     run.forEachAnswer(
-        (owed, answer) -> {
+        (expected, answer) -> {
           List<String> flaws =
-              AnswerForm.faults(owed.asked().planned().query(), answer, run.cluster.enrolled());
-          findings.require(flaws.isEmpty(), () -> owed + ": " + flaws);
-          Map<Long, Long> unlisted = new HashMap<>(run.truth(owed, answer).values());
+              AnswerForm.faults(expected.asked().planned().query(), answer, run.cluster.enrolled());
+          findings.require(flaws.isEmpty(), () -> expected + ": " + flaws);
+          Map<Long, Long> unlisted = new HashMap<>(run.truth(expected, answer).values());
           for (Answer.ListedKey listed : answer.keys()) {
             long value = Objects.requireNonNullElse(unlisted.remove(Question.keyOf(listed)), 0L);
             findings.require(
                 listed.lower() <= value
                     && value <= listed.upper()
                     && value >= (1 - answer.epsilon()) * answer.threshold(),
-                () -> owed + " lists " + listed + ", which is truly " + value);
+                () -> expected + " lists " + listed + ", which is truly " + value);
           }
           long largest = unlisted.values().stream().max(Comparator.naturalOrder()).orElse(0L);
           findings.require(
               largest <= (1 + answer.epsilon()) * answer.threshold(),
-              () -> owed + " leaves out a key of " + largest + ", over " + answer.threshold());
+              () -> expected + " leaves out a key of " + largest + ", over " + answer.threshold());
         });
   }
 }

@@ -7,12 +7,12 @@ final class CountedOnce implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
     run.forEachAnswer(
-        (owed, answer) -> {
+        (expected, answer) -> {
           if (answer.total() != null) {
-            long total = run.truth(owed, answer).total();
+            long total = run.truth(expected, answer).total();
             findings.require(
                 answer.total() == total,
-                () -> owed + " has a total of " + answer.total() + ", not " + total);
+                () -> expected + " has a total of " + answer.total() + ", not " + total);
           }
         });
   }

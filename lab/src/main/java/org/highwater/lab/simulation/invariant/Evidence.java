@@ -18,7 +18,7 @@ import org.highwater.lab.simulation.fault.Faults;
 /** A finished run: what was done to the cluster, what was seen of it, and the exact counts. */
 public final class Evidence {
   /** An epoch that a query is owed an answer for, with the revisions that it got. */
-  record Owed(Observations.Asked asked, long epoch, List<Observations.Revision> revisions) {
+  record Expected(Observations.Asked asked, long epoch, List<Observations.Revision> revisions) {
     long closeMs() {
       return Epochs.closeMs(epoch);
     }
@@ -45,27 +45,27 @@ public final class Evidence {
   }
 
   /** Every epoch of every acknowledged query whose deadline passed within the run. */
-  List<Owed> owed() {
-    List<Owed> owed = new ArrayList<>();
+  List<Expected> expected() {
+    List<Expected> expected = new ArrayList<>();
     long lastEpoch = Epochs.at(endMs - Epochs.DEADLINE_MS) - 1;
     for (Observations.Asked asked : seen.queries.values()) {
       PlannedQuery planned = asked.planned();
       for (long e = planned.firstEpoch(); e <= Math.min(lastEpoch, planned.lastEpoch()); e++) {
-        owed.add(new Owed(asked, e, seen.revisions(planned.number(), e)));
+        expected.add(new Expected(asked, e, seen.revisions(planned.number(), e)));
       }
     }
-    return owed;
+    return expected;
   }
 
-  void forEachAnswer(BiConsumer<Owed, Answer> check) {
-    for (Owed owed : owed()) {
-      owed.revisions().forEach(revision -> check.accept(owed, revision.answer()));
+  void forEachAnswer(BiConsumer<Expected, Answer> check) {
+    for (Expected expected : expected()) {
+      expected.revisions().forEach(revision -> check.accept(expected, revision.answer()));
     }
   }
 
-  Question.Truth truth(Owed owed, Answer answer) {
+  Question.Truth truth(Expected expected, Answer answer) {
     return truths.computeIfAbsent(
-        new Count(owed.asked().question(), owed.epoch(), answer.contributors()),
+        new Count(expected.asked().question(), expected.epoch(), answer.contributors()),
         count -> {
           List<Traffic.Flow> flows = new ArrayList<>();
           count.contributors().stream()

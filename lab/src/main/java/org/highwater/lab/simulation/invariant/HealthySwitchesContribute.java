@@ -11,20 +11,21 @@ import org.highwater.lab.simulation.world.Host;
 final class HealthySwitchesContribute implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
-    for (Evidence.Owed owed : run.owed()) {
+    for (Evidence.Expected expected : run.expected()) {
       List<Fault> faults =
-          run.faults.during(Epochs.startMs(owed.epoch()), owed.closeMs() + Epochs.DEADLINE_MS);
-      if (owed.revisions().isEmpty()
+          run.faults.during(
+              Epochs.startMs(expected.epoch()), expected.closeMs() + Epochs.DEADLINE_MS);
+      if (expected.revisions().isEmpty()
           || faults.size() > 1
           || !faults.stream().allMatch(fault -> isTolerated(run, fault))) {
         continue;
       }
-      DeviceSet contributors = owed.revisions().get(0).answer().contributors();
+      DeviceSet contributors = expected.revisions().get(0).answer().contributors();
       for (Host device : run.cluster.switches) {
         if (!Faults.impair(faults, device)) {
           findings.require(
               contributors.contains(device.identity().switchId()),
-              () -> owed + " lacks " + device + " in revision 0");
+              () -> expected + " lacks " + device + " in revision 0");
         }
       }
     }

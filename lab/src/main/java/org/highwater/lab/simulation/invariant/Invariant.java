@@ -2,7 +2,7 @@ package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
 
-/** One promise of the contract, held against a finished run. */
+/** One promise of the contract, checked against a finished run. */
 public interface Invariant {
   void check(Evidence run, Findings findings);
 

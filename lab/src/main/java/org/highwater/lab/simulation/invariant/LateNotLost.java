@@ -19,25 +19,25 @@ final class LateNotLost implements Invariant {
 
   @Override
   public void check(Evidence run, Findings findings) {
-    for (Evidence.Owed owed : run.owed()) {
-      if (owed.revisions().isEmpty() || owed.closeMs() > run.endMs - 10_000) {
+    for (Evidence.Expected expected : run.expected()) {
+      if (expected.revisions().isEmpty() || expected.closeMs() > run.endMs - 10_000) {
         continue;
       }
-      Answer last = owed.revisions().get(owed.revisions().size() - 1).answer();
+      Answer last = expected.revisions().get(expected.revisions().size() - 1).answer();
       for (Host device : run.cluster.switches) {
-        if (!isExcused(run, owed, device)) {
+        if (!isExcused(run, expected, device)) {
           findings.require(
               last.contributors().contains(device.identity().switchId()),
-              () -> owed + " lacks " + device + " for good");
+              () -> expected + " lacks " + device + " for good");
         }
       }
     }
   }
 
-  private static boolean isExcused(Evidence run, Evidence.Owed owed, Host device) {
-    long startMs = Epochs.startMs(owed.epoch());
-    List<Fault> faults = run.faults.during(startMs, owed.closeMs() + Epochs.LATE_REPORT_MS);
-    if (wasKilled(run, device, startMs, faults) || wasUninformed(run, owed, device)) {
+  private static boolean isExcused(Evidence run, Evidence.Expected expected, Host device) {
+    long startMs = Epochs.startMs(expected.epoch());
+    List<Fault> faults = run.faults.during(startMs, expected.closeMs() + Epochs.LATE_REPORT_MS);
+    if (wasKilled(run, device, startMs, faults) || wasUninformed(run, expected, device)) {
       return true;
     }
     if (run.cluster.traffic.isBusy(device.identity().switchId())) {
@@ -48,7 +48,7 @@ final class LateNotLost implements Invariant {
       return false;
     }
     return Faults.failures(faults.stream().filter(fault -> fault.kind().kills()).toList()) > 1
-        || faults.stream().anyMatch(fault -> fault.endMs() > owed.closeMs() + BACK_WITHIN_MS);
+        || faults.stream().anyMatch(fault -> fault.endMs() > expected.closeMs() + BACK_WITHIN_MS);
   }
 
   /** A restart costs more epochs if it then cannot get a plan, or if its clock is wrong. */
@@ -69,14 +69,14 @@ final class LateNotLost implements Invariant {
   }
 
   /** It measures by the plan that it has, and cannot go back for a query that it hears of later. */
-  private static boolean wasUninformed(Evidence run, Evidence.Owed owed, Host device) {
-    Observations.Asked asked = owed.asked();
-    return !run.faults.during(asked.acknowledgedMs(), Epochs.startMs(owed.epoch())).isEmpty()
+  private static boolean wasUninformed(Evidence run, Evidence.Expected expected, Host device) {
+    Observations.Asked asked = expected.asked();
+    return !run.faults.during(asked.acknowledgedMs(), Epochs.startMs(expected.epoch())).isEmpty()
         && run.seen.uplinks.arrivals.stream()
             .anyMatch(
                 arrival ->
                     arrival.from() == device
-                        && arrival.epoch() == owed.epoch()
+                        && arrival.epoch() == expected.epoch()
                         && arrival.planVersion() < asked.planned().addedVersion());
   }
 }

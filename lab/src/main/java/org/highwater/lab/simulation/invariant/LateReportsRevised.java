@@ -18,8 +18,8 @@ final class LateReportsRevised implements Invariant {
 
   @Override
   public void check(Evidence run, Findings findings) {
-    Map<Long, List<Evidence.Owed>> byEpoch =
-        run.owed().stream().collect(Collectors.groupingBy(Evidence.Owed::epoch));
+    Map<Long, List<Evidence.Expected>> byEpoch =
+        run.expected().stream().collect(Collectors.groupingBy(Evidence.Expected::epoch));
     for (Uplinks.Arrival arrival : run.seen.uplinks.arrivals) {
       long closeMs = Epochs.closeMs(arrival.epoch());
       long dueMs = Math.max(closeMs, arrival.atMs()) + WITHIN_MS;
@@ -28,13 +28,17 @@ final class LateReportsRevised implements Invariant {
           || isExcused(run, arrival, dueMs)) {
         continue;
       }
-      for (Evidence.Owed owed : byEpoch.getOrDefault(arrival.epoch(), List.of())) {
+      for (Evidence.Expected expected : byEpoch.getOrDefault(arrival.epoch(), List.of())) {
         // A switch that had not heard of a query has no report for it.
-        if (arrival.planVersion() >= owed.asked().planned().addedVersion()) {
+        if (arrival.planVersion() >= expected.asked().planned().addedVersion()) {
           findings.require(
-              includes(owed, arrival.from(), dueMs),
+              includes(expected, arrival.from(), dueMs),
               () ->
-                  owed + " lacks " + arrival.from() + ", in at " + Timeline.label(arrival.atMs()));
+                  expected
+                      + " lacks "
+                      + arrival.from()
+                      + ", in at "
+                      + Timeline.label(arrival.atMs()));
         }
       }
     }
@@ -52,8 +56,8 @@ final class LateReportsRevised implements Invariant {
     return failures > 1 || (failures == 1 && switchFails);
   }
 
-  private static boolean includes(Evidence.Owed owed, Host device, long byMs) {
-    return owed.revisions().stream()
+  private static boolean includes(Evidence.Expected expected, Host device, long byMs) {
+    return expected.revisions().stream()
         .anyMatch(
             revision ->
                 revision.committedMs() <= byMs

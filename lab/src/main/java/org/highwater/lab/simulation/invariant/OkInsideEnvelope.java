@@ -7,9 +7,9 @@ final class OkInsideEnvelope implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
     run.forEachAnswer(
-        (owed, answer) ->
+        (expected, answer) ->
             findings.require(
                 answer.status() != Answer.Status.DEGRADED,
-                () -> owed + " is degraded: " + answer.reason()));
+                () -> expected + " is degraded: " + answer.reason()));
   }
 }

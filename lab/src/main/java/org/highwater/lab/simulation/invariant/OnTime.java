@@ -13,20 +13,20 @@ import org.highwater.lab.simulation.world.Host;
 final class OnTime implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
-    for (Evidence.Owed owed : run.owed()) {
-      long deadlineMs = owed.closeMs() + Epochs.DEADLINE_MS;
-      List<Fault> faults = run.faults.during(owed.closeMs(), deadlineMs);
+    for (Evidence.Expected expected : run.expected()) {
+      long deadlineMs = expected.closeMs() + Epochs.DEADLINE_MS;
+      List<Fault> faults = run.faults.during(expected.closeMs(), deadlineMs);
       boolean majority = Faults.failures(faults) <= run.cluster.coordinators.size() / 2;
-      boolean election = !run.seen.leaderless.subSet(owed.closeMs(), deadlineMs).isEmpty();
-      if (owed.revisions().isEmpty() || !majority || (election && faults.size() > 1)) {
+      boolean election = !run.seen.leaderless.subSet(expected.closeMs(), deadlineMs).isEmpty();
+      if (expected.revisions().isEmpty() || !majority || (election && faults.size() > 1)) {
         continue;
       }
       for (Host host : run.cluster.coordinatorHosts()) {
-        long readMs = owed.revisions().get(0).readMs().getOrDefault(host, run.endMs);
+        long readMs = expected.revisions().get(0).readMs().getOrDefault(host, run.endMs);
         if (!Faults.impair(faults, host)) {
           findings.require(
               readMs <= deadlineMs,
-              () -> owed + " took " + (readMs - owed.closeMs()) + " ms to show on " + host);
+              () -> expected + " took " + (readMs - expected.closeMs()) + " ms to show on " + host);
         }
       }
     }

@@ -18,18 +18,18 @@ final class PlanArrives implements Invariant {
 
   @Override
   public void check(Evidence run, Findings findings) {
-    for (Evidence.Owed owed : run.owed()) {
-      long savedMs = owed.asked().acknowledgedMs();
-      long startMs = Epochs.startMs(owed.epoch());
+    for (Evidence.Expected expected : run.expected()) {
+      long savedMs = expected.asked().acknowledgedMs();
+      long startMs = Epochs.startMs(expected.epoch());
       if (!run.faults.during(savedMs, savedMs + MOMENT_MS).isEmpty() && isOutage(run, startMs)) {
         continue;
       }
       List<Fault> faults = run.faults.during(Math.min(savedMs, startMs), startMs);
       for (Uplinks.Arrival arrival : run.seen.uplinks.arrivals) {
-        if (arrival.epoch() == owed.epoch() && !Faults.impair(faults, arrival.from())) {
+        if (arrival.epoch() == expected.epoch() && !Faults.impair(faults, arrival.from())) {
           findings.require(
-              arrival.planVersion() >= owed.asked().planned().addedVersion(),
-              () -> owed + " was not in the plan of " + arrival.from());
+              arrival.planVersion() >= expected.asked().planned().addedVersion(),
+              () -> expected + " was not in the plan of " + arrival.from());
         }
       }
     }

@@ -9,10 +9,11 @@ final class Saved implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
     int coordinators = run.cluster.coordinators.size();
-    for (Evidence.Owed owed : run.owed()) {
+    for (Evidence.Expected expected : run.expected()) {
       findings.require(
-          !owed.revisions().isEmpty() && owed.revisions().get(0).readMs().size() == coordinators,
-          () -> owed + " cannot be read on every coordinator at the end");
+          !expected.revisions().isEmpty()
+              && expected.revisions().get(0).readMs().size() == coordinators,
+          () -> expected + " cannot be read on every coordinator at the end");
     }
     for (Observations.Slot slot : run.seen.answers.keySet()) {
       Observations.Asked asked = run.seen.queries.get(slot.query());

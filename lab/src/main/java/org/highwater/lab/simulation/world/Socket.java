@@ -178,7 +178,7 @@ final class Socket implements Connection {
       case MESSAGE -> {
         byte[] message = segment.message();
         // The order of a map in a control message differs from one JVM to the next.
-        timeline.witness(Messages.isFrame(message) ? Arrays.hashCode(message) : message.length);
+        timeline.addToHash(Messages.isFrame(message) ? Arrays.hashCode(message) : message.length);
         network.tap.read(other.host, host, this, message);
         listener.received(this, message);
       }

@@ -56,7 +56,7 @@ public final class Timeline {
   }
 
   /** Folds something that happened, with its time and its place among all tasks, into the hash. */
-  public void witness(long fact) {
+  public void addToHash(long fact) {
     hash = Hashing.mix(hash + nowMs, Hashing.mix(order, fact));
   }
 
