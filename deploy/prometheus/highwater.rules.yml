@@ -8,7 +8,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "No coordinator is in touch with a majority, so nothing is published."
+          summary: "No coordinator is in contact with a majority, so nothing is published."
           description: "Bring back the coordinators that are down or cut off. The missed epochs are published when a majority returns."
       - alert: HighwaterAnswersStalled
         expr: 'min by (job) (highwater_unpublished_epochs and highwater_ready == 1) > 1'

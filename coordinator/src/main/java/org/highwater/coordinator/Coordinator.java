@@ -114,7 +114,7 @@ public final class Coordinator implements AutoCloseable {
         .description("Processor time that this coordinator has used")
         .register(metrics);
     ScheduledExecutorService timer =
-        Executors.newScheduledThreadPool(2, new DefaultThreadFactory("ledger", true));
+        Executors.newScheduledThreadPool(2, new DefaultThreadFactory("maintenance", true));
     parts.push(timer::shutdownNow);
 
     Store store = owned(openStore());
@@ -178,7 +178,7 @@ public final class Coordinator implements AutoCloseable {
         membersGivenToLog = members;
       }
     } catch (RuntimeException e) {
-      LOG.error("Upkeep failed, and will be tried again", e);
+      LOG.error("Periodic maintenance failed, and will be tried again", e);
     }
   }
 

@@ -56,7 +56,7 @@ final class FleetMeters {
         all -> stats(all, TrafficStats::bytes).sum());
     gauge(
         "throttled",
-        "Switches that coarsened a measurement in their last epoch, to keep a budget",
+        "Switches that degraded a measurement in their last epoch, to keep a budget",
         all -> stats(all, TrafficStats::throttled).filter(count -> count > 0).count());
     gauge(
         "max.counters",

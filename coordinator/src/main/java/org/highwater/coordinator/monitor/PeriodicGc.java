@@ -21,7 +21,7 @@ public final class PeriodicGc implements AutoCloseable {
   private static final long AFTER_CLOSE_MS = 3_000;
 
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("heap-sweeper", true));
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("periodic-gc", true));
 
   /** Does nothing in a JVM where asking for a collection would stop the world. */
   public PeriodicGc() {

@@ -32,7 +32,8 @@ public final class Bench {
   /** A whole epoch must have been reported before admission knows the traffic. */
   private static final int EPOCHS_TO_SETTLE = 2;
 
-  private static final int PATIENCE_FOR_ANSWERS_MS = 20_000;
+  /** How long after the last close the run waits for missing answers. Chosen by judgement. */
+  private static final int ANSWER_TIMEOUT_MS = 20_000;
 
   private final Settings settings;
   private final Scenario scenario;
@@ -192,8 +193,7 @@ public final class Bench {
   private void collect(Operators operators) throws InterruptedException {
     submissions = operators.submissions();
     while (true) {
-      boolean lastTry =
-          System.currentTimeMillis() > Epochs.closeMs(lastEpoch) + PATIENCE_FOR_ANSWERS_MS;
+      boolean lastTry = System.currentTimeMillis() > Epochs.closeMs(lastEpoch) + ANSWER_TIMEOUT_MS;
       transcript.add(operators.audience().drain());
       dues = transcript.dues(submissions, lastEpoch);
       if (lastTry || dues.stream().noneMatch(ExpectedAnswer::isMissing)) {

@@ -38,10 +38,17 @@ public record Chaos(
     boolean isolate,
     boolean live) {
 
+  /** A storm a minute. With the next constant, a third of the epochs are storms. */
   private static final int STORM_EVERY_EPOCHS = 12;
+
   private static final int STORM_EPOCHS = 4;
+
+  /** How many epochs of storms are scheduled for each fault. */
   private static final int EPOCHS_PER_FAULT = 6;
 
+  /**
+   * A switch on flow exports seals an epoch up to 25 s late, and admission needs its statistics.
+   */
   private static final int EPOCHS_TO_EXPORTS_STATS = 8;
 
   /** Below this many an epoch, compiling each restarted process costs more than the traffic. */

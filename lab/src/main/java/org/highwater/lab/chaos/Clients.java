@@ -29,6 +29,8 @@ import org.highwater.lab.traffic.Workload;
  */
 public final class Clients implements AutoCloseable {
   private static final Duration LIMIT = Duration.ofSeconds(90);
+
+  /** How long the slow reader stops reading. Chosen by judgement. */
   private static final long STALL_MS = 45_000;
 
   /** Long enough for the last epoch's deadline, and a revision. */

@@ -17,6 +17,9 @@ import org.highwater.lab.launch.LabProcess;
 
 /** What one fault works with: whom to aim at, when to strike, and how to write down what it did. */
 final class FaultContext {
+  /**
+   * How long to wait for recovery. It is more than the checker allows, so that the checker decides.
+   */
   private static final long RECOVERY_LIMIT_MS = 90_000;
 
   final Cluster cluster;

@@ -19,6 +19,9 @@ import org.highwater.lab.history.Recording;
 
 /** One client of the answers' stream, which resumes by {@code Last-Event-ID} whenever it must. */
 final class StreamReader {
+  /**
+   * Six of the stream's heartbeats, and more than the checker allows, so that the checker decides.
+   */
   private static final int SILENCE_MS = 1_500;
 
   private final String name;

@@ -18,7 +18,12 @@ import org.highwater.lab.traffic.Workload;
 
 /** What the faults excuse, and no more. It follows from the faults, not from how the system did. */
 final class Conditions {
+  /**
+   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
+   * loosen it.
+   */
   static final long CLOCK_TOLERANCE_MS = 250;
+
   static final String CALM = "no fault";
 
   /** A killed switch has this long from its command to start, connect and install the plan. */

@@ -27,6 +27,7 @@ import org.highwater.lab.traffic.Workload;
  * and neither does a storm.
  */
 final class EnvelopeChecks {
+  /** The promised fraction of first envelopes that cover the traffic before the request. */
   private static final double MIN_COVERED = 0.98;
 
   /** With fewer queries than this, two in a hundred is too few to tell from chance. */

@@ -17,6 +17,11 @@ import org.highwater.lab.history.PublishedAnswer;
  */
 final class EpochChecks {
   private static final double MIN_SHARE = 0.99;
+
+  /**
+   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
+   * loosen it.
+   */
   private static final long REVISED_WITHIN_MS = 10_000;
 
   /** A client cannot see when a report arrives, so a switch that is free to send gets this long. */

@@ -19,6 +19,7 @@ final class OutageChecks {
   /** A new query has left for the switches this long after its 201; in a large fleet, later. */
   private static final long PLAN_SENT_WITHIN_MS = 50;
 
+  /** How many switches a new plan must reach in a millisecond: 4,000 in 250 ms. */
   private static final int SWITCHES_TOLD_A_MS = 16;
 
   /** A fault is dated just before its signal, which may take a while on a busy machine. */

@@ -15,6 +15,10 @@ import org.highwater.lab.history.History;
 
 /** Checks submissions, cancels and lists against each other. */
 final class QueryChecks {
+  /**
+   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
+   * loosen it.
+   */
   private static final long FIRST_EPOCH_WITHIN_MS = 10_000;
 
   /** How long a cancelled query and its answers must be kept. */

@@ -12,9 +12,18 @@ import org.highwater.lab.history.History;
 
 /** The contract's sentences about the service itself: statuses, budgets, signs of life. */
 final class ServiceChecks {
+  /**
+   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
+   * loosen it.
+   */
   private static final long COUNTERS = 64_000;
+
   private static final long BITS_PER_SECOND = 2_000_000;
+
+  /** How long a coordinator may take to be ready after a fault ends. Chosen by judgement. */
   private static final long READY_WITHIN_MS = 60_000;
+
+  /** Four of a stream's heartbeats. */
   private static final long LONGEST_SILENCE_MS = 1_000;
 
   private final History history;

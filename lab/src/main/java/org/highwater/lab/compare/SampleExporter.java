@@ -15,7 +15,9 @@ final class SampleExporter {
   /** With a seventh IPv6, and a share of the headers of IPFIX, UDP and IP. */
   static final double SAMPLE_BYTES = 26.4;
 
+  /** The largest UDP payload in an Ethernet frame. */
   private static final int MAX_BYTES = 1_472;
+
   private static final int HEADER_BYTES = 16;
   private static final int FIRST_TEMPLATE = 256;
   private static final int RATE_TEMPLATE = 258;

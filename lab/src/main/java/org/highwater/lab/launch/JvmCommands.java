@@ -24,6 +24,8 @@ final class JvmCommands {
   private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
   private static final int MANY_SWITCHES = 1_000;
   private static final int THREADS_PER_CORE = 2;
+
+  /** The heap limit of a shared process grows by this for each switch. Chosen by judgement. */
   private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
 
   /** The agent's manifest names all that it needs, so a switch opens no coordinator's jar. */

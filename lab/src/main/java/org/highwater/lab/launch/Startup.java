@@ -21,7 +21,10 @@ import java.util.function.Consumer;
  */
 final class Startup {
   private static final String ERROR_PREFIX = "highwater: ";
+
+  /** A start fails when nothing has advanced for this long. Chosen by judgement. */
   private static final Duration STALL = Duration.ofSeconds(120);
+
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
 
   private final List<ApiProbe> probes;

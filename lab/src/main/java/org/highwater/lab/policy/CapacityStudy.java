@@ -29,7 +29,10 @@ import org.highwater.lab.traffic.Workload;
  * coordinators would.
  */
 public final class CapacityStudy {
+  /** Ten minutes of churn, at one query a second. */
   private static final int CALM_ARRIVALS = 600;
+
+  /** Thirty epochs of churn, at one query a second. */
   private static final int STORM_ARRIVALS = 150;
 
   /**

@@ -9,7 +9,9 @@ import org.highwater.core.time.Epochs;
  * @param volume relative to the profile's
  */
 record TrafficPhase(Workload workload, long seed, double volume) {
+  /** One switch in this many is busy, in the profile {@code wide}. */
   private static final int BUSY_ONE_IN = 100;
+
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
   /** What a draw from the phase's seed is for. */

@@ -15,7 +15,7 @@ public record QuotaUse(int queries, double share) {
       return Optional.of(
           String.format(
               Locale.ROOT,
-              "%s may book %.2f%% of the fleet and has booked %.2f%%; this query needs %.2f%%",
+              "%s may reserve %.2f%% of the fleet and has reserved %.2f%%; this query needs %.2f%%",
               token.getOwner(),
               100 * token.getMaxShare(),
               100 * share,

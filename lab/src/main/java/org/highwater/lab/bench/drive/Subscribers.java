@@ -25,6 +25,7 @@ public final class Subscribers implements AnswerListener {
   /** A cancelled query is followed until its last answer is past revising. */
   private static final int KEEP_AFTER_CANCEL_EPOCHS = 9;
 
+  /** How long a stream stays open beside the one that replaces it. Chosen by judgement. */
   private static final int OVERLAP_MS = 1_000;
 
   private final HighwaterClient client;

@@ -26,9 +26,13 @@ final class ChurnThenGreed implements Scenario {
   /** Ever cheaper, to fill what the more expensive ones left. */
   private static final int[] THRESHOLD_FACTORS = {1, 4, 16};
 
+  /** After this many refusals in a row, the network counts as full. Chosen by judgement. */
   private static final int REFUSALS_IN_A_ROW = 6;
+
   private static final int MAX_GREEDY = 3_000;
   private static final int EPOCHS_FULL = 4;
+
+  /** How long to wait for cancelled queries to free their capacity. */
   private static final int EPOCHS_TO_RELEASE = 3;
 
   private final List<Submission> greedy = new ArrayList<>();

@@ -9,6 +9,7 @@ import org.highwater.lab.traffic.Workload;
 
 /** What several scenarios ask. */
 final class Criteria {
+  /** The target for answers that are {@code ok}, and for contributors (docs/reference/bench.md). */
   static final double NEARLY_ALL = 0.999;
 
   private Criteria() {}

@@ -10,6 +10,10 @@ import org.highwater.lab.bench.score.Check;
  * do, so it is their cost that is counted, not their number.
  */
 final class Readmission {
+  /**
+   * The fraction of its cost that must fit again. The rest allows for noise in the estimates.
+   * Chosen by judgement.
+   */
   private static final double SHARE_BACK = 0.9;
 
   private Readmission() {}

@@ -14,6 +14,7 @@ import org.highwater.lab.traffic.Profile;
  * time caches, heaps and the retained answers have had their growth.
  */
 final class Soak implements Scenario {
+  /** Growth beyond this factor counts as a leak. Chosen by judgement. */
   private static final double MAX_GROWTH = 1.25;
 
   @Override

@@ -22,9 +22,13 @@ public final class ConsensusModel {
   /** A node whose round trips take longer can neither keep the lead nor win it. */
   private static final int ELECTION_TIMEOUT_MS = 300;
 
+  /** With the next constant, the range of the elections that were measured on the real log. */
   private static final int SHORTEST_ELECTION_MS = 250;
+
   private static final int LONGEST_ELECTION_MS = 800;
   private static final int HAND_OVER_MS = 100;
+
+  /** Far more often than in practice, so that each run has some retries. */
   private static final int LOST_REPLIES_ONE_IN = 40;
 
   private final Timeline timeline;

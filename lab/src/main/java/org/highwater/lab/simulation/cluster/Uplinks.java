@@ -27,7 +27,12 @@ public final class Uplinks implements Network.Tap {
   private static final int HANDSHAKE_BYTES = 3_000;
 
   private static final int LENGTH_BYTES = 4;
+
+  /**
+   * The largest TLS 1.3 record. It and the next three are the sizes of TLS, TCP and IP on Ethernet.
+   */
   private static final int RECORD_BYTES = 16_384;
+
   private static final int RECORD_OVERHEAD = 22;
   private static final int SEGMENT_BYTES = 1_448;
   private static final int SEGMENT_OVERHEAD = 52;

@@ -14,6 +14,10 @@ import org.highwater.lab.simulation.world.Timeline;
  * only in coordinators' memory, so this is promised through one coordinator's failure and no more.
  */
 final class LateReportsRevised implements Invariant {
+  /**
+   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
+   * loosen it.
+   */
   private static final int WITHIN_MS = 10_000;
 
   @Override

@@ -14,6 +14,7 @@ final class PlanArrives implements Invariant {
   /** For the commit to reach a follower, and the plan its switches, on the slowest network here. */
   private static final int MOMENT_MS = 120;
 
+  /** The longest election in the model of the log. */
   private static final int ELECTION_MS = 800;
 
   @Override

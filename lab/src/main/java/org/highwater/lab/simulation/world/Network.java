@@ -10,6 +10,8 @@ import org.highwater.wire.link.Connection;
 /** The hosts' network: who listens where, which ways are open, and every socket. */
 public final class Network {
   private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+  /** Linux's first timeout for a SYN. */
   private static final int SYN_RETRY_MS = 1_000;
 
   /** Sees what crosses the network. */

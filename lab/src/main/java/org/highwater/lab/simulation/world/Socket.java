@@ -11,7 +11,9 @@ import org.highwater.wire.link.Connection;
  * retry gets through, and losing its tail when it is closed.
  */
 final class Socket implements Connection {
+  /** Linux's least retransmission timeout. */
   private static final int FIRST_RETRY_MS = 200;
+
   private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
 
   private enum Kind {
