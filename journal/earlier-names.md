@@ -40,4 +40,6 @@ and commit messages, still use it. This page translates. [The glossary](../docs/
 | `Loyalty`, `Pulse`, lane | election backoff; the leader's heartbeats; one of the log's connections |
 | witness, promise, era | in recovery: a peer that saw a coordinator stop; the log position that it may have acknowledged; the number of the log's history |
 
+In the lab, `Rivals` is `SideBySideRun`, and the policies `no-lending` and `no-advance` are `no-budget-transfer` and `no-early-flush`.
+
 *Mend* means fix, and *dear* means expensive.

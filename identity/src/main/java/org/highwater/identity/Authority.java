@@ -53,6 +53,7 @@ public final class Authority {
   /** Ten years, since replacing the authority means replacing every certificate. */
   private static final Duration OWN_VALIDITY = Duration.ofDays(3653);
 
+  /** A year, by convention. {@code --days} overrides it. */
   private static final Duration DEFAULT_VALIDITY = Duration.ofDays(365);
 
   /** So that a node whose clock is behind accepts a new certificate. */

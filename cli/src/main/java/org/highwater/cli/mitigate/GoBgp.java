@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Drives a running {@code gobgpd} with the {@code gobgp} command, without a shell. */
 record GoBgp(InetSocketAddress api) implements Speaker {
+  /** Half of the 10 s in which a destination of alerts must reply. */
   private static final int TIMEOUT_SECONDS = 5;
 
   @Override

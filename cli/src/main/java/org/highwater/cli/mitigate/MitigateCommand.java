@@ -35,7 +35,10 @@ import picocli.CommandLine.Option;
     })
 public final class MitigateCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
+
+  /** This and the next three limits were chosen by judgement. */
   private static final int MAX_BODY_BYTES = 4 << 20;
+
   private static final int MIN_TOKEN_CHARS = 16;
   private static final int THREADS = 8;
   private static final int EXPIRE_EVERY_MS = 1_000;

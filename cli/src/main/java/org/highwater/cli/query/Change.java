@@ -21,6 +21,7 @@ import org.highwater.core.time.Epochs;
  * @param keptId a standing query that is already as wanted; null if there is none
  */
 record Change(Query wanted, String keptId, List<String> staleIds) {
+  /** The guarantees allow clocks to differ by this much. */
   private static final long CLOCK_MARGIN_MS = 250;
 
   static Change of(Query wanted, List<JsonNode> standing) {

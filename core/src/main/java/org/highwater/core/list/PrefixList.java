@@ -40,6 +40,7 @@ import org.highwater.core.query.Prefix;
  * </pre>
  */
 public final class PrefixList {
+  /** Chosen by judgement. journal/prefix-lists.md has what such a list costs a switch. */
   public static final int MAX_PREFIXES = 100_000;
 
   /** In UTF-8. */
