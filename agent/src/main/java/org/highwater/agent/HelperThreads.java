@@ -1,5 +1,7 @@
 package org.highwater.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.highwater.agent.sample.SamplingRules;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The helper threads of a switch on a fast link. Each counts what waits for its own sums, and
@@ -44,12 +47,12 @@ final class HelperThreads {
     final RecordBatch batch = new RecordBatch();
 
     /** Null in the slot that the switch reads into by itself. */
-    final SampledBatch selection;
+    final @Nullable SampledBatch selection;
 
-    private Throwable failure;
+    private @Nullable Throwable failure;
     private volatile boolean ready;
 
-    private Slot(SampledBatch selection) {
+    private Slot(@Nullable SampledBatch selection) {
       this.selection = selection;
     }
   }
@@ -75,7 +78,7 @@ final class HelperThreads {
         return false;
       }
       try {
-        sampler.select(batch, 0, batch.size, rules.get(), slot.selection);
+        sampler.select(batch, 0, batch.size, rules.get(), requireNonNull(slot.selection));
       } catch (RuntimeException | Error e) {
         slot.failure = e;
       }
@@ -91,8 +94,14 @@ final class HelperThreads {
   private final Slot[] ring = new Slot[SLOTS];
 
   private final Slot own = new Slot(null);
+
+  @SuppressWarnings("NullAway.Init")
   private Supplier<SamplingRules> rules;
+
+  @SuppressWarnings("NullAway.Init")
   private Consumer<RecordBatch> finishCounting;
+
+  @SuppressWarnings("NullAway.Init")
   private Filler ownFiller;
 
   /** Some helper has gone to sleep, or is about to. */
@@ -166,7 +175,7 @@ final class HelperThreads {
   }
 
   /** Returns the slot that the records are for, or null if none were read. */
-  private Slot tryToRead(RecordBatch batch) {
+  private @Nullable Slot tryToRead(RecordBatch batch) {
     if (!mayFill() || !lock.tryLock()) {
       return null;
     }

@@ -10,6 +10,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.wire.message.ListChunk;
 import org.highwater.wire.message.SwitchStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of the prefix lists that a switch's plan names. The switch asks for what it lacks in
@@ -71,7 +72,7 @@ final class PrefixListCache {
   }
 
   /** Null unless all of it has arrived. */
-  PrefixList contentOf(ListVersion list) {
+  @Nullable PrefixList contentOf(ListVersion list) {
     Transfer transfer = transfers.get(list.id());
     return transfer != null && transfer.isComplete() ? transfer.buffer.list() : null;
   }

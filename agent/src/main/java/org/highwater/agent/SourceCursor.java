@@ -3,6 +3,7 @@ package org.highwater.agent;
 import org.highwater.agent.sample.SampledBatch;
 import org.highwater.agent.stats.StartupSample;
 import org.highwater.core.flow.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** A switch's place in its source: hands out records in time order, and never beyond a limit. */
 final class SourceCursor {
@@ -39,7 +40,7 @@ final class SourceCursor {
   }
 
   /** What a helper selected from the batch in hand, if anything. */
-  SampledBatch selection() {
+  @Nullable SampledBatch selection() {
     return slot.selection;
   }
 

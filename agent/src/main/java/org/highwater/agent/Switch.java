@@ -29,6 +29,7 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One switch: follows the clock through its source's records, epoch by epoch, and keeps its uplink
@@ -85,7 +86,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final TrafficStatsReporter stats;
   private final long incarnation;
 
-  private Tuning tuning;
+  private @Nullable Tuning tuning;
   private int helpers;
   private long epoch;
   private boolean open;

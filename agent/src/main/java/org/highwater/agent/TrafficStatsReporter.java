@@ -11,6 +11,7 @@ import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells coordinators of a switch's traffic: a statistics message of each epoch, and forecasts
@@ -25,9 +26,9 @@ final class TrafficStatsReporter {
   private final int delayMs;
   private int helpers;
   private int countersPeak;
-  private StatsMessage.Builder dueStats;
-  private StatsMessage.Builder dueForecast;
-  private StartupSample startupSample;
+  private StatsMessage.@Nullable Builder dueStats;
+  private StatsMessage.@Nullable Builder dueForecast;
+  private @Nullable StartupSample startupSample;
 
   /**
    * @param delayMs how long after the close a statistics message waits, to stay out of the answers'
@@ -74,7 +75,7 @@ final class TrafficStatsReporter {
     keep(forecast.due(unixMs, soFar));
   }
 
-  private void keep(StatsMessage.Builder newer) {
+  private void keep(StatsMessage.@Nullable Builder newer) {
     dueForecast = newer == null ? dueForecast : newer;
   }
 

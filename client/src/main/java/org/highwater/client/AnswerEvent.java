@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One answer or revision from a stream, not yet parsed.
@@ -12,7 +13,7 @@ import org.highwater.core.json.AnswerJson;
  * @param data its JSON, as sent
  * @param arrivedAtMs the Unix millisecond at which its last byte was read
  */
-public record AnswerEvent(String id, byte[] data, long arrivedAtMs, URI coordinator) {
+public record AnswerEvent(@Nullable String id, byte[] data, long arrivedAtMs, URI coordinator) {
   /** With any fields that {@link Answer} does not have. */
   public JsonNode json() {
     return new Reply(coordinator, 200, data).json();

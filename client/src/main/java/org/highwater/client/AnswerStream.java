@@ -8,6 +8,7 @@ import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows answers across coordinators, each answer once and in the log's order, until closed.
@@ -20,12 +21,12 @@ public final class AnswerStream implements AutoCloseable {
   private static final int BUFFER_BYTES = 32 * 1024;
 
   private final ClientSettings settings;
-  private final SSLContext tls;
+  private final @Nullable SSLContext tls;
   private final String path;
   private final AnswerListener listener;
   private final Thread thread;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private volatile String lastEventId;
+  private volatile @Nullable String lastEventId;
   private volatile boolean closed;
 
   private int failuresInARow;
@@ -33,7 +34,7 @@ public final class AnswerStream implements AutoCloseable {
 
   AnswerStream(
       ClientSettings settings,
-      SSLContext tls,
+      @Nullable SSLContext tls,
       int firstCoordinator,
       StreamStart start,
       AnswerListener listener) {
@@ -52,7 +53,7 @@ public final class AnswerStream implements AutoCloseable {
   }
 
   /** The position after the last answer that the listener has dealt with; null before any. */
-  public String lastEventId() {
+  public @Nullable String lastEventId() {
     return lastEventId;
   }
 
@@ -77,7 +78,7 @@ public final class AnswerStream implements AutoCloseable {
         URI coordinator = settings.coordinators().get(index);
         String why = follow(coordinator, failuresInARow / count);
         if (!closed) {
-          listener.onLost(coordinator, why);
+          listener.onLost(coordinator, String.valueOf(why));
           if (++failuresInARow % count == 0) {
             Thread.sleep(Failover.pauseMs(failuresInARow / count - 1));
           }
@@ -90,7 +91,7 @@ public final class AnswerStream implements AutoCloseable {
   }
 
   /** Returns why this coordinator stopped serving. */
-  private String follow(URI coordinator, int failedRounds) {
+  private @Nullable String follow(URI coordinator, int failedRounds) {
     // If no coordinator at all is quick enough, the network is slow, and hurrying does not help.
     int timeoutMs = (int) settings.idleTimeout().toMillis() << Math.min(failedRounds / 2, 3);
     HttpURLConnection connection = null;
@@ -130,7 +131,8 @@ public final class AnswerStream implements AutoCloseable {
   }
 
   /** A stream limit may be counting a connection that this stream has just left, so is retried. */
-  private static String refusal(URI coordinator, int status, InputStream body) throws IOException {
+  private static @Nullable String refusal(URI coordinator, int status, InputStream body)
+      throws IOException {
     byte[] bytes = body == null ? new byte[0] : body.readNBytes(BUFFER_BYTES);
     ProblemException problem = new Reply(coordinator, status, bytes).problem();
     if (status >= 200 && status < 500 && status != 429) {
@@ -154,7 +156,7 @@ public final class AnswerStream implements AutoCloseable {
     }
   }
 
-  private void deliver(URI coordinator, String id, byte[] data) {
+  private void deliver(URI coordinator, @Nullable String id, byte @Nullable [] data) {
     if (closed) {
       return;
     }

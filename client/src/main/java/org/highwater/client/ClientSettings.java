@@ -4,6 +4,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to reach a cluster.
@@ -17,7 +18,7 @@ import java.util.List;
 public record ClientSettings(
     List<URI> coordinators,
     String token,
-    Path authority,
+    @Nullable Path authority,
     Duration attemptTimeout,
     Duration totalTimeout,
     Duration idleTimeout) {
@@ -52,7 +53,7 @@ public record ClientSettings(
         Duration.ofMillis(750));
   }
 
-  public ClientSettings withAuthority(Path pem) {
+  public ClientSettings withAuthority(@Nullable Path pem) {
     return new ClientSettings(coordinators, token, pem, attemptTimeout, totalTimeout, idleTimeout);
   }
 

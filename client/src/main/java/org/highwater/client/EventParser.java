@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts one connection's bytes into server-sent events. An unfinished event is never handed on. */
 final class EventParser {
   /** Either argument is null where the event has no such field. */
   interface Sink {
-    void onEvent(String id, byte[] data);
+    void onEvent(@Nullable String id, byte @Nullable [] data);
   }
 
   private static final byte[] DATA = "data:".getBytes(UTF_8);
@@ -18,8 +19,8 @@ final class EventParser {
 
   private final Sink sink;
   private final ByteArrayOutputStream unfinishedLine = new ByteArrayOutputStream();
-  private String id;
-  private byte[] data;
+  private @Nullable String id;
+  private byte @Nullable [] data;
   private boolean isAnswer = true;
 
   EventParser(Sink sink) {
@@ -63,7 +64,7 @@ final class EventParser {
     }
   }
 
-  private static byte[] value(byte[] field, byte[] bytes, int start, int end) {
+  private static byte @Nullable [] value(byte[] field, byte[] bytes, int start, int end) {
     int from = start + field.length;
     if (from > end || !Arrays.equals(bytes, start, from, field, 0, field.length)) {
       return null;

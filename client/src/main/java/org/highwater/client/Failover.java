@@ -1,6 +1,7 @@
 package org.highwater.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.net.ConnectException;
 import java.net.URI;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a request to one coordinator after another, until one gives a definite reply. Between
@@ -35,7 +37,7 @@ final class Failover {
   /** The last to reply. Starting there pays for a frozen coordinator once, not every time. */
   private volatile int preferred;
 
-  Failover(ClientSettings settings, SSLContext tls) {
+  Failover(ClientSettings settings, @Nullable SSLContext tls) {
     this.settings = settings;
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
@@ -113,7 +115,7 @@ final class Failover {
       response.cancel(true);
       throw new UnavailableException("no reply in " + timeoutMs + " ms", e);
     } catch (ExecutionException e) {
-      throw new UnavailableException(describe(e.getCause()), e.getCause());
+      throw new UnavailableException(describe(requireNonNull(e.getCause())), e.getCause());
     } catch (InterruptedException e) {
       response.cancel(true);
       throw interrupted(e);
@@ -129,7 +131,7 @@ final class Failover {
         : failure.getMessage() == null ? failure.toString() : failure.getMessage();
   }
 
-  private static boolean isUntrusted(Throwable failure) {
+  private static boolean isUntrusted(@Nullable Throwable failure) {
     return failure != null
         && (failure instanceof CertificateException || isUntrusted(failure.getCause()));
   }

@@ -15,6 +15,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's HTTP API, through whichever coordinator works. Safe for use by many threads.
@@ -33,7 +34,7 @@ import org.highwater.core.query.Query;
  */
 public final class HighwaterClient implements AutoCloseable {
   private final ClientSettings settings;
-  private final SSLContext tls;
+  private final @Nullable SSLContext tls;
   private final Failover failover;
   private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
 

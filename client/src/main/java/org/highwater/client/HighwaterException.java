@@ -1,9 +1,11 @@
 package org.highwater.client;
 
+import org.jspecify.annotations.Nullable;
+
 /** A request that did not succeed. */
 public abstract sealed class HighwaterException extends RuntimeException
     permits ProblemException, UnavailableException {
-  HighwaterException(String message, Throwable cause) {
+  HighwaterException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
 }

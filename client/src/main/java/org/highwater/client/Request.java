@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URLEncoder;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request that can be sent more than once.
@@ -13,7 +14,8 @@ import java.util.UUID;
  * @param body null for none
  * @param idempotencyKey null for none
  */
-public record Request(String method, String path, JsonNode body, String idempotencyKey) {
+public record Request(
+    String method, String path, @Nullable JsonNode body, @Nullable String idempotencyKey) {
   public static Request get(String path) {
     return new Request("GET", path, null, null);
   }
@@ -23,7 +25,7 @@ public record Request(String method, String path, JsonNode body, String idempote
     return new Request("POST", path, body, UUID.randomUUID().toString());
   }
 
-  public static Request put(String path, JsonNode body) {
+  public static Request put(String path, @Nullable JsonNode body) {
     return new Request("PUT", path, body, null);
   }
 

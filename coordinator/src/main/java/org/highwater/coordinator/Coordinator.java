@@ -39,6 +39,7 @@ import org.highwater.state.store.Store;
 import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.Retention;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,7 @@ public final class Coordinator implements AutoCloseable {
   /** Closed in the reverse of the order in which they started. */
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
-  private volatile Fleet fleet;
+  private volatile @Nullable Fleet fleet;
   private List<Member> membersGivenToLog = List.of();
 
   private Coordinator(CoordinatorConfig config, Clock clock) {

@@ -1,5 +1,7 @@
 package org.highwater.identity;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;
@@ -149,7 +151,7 @@ public final class Authority {
     if (!Pem.readCertificate(certificateFile).getIssuer().equals(certificate.getSubject())) {
       throw new IOException(certificateFile + ": issued by another authority");
     }
-    Path into = certificateFile.toAbsolutePath().getParent();
+    Path into = requireNonNull(certificateFile.toAbsolutePath().getParent());
     return switch (old.identity().role()) {
       case SWITCH -> issueSwitch(old.identity().switchId(), into);
       case COORDINATOR -> issueCoordinator(old.identity().name(), old.hosts(), into);

@@ -1,6 +1,7 @@
 package org.highwater.identity;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,7 +53,7 @@ final class Pem {
   }
 
   private static void write(Path file, String type, byte[] der, String mode) throws IOException {
-    Path directory = file.toAbsolutePath().getParent();
+    Path directory = requireNonNull(file.toAbsolutePath().getParent());
     if (!Files.isDirectory(directory)) {
       Files.createDirectories(directory);
     }

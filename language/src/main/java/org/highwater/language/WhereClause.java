@@ -31,6 +31,8 @@ final class WhereClause {
   private final ObjectNode filter = JsonNodeFactory.instance.objectNode();
   private final Map<String, NumberSet> numbers = new HashMap<>();
   private final DeviceNames names;
+
+  @SuppressWarnings("NullAway.Init")
   private String field;
 
   private WhereClause(DeviceNames names) {

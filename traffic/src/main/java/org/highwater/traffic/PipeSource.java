@@ -1,5 +1,7 @@
 package org.highwater.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
@@ -18,6 +20,7 @@ import org.highwater.traffic.live.EpochLossTracker;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.PipeInput;
 import org.highwater.traffic.live.RecordQueue;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,8 +51,8 @@ final class PipeSource implements RecordSource {
   private final EpochLossTracker ledger = new EpochLossTracker(Long.MIN_VALUE);
   private final LossLog log = new LossLog();
 
-  private PipeInput input;
-  private TraceException failure;
+  private @Nullable PipeInput input;
+  private @Nullable TraceException failure;
   private boolean closed;
 
   // The capture covers the epochs strictly between these.
@@ -91,7 +94,9 @@ final class PipeSource implements RecordSource {
   public synchronized long completeUntilMs(long nowMs) {
     if (queue.isEmpty()) {
       boolean capturing = input != null && lastEpoch == Long.MAX_VALUE;
-      promisedMs = Math.max(promisedMs, (capturing ? input.drainedMs(nowMs) : nowMs) - delayMs);
+      promisedMs =
+          Math.max(
+              promisedMs, (capturing ? requireNonNull(input).drainedMs(nowMs) : nowMs) - delayMs);
     }
     return promisedMs;
   }
@@ -217,7 +222,7 @@ final class PipeSource implements RecordSource {
   }
 
   /** A capture that has stopped is not an idle link. */
-  private synchronized void end(TraceException problem) {
+  private synchronized void end(@Nullable TraceException problem) {
     failure = problem;
     lastEpoch = Epochs.at(Math.max(latestMs, promisedMs));
     if (problem == null && !closed) {

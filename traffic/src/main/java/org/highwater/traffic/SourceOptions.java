@@ -5,6 +5,7 @@ import static org.highwater.traffic.Sources.require;
 import java.util.List;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a source is read. docs/how-to/traffic-sources.md says when to set each.
@@ -19,7 +20,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 public record SourceOptions(
     long shiftMs,
     List<String> edgeInterfaces,
-    Integer exportDelayMs,
+    @Nullable Integer exportDelayMs,
     int queueRecords,
     Exports exports) {
   public static final int DEFAULT_QUEUE_RECORDS = 8_192;

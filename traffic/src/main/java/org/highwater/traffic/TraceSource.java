@@ -10,6 +10,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Replays a finished trace on its caller's thread. An empty batch means that it has ended. */
@@ -20,11 +21,11 @@ final class TraceSource implements RecordSource {
   private final long shiftMs;
   private final EdgeInterfaces edges;
   private final Counters counters = new Counters();
-  private StreamDecoder decoder;
+  private @Nullable StreamDecoder decoder;
   private long skipToMs = Long.MIN_VALUE;
   private boolean ended;
   private boolean warned;
-  private TraceException failure;
+  private @Nullable TraceException failure;
 
   TraceSource(String name, InputStream input, long length, long shiftMs, EdgeInterfaces edges) {
     this.name = name;
@@ -106,7 +107,7 @@ final class TraceSource implements RecordSource {
     }
   }
 
-  private void fail(long offset, String problem) {
+  private void fail(long offset, @Nullable String problem) {
     failure = new TraceException(name, offset, problem);
     close();
   }

@@ -13,6 +13,7 @@ import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.pcap.PcapDecoder;
 import org.highwater.traffic.pcap.PcapngDecoder;
+import org.jspecify.annotations.Nullable;
 
 /** Opens trace files. Each takes one file descriptor until it ends, and at most 64 kB of buffer. */
 public final class Traces {
@@ -35,7 +36,7 @@ public final class Traces {
   }
 
   /** Chooses by the first bytes. Null for an empty stream. */
-  static StreamDecoder decoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
+  static @Nullable StreamDecoder decoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
       throws IOException {
     if (window.fill(4)) {
       int magic = Bytes.i32(window.bytes, window.position());

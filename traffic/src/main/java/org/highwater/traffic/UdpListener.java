@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.live.Collector;
+import org.jspecify.annotations.Nullable;
 
 /** A socket and its thread, which give each datagram to the {@link Collector} of its router. */
 final class UdpListener {
@@ -31,7 +32,7 @@ final class UdpListener {
   private final Selector selector;
   private final Thread thread = new Thread(this::run, "traffic-udp");
   private volatile boolean closed;
-  private volatile TraceException failure;
+  private volatile @Nullable TraceException failure;
 
   UdpListener(String name, InetSocketAddress address, Clock clock) throws IOException {
     this.name = name;
@@ -54,7 +55,7 @@ final class UdpListener {
   }
 
   /** Null unless the thread has ended by itself. */
-  TraceException failure() {
+  @Nullable TraceException failure() {
     return failure;
   }
 
@@ -117,7 +118,7 @@ final class UdpListener {
   }
 
   /** The last collector counts the datagrams of strangers. Null if there is none. */
-  private Collector collectorOf(InetAddress sender) {
+  private @Nullable Collector collectorOf(InetAddress sender) {
     Collector found = null;
     for (Collector collector : collectors) {
       found = collector;

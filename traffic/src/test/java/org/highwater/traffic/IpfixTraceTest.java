@@ -76,8 +76,8 @@ class IpfixTraceTest {
             random.nextInt(256),
             6,
             random.nextInt(512),
-            1 + (random.nextLong() >>> 2 + random.nextInt(62)),
-            random.nextLong() >>> 1 + random.nextInt(63));
+            1 + (random.nextLong() >>> (2 + random.nextInt(62))),
+            random.nextLong() >>> (1 + random.nextInt(63)));
     List<Field> fields = new ArrayList<>();
     fields.add(new Field(shorts(153, 8), big().ints(8, row.timeMs()).bytes()));
     fields.add(Field.address(v6 ? 27 : 8, row.src()));
@@ -244,7 +244,7 @@ class IpfixTraceTest {
               Header.of(
                   v6, random.nextInt(), random.nextInt(), random.nextInt(8), random.nextInt()),
               random.nextLong() >>> 32,
-              random.nextLong() >>> 30 + random.nextInt(8));
+              random.nextLong() >>> (30 + random.nextInt(8)));
         }
         writer.write(batch);
         written.addAll(Row.of(batch));

@@ -29,7 +29,7 @@ final class Octets {
   Octets ints(int size, long... values) {
     for (long value : values) {
       for (int i = 0; i < size; i++) {
-        out.write((int) (value >>> 8 * (littleEndian ? i : size - 1 - i)));
+        out.write((int) (value >>> (8 * (littleEndian ? i : size - 1 - i))));
       }
     }
     return this;

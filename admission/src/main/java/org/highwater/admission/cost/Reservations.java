@@ -1,5 +1,7 @@
 package org.highwater.admission.cost;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +21,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan's standing queries hold, given one survey. Each is promised what it costs at its own
@@ -107,7 +110,7 @@ public final class Reservations {
         expected.add(today, 1);
         expectedOfPairs.add(today, running.get(0).query().measure().isDistinct() ? 1 : 0);
         expectedInside.add(today, empty.isInside(running) ? 1 : 0);
-        heldForThose.add(standing.containsKey(id) ? load : today, 1);
+        heldForThose.add(requireNonNull(standing.containsKey(id) ? load : today), 1);
       }
     }
     SwitchLoads error = error(survey, expected, expectedOfPairs, heldForThose);
@@ -187,13 +190,13 @@ public final class Reservations {
   }
 
   /** What is promised to the queries that a measurement already serves; null if it serves none. */
-  public SwitchLoads promisedTo(Measurement measurement) {
+  public @Nullable SwitchLoads promisedTo(Measurement measurement) {
     List<PlannedQuery> sharing = byMeasurement.get(measurement.id());
     return sharing == null ? null : load(sharing, At.ENVELOPE);
   }
 
   /** Adds one measurement's queries so many times to both accounts, and returns what they hold. */
-  private SwitchLoads book(
+  private @Nullable SwitchLoads book(
       List<PlannedQuery> sharing, int times, ReservedCapacity toPromised, ReservedCapacity toHeld) {
     if (sharing.isEmpty()) {
       return null;
@@ -240,7 +243,7 @@ public final class Reservations {
       }
       load = load == null ? own : load.share(own);
     }
-    return load;
+    return requireNonNull(load);
   }
 
   private static SwitchLoads error(

@@ -1,5 +1,6 @@
 package org.highwater.admission.cost;
 
+import static java.util.Objects.requireNonNull;
 import static org.highwater.core.plan.Budgets.MAX_FILL_AFTER_EVICTION;
 
 import org.highwater.admission.traffic.FilteredTraffic;
@@ -126,7 +127,7 @@ final class SumCost {
     double records = matching.draws[at] * growth;
     double switchRecords = matching.survey.records[at] * wholeGrowth;
     boolean light = switchRecords < TransferRates.LIGHT_RECORDS;
-    double whole = Math.max(mass, matching.whole[at] * wholeGrowth);
+    double whole = Math.max(mass, requireNonNull(matching.whole)[at] * wholeGrowth);
     double credit = allowance.credit(mass, whole, total, enrolled);
     credit *= light ? lending.lenderKeeps() : lending.borrowerGets();
     double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
@@ -176,8 +177,11 @@ final class SumCost {
    */
   private double unsweptKeys(int at, double mass, double depth, double step) {
     RecordWeights weights = matching.weights;
-    double fall = orLess ? Math.min(1, weights.worstThreshold(depth) / depth) : 1;
-    double factor = orLess ? weights.highestFactor(depth) : weights.factor(depth);
+    double fall = orLess ? Math.min(1, requireNonNull(weights).worstThreshold(depth) / depth) : 1;
+    double factor =
+        orLess
+            ? requireNonNull(weights).highestFactor(depth)
+            : requireNonNull(weights).factor(depth);
     // The step of an absolute threshold falls only as the root of the traffic.
     double steps = mass / step * (allowance.isAbsolute() ? Math.sqrt(fall) : 1);
     double records = Math.min(steps, mass / depth * factor);

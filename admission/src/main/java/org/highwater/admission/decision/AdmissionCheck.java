@@ -23,6 +23,7 @@ import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /** One query tried against the standing ones. */
 final class AdmissionCheck {
@@ -54,7 +55,7 @@ final class AdmissionCheck {
   private final FilteredTraffic matching;
 
   /** Null if it would have a measurement of its own. */
-  private final SwitchLoads shared;
+  private final @Nullable SwitchLoads shared;
 
   private final CostModel model;
   private final PairSampling sampling;
@@ -79,9 +80,9 @@ final class AdmissionCheck {
       Reservations standing,
       CostModel model,
       BudgetLimits limits,
-      AdmissionCheck like,
+      @Nullable AdmissionCheck like,
       int[] places,
-      Envelope given) {
+      @Nullable Envelope given) {
     this.query = query;
     this.standing = standing;
     this.model = model;
@@ -139,7 +140,7 @@ final class AdmissionCheck {
    *
    * @param usable the part of the free room that may be taken
    */
-  Shortage shortage(double usable) {
+  @Nullable Shortage shortage(double usable) {
     Shortage worst = inItself(usable);
     if (worst != null) {
       return worst;
@@ -282,7 +283,7 @@ final class AdmissionCheck {
   }
 
   /** What would rule the query out even if it were the only one. */
-  private Shortage inItself(double usable) {
+  private @Nullable Shortage inItself(double usable) {
     int entries = CostModel.planEntries(query.filter());
     if (entries > MAX_ENTRIES_A_QUERY) {
       return Shortage.of(

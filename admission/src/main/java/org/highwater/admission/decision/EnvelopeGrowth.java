@@ -25,6 +25,7 @@ import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows each query's matching traffic, as its answers state it, and finds the envelopes that
@@ -198,7 +199,7 @@ final class EnvelopeGrowth {
   /**
    * @param envelope null to leave the query out
    */
-  private static Plan replaced(Plan plan, PlannedQuery planned, Envelope envelope) {
+  private static Plan replaced(Plan plan, PlannedQuery planned, @Nullable Envelope envelope) {
     List<PlannedQuery> queries = new ArrayList<>();
     for (PlannedQuery each : plan.queries()) {
       if (each.number() != planned.number()) {

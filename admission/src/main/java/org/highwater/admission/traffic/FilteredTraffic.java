@@ -1,5 +1,7 @@
 package org.highwater.admission.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -11,6 +13,7 @@ import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
+import org.jspecify.annotations.Nullable;
 
 /** The surveyed traffic as one measurement would see it. Arrays are indexed as the survey's. */
 public final class FilteredTraffic {
@@ -47,7 +50,7 @@ public final class FilteredTraffic {
   public final double[] mass;
 
   /** The switch's whole traffic in the measure; null for a distinct count. */
-  public final double[] whole;
+  public final double @Nullable [] whole;
 
   public final double total;
   public final double wholeTotal;
@@ -58,7 +61,7 @@ public final class FilteredTraffic {
   public final double flows;
 
   /** Null for a distinct count. */
-  public final RecordWeights weights;
+  public final @Nullable RecordWeights weights;
 
   /** At one switch. */
   public final DistinctKeyCurve keys;
@@ -128,9 +131,9 @@ public final class FilteredTraffic {
     double flowSum = 0;
     for (int at = 0; at < mass.length; at++) {
       sum += mass[at];
-      wholeSum += distinct ? 0 : whole[at];
+      wholeSum += distinct ? 0 : requireNonNull(whole)[at];
       most = Math.max(most, mass[at]);
-      wholeMost = Math.max(wholeMost, distinct || mass[at] == 0 ? 0 : whole[at]);
+      wholeMost = Math.max(wholeMost, distinct || mass[at] == 0 ? 0 : requireNonNull(whole)[at]);
       flowSum += draws[at] * survey.flows[at] / Math.max(1, population[at]);
     }
     total = sum;
@@ -214,7 +217,7 @@ public final class FilteredTraffic {
         (inBytes ? survey.allBytes : survey.allPackets) / Math.max(1, survey.allRecords);
     double mean = meanWeight(survey.recordSample, rows, inBytes, meanOfAll);
     double[] volumes = new double[draws.length];
-    Arrays.setAll(volumes, at -> Math.min(whole[at], draws[at] * mean));
+    Arrays.setAll(volumes, at -> Math.min(requireNonNull(whole)[at], draws[at] * mean));
     return volumes;
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.admission.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -125,13 +127,15 @@ public final class OutlierLimit {
 
   private long believe(Figure figure, TrafficStats stats) {
     long claim = figure.claimed.applyAsLong(stats);
-    return implausible.containsKey(stats.device()) ? Math.min(claim, limits.get(figure)) : claim;
+    return implausible.containsKey(stats.device())
+        ? Math.min(claim, requireNonNull(limits.get(figure)))
+        : claim;
   }
 
   private void judge(TrafficStats stats) {
     for (Figure figure : Figure.values()) {
       long claim = figure.claimed.applyAsLong(stats);
-      if (claim > Math.max(figure.ordinary, limits.get(figure))) {
+      if (claim > Math.max(figure.ordinary, requireNonNull(limits.get(figure)))) {
         implausible.computeIfAbsent(
             stats.device(),
             device ->

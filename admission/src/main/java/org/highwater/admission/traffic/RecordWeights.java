@@ -75,6 +75,6 @@ public final class RecordWeights {
   /** The bits of a double rise with its logarithm. */
   private static int binOf(double weight) {
     long bits = Double.doubleToRawLongBits(Math.max(1, weight)) - Double.doubleToRawLongBits(1);
-    return (int) Math.min(BINS - 1, bits >> 52 - BIN_BITS);
+    return (int) Math.min(BINS - 1, bits >> (52 - BIN_BITS));
   }
 }

@@ -52,6 +52,8 @@ final class SampleAddressIndex {
   }
 
   private static long lead(boolean v6, long high, long low) {
-    return v6 ? 1L << LEAD_BITS | high >>> 64 - LEAD_BITS : (low & 0xffff_ffffL) << LEAD_BITS - 32;
+    return v6
+        ? 1L << LEAD_BITS | high >>> (64 - LEAD_BITS)
+        : (low & 0xffff_ffffL) << (LEAD_BITS - 32);
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.admission.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -21,6 +23,7 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The switches that see only a router's packet samples, and what that does to a query. The routers'
@@ -89,7 +92,7 @@ public final class SampledInputs {
    *
    * @param usable the part of its epsilon that may be taken
    */
-  public Shortage shortage(
+  public @Nullable Shortage shortage(
       Query query, FilteredTraffic matching, Envelope envelope, double usable) {
     if (!affects(query)) {
       return null;
@@ -150,7 +153,7 @@ public final class SampledInputs {
   }
 
   private SampledVolume volume(
-      Query query, Filter filter, TrafficSnapshot survey, double[] mass, double growth) {
+      Query query, Filter filter, TrafficSnapshot survey, double @Nullable [] mass, double growth) {
     InputSampling all = InputSampling.NONE;
     int[] rates = new int[Stratum.LIMIT];
     for (Map.Entry<Integer, InputSampling> each : byDevice.entrySet()) {
@@ -161,7 +164,7 @@ public final class SampledInputs {
       }
     }
     double[] masses = new double[Stratum.LIMIT];
-    for (int at = 0; at < mass.length; at++) {
+    for (int at = 0; at < requireNonNull(mass).length; at++) {
       int device = survey.device(at);
       int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
       masses[Stratum.numberOf(rate)] += growth * mass[at];

@@ -1,5 +1,7 @@
 package org.highwater.admission.traffic;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -111,7 +113,7 @@ public final class TrafficSample {
       rows = keepInterfaces(rows, filter.inIf());
     }
     for (ListCondition condition : filter.lists()) {
-      rows = keepLabels(rows, condition, lists.get(condition.list()));
+      rows = keepLabels(rows, condition, requireNonNull(lists.get(condition.list())));
     }
     return rows;
   }

@@ -138,7 +138,7 @@ class AdmissionPolicyTest {
             .boxed()
             .collect(
                 Collectors.toMap(
-                    n -> new Prefix(false, 0, n << 32 - length, length), Object::toString)));
+                    n -> new Prefix(false, 0, n << (32 - length), length), Object::toString)));
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.highwater.core.query.Prefix;
 /** The row for any address: the filters' prefixes cut each family into intervals. */
 final class AddressIndex implements FieldIndex {
   private static final int HOST_BITS = 8;
-  private static final int NETWORKS = 1 << 32 - HOST_BITS;
+  private static final int NETWORKS = 1 << (32 - HOST_BITS);
 
   /** Ordered as signed numbers, for which both halves have their top bit flipped. */
   private record Point(long high, long low) implements Comparable<Point> {
@@ -86,7 +86,7 @@ final class AddressIndex implements FieldIndex {
   /** The first address past the prefix. At the end of IPv6 it wraps to 0, which does no harm. */
   private static Point after(Prefix prefix) {
     if (!prefix.v6()) {
-      return Point.of(0, prefix.low() + (1L << 32 - prefix.length()));
+      return Point.of(0, prefix.low() + (1L << (32 - prefix.length())));
     }
     long low = (prefix.low() | ~Prefix.lowMask(true, prefix.length())) + 1;
     long high = prefix.high() | ~Prefix.highMask(true, prefix.length());

@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -95,7 +97,7 @@ public final class Classifier {
             | (filter.dstIp().isEmpty() ? 0 : 1 << DST)
             | (filter.inIf().isEmpty() ? 0 : 1 << IN_IF);
     for (ListCondition condition : filter.lists()) {
-      fields |= 1L << FIRST_LABEL + labelFields.indexOf(condition.part());
+      fields |= 1L << (FIRST_LABEL + labelFields.indexOf(condition.part()));
     }
     return fields == 0 ? 1 << PROTOCOL : fields;
   }
@@ -135,7 +137,7 @@ public final class Classifier {
       case IN_IF -> new InterfaceIndex(filters.stream().map(Filter::inIf).toList());
       default -> {
         KeyPart part = labelFields.get(field - FIRST_LABEL);
-        yield new LabelIndex(filters, part, lists.get(part.list()));
+        yield new LabelIndex(filters, part, requireNonNull(lists.get(part.list())));
       }
     };
   }

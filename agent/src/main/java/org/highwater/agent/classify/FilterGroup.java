@@ -3,6 +3,7 @@ package org.highwater.agent.classify;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Filters that are decided together, by a chain of tables with one for each field that they
@@ -49,7 +50,7 @@ final class FilterGroup {
    *
    * @param fields at least one, and all that the filters constrain
    */
-  static FilterGroup of(
+  static @Nullable FilterGroup of(
       BitSet filters, int[] fields, FieldIndex[] indexes, int firstClass, int mostClasses) {
     List<Step> steps = new ArrayList<>();
     FilterSets states = new FilterSets();
@@ -128,7 +129,7 @@ final class FilterGroup {
     int count = 0;
     for (int row = from; row < to; row++) {
       int state = lastStates[cells[row]];
-      hits[count] = before + state << 8 | row;
+      hits[count] = (before + state) << 8 | row;
       count += -state >>> 31;
     }
     return count;

@@ -42,7 +42,7 @@ final class InterfaceIndex implements FieldIndex {
       long index = Integer.toUnsignedLong(batch.inIf[row]);
       int at = 0;
       for (int left = starts.length; left > 1; left -= left / 2) {
-        at += left / 2 & ~(int) (index - starts[at + left / 2] >> 63);
+        at += left / 2 & ~(int) ((index - starts[at + left / 2]) >> 63);
       }
       numbers[row] = rowOfInterval[at];
     }

@@ -1,5 +1,7 @@
 package org.highwater.agent.classify;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -47,7 +49,7 @@ final class LabelIndex implements FieldIndex {
     list.numbersOf(naming.keySet())
         .forEach(
             (label, number) -> {
-              naming.get(label).or(anyLabel);
+              requireNonNull(naming.get(label)).or(anyLabel);
               rowOfLabel[number] = rows.numberOf(naming.get(label));
             });
   }

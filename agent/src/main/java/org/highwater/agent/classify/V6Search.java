@@ -36,7 +36,7 @@ final class V6Search {
     int widest = 1;
     for (int bucket = 0, at = 0; bucket < firstOfBucket.length; bucket++) {
       firstOfBucket[bucket] = at;
-      while (at < last && own[at + 1] <= base + (bucket + 1L << shift)) {
+      while (at < last && own[at + 1] <= base + ((bucket + 1L) << shift)) {
         at++;
       }
       widest = Math.max(widest, at - firstOfBucket[bucket] + 1);
@@ -56,14 +56,14 @@ final class V6Search {
       long offset = keyOf(highs[listed[i]]) - base;
       offset &= ~(offset >> 63);
       long beyond = range - offset;
-      places[listed[i]] = firstOfBucket[(int) (offset + (beyond & beyond >> 63) >>> shift)];
+      places[listed[i]] = firstOfBucket[(int) ((offset + (beyond & beyond >> 63)) >>> shift)];
     }
     for (int left = span; left > 1; left -= left / 2) {
       int half = left / 2;
       for (int i = 0; i < count; i++) {
         int row = listed[i];
         int at = places[row];
-        places[row] = at + (half & ~(int) (keyOf(highs[row]) - keys[at + half] >> 63));
+        places[row] = at + (half & ~(int) ((keyOf(highs[row]) - keys[at + half]) >> 63));
       }
     }
   }

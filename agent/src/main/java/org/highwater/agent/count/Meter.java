@@ -1,5 +1,7 @@
 package org.highwater.agent.count;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
@@ -34,6 +36,7 @@ import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The packet path: classifies one switch's records, counts them, and writes frames of reports. It
@@ -61,11 +64,18 @@ public final class Meter {
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
   /** The only field that other threads read. Null before the first epoch. */
+  @SuppressWarnings("NullAway.Init")
   private volatile SamplingRules rules;
 
+  @SuppressWarnings("NullAway.Init")
   private HashSecrets.Secret secret;
+
+  @SuppressWarnings("NullAway.Init")
   private Plan plan;
+
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
+
   private long epoch;
   private long retuneAtRecords;
   private boolean outOfRange;
@@ -164,7 +174,7 @@ public final class Meter {
    * @param preselected a selection from the whole batch, which is used if it still holds; or null.
    *     Unless it is null, helpers may read the batch until {@link ParallelCounting#finish}
    */
-  public void measure(RecordBatch batch, int from, int to, SampledBatch preselected) {
+  public void measure(RecordBatch batch, int from, int to, @Nullable SampledBatch preselected) {
     retune();
     long allBytes = 0;
     long allPackets = 0;
@@ -196,7 +206,7 @@ public final class Meter {
     if (!usable) {
       sampler.select(batch, from, to, rules, own);
     }
-    totals.add(batch, selection);
+    totals.add(batch, requireNonNull(selection));
     if (!rules.cached.unfiltered) {
       sums.countUnfiltered(batch, from, to, rules.thresholds, preselected != null);
     }
@@ -269,7 +279,7 @@ public final class Meter {
   }
 
   /** What to tell coordinators of the traffic since the last call; null if there was none. */
-  public Progress progress(int elapsedMs) {
+  public @Nullable Progress progress(int elapsedMs) {
     Progress.Builder progress = network.tell(elapsedMs);
     if (progress == null) {
       return null;

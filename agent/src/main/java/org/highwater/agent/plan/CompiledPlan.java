@@ -1,5 +1,7 @@
 package org.highwater.agent.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,6 +29,7 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Threshold;
 import org.highwater.wire.frame.KeyLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan compiled for one epoch: each filter once, each measurement once. Immutable, so switches
@@ -92,7 +95,7 @@ public final class CompiledPlan {
    * By class, the distinct counts whose pair is wide; null if there is none. They are in neither
    * {@link #pairLists} nor {@link #shapes}.
    */
-  public final int[][] widePairsOfClass;
+  public final int @Nullable [][] widePairsOfClass;
 
   /** Whether any sum filters or groups by the input interface. */
   public final boolean sumsReadInterface;
@@ -147,7 +150,7 @@ public final class CompiledPlan {
     int[][] widePairsOfFilter = new int[filters][0];
     for (List<PlannedQuery> sharing : served.values()) {
       Measurement measurement = sharing.get(0).measurement();
-      int filter = indexOf.get(measurement.filter().onAnyDevice());
+      int filter = requireNonNull(indexOf.get(measurement.filter().onAnyDevice()));
       if (measurement.measure().isDistinct()) {
         int level = sharing.stream().mapToInt(levelOf).min().orElseThrow();
         append(

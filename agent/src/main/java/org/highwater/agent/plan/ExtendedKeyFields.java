@@ -1,5 +1,7 @@
 package org.highwater.agent.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
@@ -8,6 +10,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.wire.frame.KeyLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets, for a record, the parts of a key or an item that are not in its packet's header. They take
@@ -20,9 +23,9 @@ public final class ExtendedKeyFields {
   private final long ingressMask;
 
   /** Null if that address's label is not a part. */
-  private final LabelTable sources;
+  private final @Nullable LabelTable sources;
 
-  private final LabelTable destinations;
+  private final @Nullable LabelTable destinations;
 
   private ExtendedKeyFields(List<KeyPart> parts, Map<String, PrefixList> lists) {
     ingressMask = new KeyLayout(parts).ingressMask;
@@ -36,11 +39,11 @@ public final class ExtendedKeyFields {
         : new ExtendedKeyFields(parts, lists);
   }
 
-  private static LabelTable tableOf(
+  private static @Nullable LabelTable tableOf(
       Field address, List<KeyPart> parts, Map<String, PrefixList> lists) {
     return parts.stream()
         .filter(part -> part.isLabel() && part.field() == address)
-        .map(part -> lists.get(part.list()).table())
+        .map(part -> requireNonNull(lists.get(part.list())).table())
         .findAny()
         .orElse(null);
   }

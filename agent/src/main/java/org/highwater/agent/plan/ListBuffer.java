@@ -2,11 +2,12 @@ package org.highwater.agent.plan;
 
 import com.google.protobuf.ByteString;
 import org.highwater.core.list.PrefixList;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes of one version of a prefix list, held once however many switches share the process. */
 public final class ListBuffer {
   private final byte[] bytes;
-  private PrefixList list;
+  private @Nullable PrefixList list;
 
   ListBuffer(int size) {
     bytes = new byte[size];

@@ -85,19 +85,19 @@ public final class PairFieldSets {
       if (shapeOf[slot] >= Long.BYTES) {
         return -1;
       }
-      long tops = (pairs[slot].cut(pairs[slot].level()) - 1 >> 62 - TOP_BITS) + 1;
+      long tops = ((pairs[slot].cut(pairs[slot].level()) - 1) >> (62 - TOP_BITS)) + 1;
       passing[shapeOf[slot]] = Math.max(passing[shapeOf[slot]], tops);
     }
     long limit = 0;
     for (int shape = 0; shape < Long.BYTES; shape++) {
-      limit |= 127 + passing[shape] << Byte.SIZE * shape;
+      limit |= (127 + passing[shape]) << (Byte.SIZE * shape);
     }
     return limit;
   }
 
   /** A hash's part of a record's tops, which are ORed together. For the first 8 shapes. */
   public static long top(long hash, int shape) {
-    return hash >>> Long.SIZE - TOP_BITS << Byte.SIZE * shape;
+    return hash >>> (Long.SIZE - TOP_BITS) << (Byte.SIZE * shape);
   }
 
   /** 0 if no distinct count of the class can pick a record with these tops, or else 1. */

@@ -1,5 +1,7 @@
 package org.highwater.agent.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
@@ -16,6 +18,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.message.PlanUpdate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes and compiles plans, each once however many switches of this process ask. What it hands
@@ -48,9 +51,9 @@ public final class PlanCompiler {
   private final Map<Long, WeakReference<ListBuffer>> listBuffers = new HashMap<>();
   private final PairLevels levels = new PairLevels();
   private long compiledBaseVersion;
-  private Plan lastPlan;
+  private @Nullable Plan lastPlan;
   private long lastEpoch;
-  private CompiledPlan lastCompiled;
+  private @Nullable CompiledPlan lastCompiled;
   private boolean lastSuitsEverySwitch;
 
   /** The plan after the update; the same plan if the update is old, or builds on one it lacks. */
@@ -105,13 +108,13 @@ public final class PlanCompiler {
    * @param contentOf gives null for a list that the switch lacks
    */
   public synchronized CompiledPlan compile(
-      Plan plan, long epoch, int device, Function<ListVersion, PrefixList> contentOf) {
+      Plan plan, long epoch, int device, Function<ListVersion, @Nullable PrefixList> contentOf) {
     if (plan.baseVersion() != compiledBaseVersion) {
       compiledBaseVersion = plan.baseVersion();
       compiledPlans.clear();
     }
     if (plan == lastPlan && epoch == lastEpoch && lastSuitsEverySwitch) {
-      return lastCompiled;
+      return requireNonNull(lastCompiled);
     }
     List<PlannedQuery> active = plan.activeIn(epoch);
     List<ListVersion> lists =

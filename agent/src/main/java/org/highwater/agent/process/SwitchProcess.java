@@ -1,5 +1,7 @@
 package org.highwater.agent.process;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -76,7 +78,7 @@ public final class SwitchProcess {
       System.err.println("highwater: " + failure.getMessage());
     } else {
       System.err.println("highwater: " + failure);
-      failure.printStackTrace();
+      requireNonNull(failure).printStackTrace();
     }
     return failure instanceof ConfigException ? BAD_CONFIGURATION : FAILED;
   }

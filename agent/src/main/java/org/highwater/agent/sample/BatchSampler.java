@@ -1,5 +1,7 @@
 package org.highwater.agent.sample;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.SplittableRandom;
 import org.highwater.agent.classify.Classifier;
 import org.highwater.core.flow.RecordBatch;
@@ -14,6 +16,8 @@ public final class BatchSampler {
   private final Classifier.Sink cachedMatches;
   private final ThresholdSampler sums;
   private final PairHashSampler pairs = new PairHashSampler();
+
+  @SuppressWarnings("NullAway.Init")
   private SampledBatch selection;
 
   /**
@@ -64,7 +68,7 @@ public final class BatchSampler {
 
   private void matched(int[] hits, int count) {
     selection.addHits(hits, count);
-    if (!selection.rules.cached.filtered) {
+    if (!requireNonNull(selection.rules).cached.filtered) {
       sums.offer(hits, count);
     }
     pairs.offer(hits, count);

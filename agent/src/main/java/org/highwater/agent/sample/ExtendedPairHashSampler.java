@@ -1,5 +1,7 @@
 package org.highwater.agent.sample;
 
+import static java.util.Objects.requireNonNull;
+
 import org.highwater.agent.plan.ExtendedKeyFields;
 import org.highwater.agent.plan.PairFieldSets;
 import org.highwater.core.flow.Hashing;
@@ -16,8 +18,8 @@ final class ExtendedPairHashSampler {
 
   /** After the records have been classified. */
   static void pick(RecordBatch batch, int from, int to, SampledBatch selection) {
-    int[][] slotsOfClass = selection.rules.compiled.widePairsOfClass;
-    for (int slot : slotsOfClass[slotsOfClass.length - 1]) {
+    int[][] slotsOfClass = requireNonNull(selection.rules).compiled.widePairsOfClass;
+    for (int slot : requireNonNull(slotsOfClass)[slotsOfClass.length - 1]) {
       for (int row = from; row < to; row++) {
         offer(slot, batch, row, selection);
       }
@@ -30,7 +32,7 @@ final class ExtendedPairHashSampler {
   }
 
   private static void offer(int slot, RecordBatch batch, int row, SampledBatch selection) {
-    long hash = hash(slot, batch, row, selection.rules);
+    long hash = hash(slot, batch, row, requireNonNull(selection.rules));
     if (hash >>> 2
         < selection.rules.compiled.shapes.words[PairFieldSets.STRIDE * slot + PairFieldSets.CUT]) {
       selection.makeRoomForPairs(1);

@@ -1,5 +1,6 @@
 package org.highwater.agent.sample;
 
+import static java.util.Objects.requireNonNull;
 import static org.highwater.agent.plan.PairFieldSets.CUT;
 import static org.highwater.agent.plan.PairFieldSets.HEADER;
 import static org.highwater.agent.plan.PairFieldSets.STRIDE;
@@ -42,10 +43,19 @@ public final class PairHashSampler {
   private final long[] tops = new long[ROWS];
   private int candidateCount;
 
+  @SuppressWarnings("NullAway.Init")
   private RecordBatch batch;
+
+  @SuppressWarnings("NullAway.Init")
   private SampledBatch selection;
+
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
+
+  @SuppressWarnings("NullAway.Init")
   private long[] secrets;
+
+  @SuppressWarnings("NullAway.Init")
   private long[] slots;
 
   public static long[] secretsOf(long epochSecret) {
@@ -56,7 +66,7 @@ public final class PairHashSampler {
   void begin(RecordBatch next, int from, int to, SampledBatch into) {
     batch = next;
     selection = into;
-    compiled = into.rules.compiled;
+    compiled = requireNonNull(into.rules).compiled;
     secrets = into.rules.secrets;
     slots = compiled.shapes.words;
     Arrays.fill(tops, from, to, 0);
@@ -164,7 +174,8 @@ public final class PairHashSampler {
   void finish() {
     int[] entries = compiled.pairLists.entries();
     for (int i = 0; i < candidateCount; i++) {
-      candidates[i] = compiled.pairLists.starts()[candidates[i] >>> 8] << 8 | candidates[i] & 0xff;
+      candidates[i] =
+          compiled.pairLists.starts()[candidates[i] >>> 8] << 8 | (candidates[i] & 0xff);
     }
     while (candidateCount > 0) {
       int left = 0;
@@ -173,7 +184,7 @@ public final class PairHashSampler {
       for (int i = 0; i < candidateCount; i++) {
         int candidate = candidates[i];
         int entry = entries[candidate >>> 8];
-        int item = entry >>> 1 << 8 | candidate & 0xff;
+        int item = entry >>> 1 << 8 | (candidate & 0xff);
         int isV6 = Header.family(batch.header[candidate & 0xff]);
         v4Items[v4] = item;
         v6Items[v6] = item;
@@ -232,7 +243,7 @@ public final class PairHashSampler {
   }
 
   private static int below(long hash, long cut) {
-    return (int) ((hash >>> 2) - cut >>> 63);
+    return (int) (((hash >>> 2) - cut) >>> 63);
   }
 
   private long hash(long header, long addressTerms) {

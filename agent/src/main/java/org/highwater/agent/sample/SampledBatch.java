@@ -1,6 +1,7 @@
 package org.highwater.agent.sample;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a {@link BatchSampler} found in one batch. The lists grow as far as the plan requires, and
@@ -11,7 +12,7 @@ public final class SampledBatch {
   public static final int SLOT_SHIFT = 9;
 
   /** Null if nothing was selected. */
-  public SamplingRules rules;
+  public @Nullable SamplingRules rules;
 
   /** {@code class << 8 | row}. */
   public int[] hits = {};

@@ -1,5 +1,6 @@
 package org.highwater.agent.sample;
 
+import static java.util.Objects.requireNonNull;
 import static org.highwater.agent.sample.SampledBatch.SLOT_SHIFT;
 
 import java.util.SplittableRandom;
@@ -32,8 +33,14 @@ final class ThresholdSampler {
   private final int[] allRows = new int[ROWS];
 
   private int candidateCount;
+
+  @SuppressWarnings("NullAway.Init")
   private SampledBatch selection;
+
+  @SuppressWarnings("NullAway.Init")
   private SamplingThresholds thresholds;
+
+  @SuppressWarnings("NullAway.Init")
   private SlotLists lists;
 
   ThresholdSampler(SplittableRandom random) {
@@ -43,7 +50,7 @@ final class ThresholdSampler {
   /** Draws each record's luck. */
   void begin(RecordBatch batch, int from, int to, SampledBatch into) {
     selection = into;
-    thresholds = into.rules.thresholds;
+    thresholds = requireNonNull(into.rules).thresholds;
     lists = into.rules.compiled.sumLists;
     for (int row = from; row < to; row++) {
       double stretch = 0x1p53 / ((random.nextLong() >>> 11) + 1);
@@ -58,10 +65,10 @@ final class ThresholdSampler {
 
   /** Offers records to the sums without a filter that are not plain, if there are any. */
   void offerAll(int from, int to) {
-    CompiledPlan compiled = selection.rules.compiled;
+    CompiledPlan compiled = requireNonNull(selection.rules).compiled;
     if (compiled.hasWideSums) {
       for (int row = from; row < to; row++) {
-        allRows[row - from] = compiled.classes - 1 << 8 | row;
+        allRows[row - from] = (compiled.classes - 1) << 8 | row;
       }
       offer(allRows, to - from);
     }
@@ -79,9 +86,9 @@ final class ThresholdSampler {
       int at = 2 * (hits[i] & 0xff);
       int item = list << SLOT_SHIFT | at;
       candidates[end] = item;
-      end += (least[list] & 0xff) - SamplingThresholds.step(reach[at]) - 1 >>> 31;
+      end += ((least[list] & 0xff) - SamplingThresholds.step(reach[at]) - 1) >>> 31;
       candidates[end] = item + (1 << SLOT_SHIFT | 1);
-      end += (least[list + 1] & 0xff) - SamplingThresholds.step(reach[at + 1]) - 1 >>> 31;
+      end += ((least[list + 1] & 0xff) - SamplingThresholds.step(reach[at + 1]) - 1) >>> 31;
     }
     candidateCount = end;
   }
@@ -90,7 +97,7 @@ final class ThresholdSampler {
   void finish() {
     for (int i = 0; i < candidateCount; i++) {
       int start = lists.starts()[candidates[i] >>> SLOT_SHIFT];
-      candidates[i] = start << SLOT_SHIFT | candidates[i] & WEIGHT_BITS;
+      candidates[i] = start << SLOT_SHIFT | (candidates[i] & WEIGHT_BITS);
     }
     while (candidateCount > 0) {
       candidateCount = step(candidateCount);

@@ -66,7 +66,7 @@ public final class FlowSample {
       long src = batch.srcLow[row] + batch.srcHigh[row];
       long dst = batch.dstLow[row] + batch.dstHigh[row];
       rows[count] = (byte) row;
-      count += (int) ((Hashing.fold(src ^ seedB, dst ^ seedA) >>> 32 & thinMask) - 1 >>> 63);
+      count += (int) (((Hashing.fold(src ^ seedB, dst ^ seedA) >>> 32 & thinMask) - 1) >>> 63);
     }
     for (int i = 0; i < count; i++) {
       take(batch, rows[i] & 0xff);

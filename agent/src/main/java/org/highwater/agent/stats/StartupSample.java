@@ -5,6 +5,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples the rest of the epoch in which a switch starts. The switch cannot contribute to that
@@ -80,7 +81,7 @@ public final class StartupSample {
   }
 
   /** Null if none is due. */
-  public StatsMessage.Builder forecast() {
+  public StatsMessage.@Nullable Builder forecast() {
     return forecast.due(
         untilMs,
         () -> {

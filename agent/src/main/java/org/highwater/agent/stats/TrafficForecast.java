@@ -3,6 +3,7 @@ package org.highwater.agent.stats;
 import java.util.function.Supplier;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statistics message ahead of time, scaled up from the first moments of traffic. A switch that
@@ -46,7 +47,7 @@ public final class TrafficForecast {
    * @param soFar the statistics message of the epoch's records up to {@code untilMs}
    * @return null if none is due
    */
-  public StatsMessage.Builder due(long untilMs, Supplier<StatsMessage.Builder> soFar) {
+  public StatsMessage.@Nullable Builder due(long untilMs, Supplier<StatsMessage.Builder> soFar) {
     if (firstRecordMs == NONE) {
       return toldAny ? null : scaled(soFar.get(), 1, 1);
     }

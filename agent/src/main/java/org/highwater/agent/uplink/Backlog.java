@@ -9,6 +9,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Measure;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much of a switch's backlog may make it report more coarsely. Inside the envelope, only what
@@ -28,7 +29,7 @@ public final class Backlog {
   private boolean late;
 
   /** Of all bytes; null until it is needed, which is seldom. */
-  private Envelope envelope;
+  private @Nullable Envelope envelope;
 
   private double othersPace;
 

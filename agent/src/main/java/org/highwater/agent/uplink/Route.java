@@ -3,6 +3,7 @@ package org.highwater.agent.uplink;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
+import org.jspecify.annotations.Nullable;
 
 /** A switch's connection to one coordinator, and what it last heard from there. */
 final class Route {
@@ -15,7 +16,7 @@ final class Route {
   private static final int FIRST_WORD_MS = 35_000;
 
   final String address;
-  Connection connection;
+  @Nullable Connection connection;
   boolean open;
   boolean heard;
   boolean serving;

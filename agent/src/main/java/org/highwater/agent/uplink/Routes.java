@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.TreeSet;
 import org.highwater.core.catalog.Placement;
 import org.highwater.wire.link.Connection;
+import org.jspecify.annotations.Nullable;
 
 /** A switch's routes to the coordinators, in the order in which it prefers them. */
 final class Routes implements Iterable<Route> {
@@ -41,7 +42,7 @@ final class Routes implements Iterable<Route> {
   }
 
   /** Null if the connection has been given up. */
-  Route of(Connection connection) {
+  @Nullable Route of(Connection connection) {
     for (Route route : routes) {
       if (route.connection == connection) {
         return route;

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A switch's frames, kept until an answer that contains them is committed. Measuring never reads
@@ -111,12 +112,12 @@ final class SendBuffer {
   }
 
   /** An epoch with a frame to send: first those that can still be on time. Null if none has. */
-  Held next(long firstTimelyEpoch, boolean timelyOnly) {
+  @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
     Held timely = firstUnsent(epochs.tailMap(firstTimelyEpoch, true));
     return timely != null || timelyOnly ? timely : firstUnsent(epochs);
   }
 
-  private static Held firstUnsent(Map<Long, Held> some) {
+  private static @Nullable Held firstUnsent(Map<Long, Held> some) {
     for (Held held : some.values()) {
       if (held.nextUnsent() < held.frames.size()) {
         return held;

@@ -1,5 +1,7 @@
 package org.highwater.agent.uplink;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.highwater.core.plan.Budgets;
@@ -81,7 +83,7 @@ final class Sender {
 
   /** Says whether frames are still waiting. */
   boolean sendTo(Route home, long now) {
-    if (waitingBytes > 0 && !home.connection.isBackedUp()) {
+    if (waitingBytes > 0 && !requireNonNull(home.connection).isBackedUp()) {
       pacer.takeAnyway(waitingBytes, now);
       waitingBytes = 0;
     }
@@ -100,7 +102,7 @@ final class Sender {
         return true;
       }
       write(home, frame);
-      waitingBytes = home.connection.isBackedUp() ? wireBytes : 0;
+      waitingBytes = requireNonNull(home.connection).isBackedUp() ? wireBytes : 0;
       waitingSinceMs = inFlight.isEmpty() ? now : waitingSinceMs;
       held.sent.set(index);
       lateCredit -= held.epoch < firstTimely ? frame.length : 0;
@@ -121,7 +123,7 @@ final class Sender {
 
   /** The caller has had the pacer's leave. */
   void write(Route route, byte[] message) {
-    route.connection.sendAtOnce(message);
+    requireNonNull(route.connection).sendAtOnce(message);
     pacer.written(clock.monotonicMs());
   }
 

@@ -11,6 +11,7 @@ import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a switch's frames to the coordinators. It stays connected to each of the switch's holders,
@@ -49,7 +50,7 @@ public final class Uplink implements Connection.Listener {
 
   private TimeBudget budget = TimeBudget.DEFAULT;
   private int holders = 2;
-  private Route home;
+  private @Nullable Route home;
   private long polledMs;
 
   public Uplink(

@@ -20,6 +20,7 @@ import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The other end of a warm-up switch's connection, in memory. It hands out a plan, acknowledges
@@ -35,7 +36,7 @@ final class SyntheticCoordinator implements Connection, Connection.Dialer {
   private final ByteBuffer nonce = ByteBuffer.allocate(12);
   private final ByteBuffer encrypted = ByteBuffer.allocate(Messages.MAX_UPSTREAM_BYTES + TAG_BITS);
 
-  private Listener listener;
+  private @Nullable Listener listener;
   private boolean opened;
   private Plan plan = Plan.NONE;
   private long planEpoch;

@@ -81,7 +81,7 @@ class ClassifierTest {
       Supplier<long[]> address =
           () -> {
             long near = 0x2a00_0000L + random.nextLong(1L << spread);
-            return v6 ? new long[] {near << 64 - 30 - spread / 2, word()} : new long[] {0, near};
+            return v6 ? new long[] {near << (64 - 30 - spread / 2), word()} : new long[] {0, near};
           };
       List<Filter> filters = new ArrayList<>();
       for (int i = 0; i < 300; i++) {

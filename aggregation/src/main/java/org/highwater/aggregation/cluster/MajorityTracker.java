@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whether this node reaches a majority of the voters, and since when. It also keeps the cluster's
@@ -25,7 +26,7 @@ final class MajorityTracker {
   }
 
   /** {@code self} is null if this node is not a member. */
-  void count(Member self, Collection<Peer> peers, long now) {
+  void count(@Nullable Member self, Collection<Peer> peers, long now) {
     long own = clock.unixMs() - clock.monotonicMs();
     List<Long> offsets = new ArrayList<>(self != null && self.voter() ? List.of(own) : List.of());
     int reachable = offsets.size();

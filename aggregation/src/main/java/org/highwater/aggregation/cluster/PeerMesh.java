@@ -1,5 +1,7 @@
 package org.highwater.aggregation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,6 +27,7 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.PeerMessage;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +76,7 @@ public final class PeerMesh implements Connection.Listener {
   private List<String> switchAddresses = List.of();
   private List<String> excludedAddresses = List.of();
   private int holders;
-  private Member self;
+  private @Nullable Member self;
   private LinkState ownLinks = LinkState.getDefaultInstance();
   private volatile MembershipView view = MembershipView.NONE;
   private long heldDownUntilMs = Long.MIN_VALUE;
@@ -402,7 +405,7 @@ public final class PeerMesh implements Connection.Listener {
   public void opened(Connection connection, Identity identity) {
     if (!closeIfUnwelcome(connection, identity)) {
       inbound.put(connection, identity);
-      peers.get(identity.name()).addInbound(connection);
+      requireNonNull(peers.get(identity.name())).addInbound(connection);
     }
   }
 
@@ -470,7 +473,7 @@ public final class PeerMesh implements Connection.Listener {
     }
   }
 
-  private Peer peerOf(Connection connection) {
+  private @Nullable Peer peerOf(Connection connection) {
     Identity identity = inbound.get(connection);
     Peer peer = identity == null ? null : peers.get(identity.name());
     return peer != null && peer.hasInbound(connection) ? peer : null;

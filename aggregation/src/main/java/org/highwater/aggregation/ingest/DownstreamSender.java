@@ -1,5 +1,7 @@
 package org.highwater.aggregation.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -123,7 +125,8 @@ final class DownstreamSender {
     if (mesh.isServing()) {
       watermark.describe(session.device, news);
       for (EpochReports reports : store.epochs().values()) {
-        Contribution held = reports.contribution(session.device, session.status.getIncarnation());
+        Contribution held =
+            reports.contribution(session.device, requireNonNull(session.status).getIncarnation());
         if (held != null) {
           ByteString sequences = ByteString.copyFrom(held.sequences().toByteArray());
           news.addHeld(HeldFrames.newBuilder().setEpoch(reports.epoch()).setSequences(sequences));
@@ -144,7 +147,9 @@ final class DownstreamSender {
 
   private ByteString tuningFor(SwitchSession session) {
     long behindMs =
-        Math.min(session.status.getBehindMs() - session.clockOffsetMs, 2L * Epochs.LATE_REPORT_MS);
+        Math.min(
+            requireNonNull(session.status).getBehindMs() - session.clockOffsetMs,
+            2L * Epochs.LATE_REPORT_MS);
     long now = mesh.clusterTimeMs();
     if (behindMs < LATE_TUNING_STEP_MS || Epochs.at(now - behindMs) == Epochs.at(now)) {
       return tuning;

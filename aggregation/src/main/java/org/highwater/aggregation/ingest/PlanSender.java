@@ -1,5 +1,7 @@
 package org.highwater.aggregation.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
@@ -122,7 +124,8 @@ final class PlanSender {
       session.planBaseVersion = plan.baseVersion();
     }
     if (session.isHome()) {
-      lists.addTo(session.status.getListsWantedList(), session.listsSent, now, news);
+      lists.addTo(
+          requireNonNull(session.status).getListsWantedList(), session.listsSent, now, news);
     }
     if (session.planWholeThroughEpoch < wholeThroughEpoch) {
       session.planWholeThroughEpoch = wholeThroughEpoch;

@@ -32,6 +32,7 @@ final class PrefixListSender {
     private long lastMs;
 
     /** The very message that was last answered. A switch that is paused sends no other. */
+    @SuppressWarnings("NullAway.Init")
     private List<ListChunk> answered;
   }
 

@@ -4,6 +4,7 @@ import java.util.List;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /** One switch's connection to this coordinator. */
 final class SwitchSession {
@@ -12,7 +13,7 @@ final class SwitchSession {
   final int device;
 
   /** Null until the switch has said who it is. */
-  SwitchStatus status;
+  @Nullable SwitchStatus status;
 
   long heardMs;
   long clockOffsetMs;

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +58,8 @@ final class ActiveListVersions {
     List<Object> parts = new ArrayList<>(listed.key());
     for (int i = 0; i < parts.size(); i++) {
       if (key.get(i).isLabel()) {
-        List<String> labels = versions.get(key.get(i).list()).content().labels();
+        List<String> labels =
+            requireNonNull(requireNonNull(versions.get(key.get(i).list())).content()).labels();
         int number = (Integer) parts.get(i);
         if (number < 1 || number > labels.size()) {
           return Optional.empty();

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,6 +26,7 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.EpochTrailer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what an epoch's contributors declared and reported into answers. No I/O. */
 final class AnswerBuilder {
@@ -34,7 +37,7 @@ final class AnswerBuilder {
    *
    * @param previous the contributors of the revision before; null for revision 0
    */
-  record Wanted(PlannedQuery query, int revision, DeviceSet previous) {}
+  record Wanted(PlannedQuery query, int revision, @Nullable DeviceSet previous) {}
 
   /**
    * What follows from the contributors' declarations, before any key is counted.
@@ -46,10 +49,10 @@ final class AnswerBuilder {
       Wanted wanted,
       Basis basis,
       ErrorSummary declared,
-      Long total,
+      @Nullable Long total,
       double threshold,
       double most,
-      Bound bound,
+      @Nullable Bound bound,
       long cutoff) {
     boolean needsKeys() {
       return bound != null;
@@ -57,7 +60,7 @@ final class AnswerBuilder {
   }
 
   /** What the counting adds to that. */
-  private record Finding(String reason, double epsilon, List<Answer.ListedKey> keys) {}
+  private record Finding(@Nullable String reason, double epsilon, List<Answer.ListedKey> keys) {}
 
   /** One set of contributors. */
   record Basis(DeviceSet devices, long bytes, long packets, SampledContributors sampled) {
@@ -251,7 +254,8 @@ final class AnswerBuilder {
       widest =
           Math.max(
               widest,
-              (interval.upper() - interval.lower()) / Math.max(threshold, interval.estimate()));
+              (requireNonNull(interval).upper() - interval.lower())
+                  / Math.max(threshold, interval.estimate()));
       keys.add(
           new Answer.ListedKey(
               observed.key(), interval.estimate(), interval.lower(), interval.upper()));

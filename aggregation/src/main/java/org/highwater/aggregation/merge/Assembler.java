@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -62,7 +64,9 @@ final class Assembler {
   /** For the debug log: when each step ended, in milliseconds from the epoch's close. */
   private final StringBuilder steps = new StringBuilder();
 
+  @SuppressWarnings("NullAway.Init")
   private Scans scans;
+
   private int awaited;
 
   Assembler(Merge merge, int group) {
@@ -139,7 +143,7 @@ final class Assembler {
       AnswerBuilder.Basis basis =
           bases.computeIfAbsent(
               total.sets, sets -> AnswerBuilder.Basis.of(contributors(declarations, sets)));
-      if (!AnswerBuilder.improves(each, basis.devices())) {
+      if (!AnswerBuilder.improves(requireNonNull(each), basis.devices())) {
         continue;
       }
       AnswerBuilder.Question question = AnswerBuilder.ask(each, basis, total.declared);

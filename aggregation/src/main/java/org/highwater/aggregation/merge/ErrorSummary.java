@@ -7,6 +7,7 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
 
 /** The contributors' summaries of one measurement, added up: all that its bound depends on. */
 public final class ErrorSummary {
@@ -22,7 +23,7 @@ public final class ErrorSummary {
   private double coarsest = -1;
 
   /** By {@link Stratum} number; null while no switch with sampled input has declared any. */
-  private long[] sampledMass;
+  private long @Nullable [] sampledMass;
 
   void add(Summary summary, int device) {
     mass += Math.min(summary.mass(), Long.MAX_VALUE - mass);

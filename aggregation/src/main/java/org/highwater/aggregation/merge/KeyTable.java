@@ -74,11 +74,11 @@ final class KeyTable {
 
   /** The key's number, which is the size before the call if the key is new. */
   int number(long hash, boolean v6, long[] key, int from, int words) {
-    long tag = hash & ~1L | (v6 ? 1 : 0);
+    long tag = (hash & ~1L) | (v6 ? 1 : 0);
     int cell = home(tag);
     for (; cells[cell] != 0; cell = (cell + 1) & (cells.length - 1)) {
       int at = (cells[cell] - 1) * stride;
-      long difference = entries[at] ^ tag | entries[at + 1] ^ key[from];
+      long difference = (entries[at] ^ tag) | (entries[at + 1] ^ key[from]);
       for (int word = 1; word < words; word++) {
         difference |= entries[at + 1 + word] ^ key[from + word];
       }

@@ -28,6 +28,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The real merge of one epoch among several participants, all in this process, with no sockets and
@@ -212,7 +213,7 @@ public final class LocalMerge implements AutoCloseable {
     }
 
     @Override
-    public Published latest(long query, long ofEpoch) {
+    public @Nullable Published latest(long query, long ofEpoch) {
       Answer answer = latest.get(query);
       return answer == null ? null : new Published(answer.revision(), answer.contributors());
     }

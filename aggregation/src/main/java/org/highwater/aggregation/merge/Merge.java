@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -75,7 +77,7 @@ final class Merge {
   }
 
   KeyTable newTable(long query) {
-    return new KeyTable(layoutOf(queries.get(query)), request.getSeed());
+    return new KeyTable(layoutOf(requireNonNull(queries.get(query))), request.getSeed());
   }
 
   /** Runs a task on a worker. Neither it nor {@code onDone} is begun once the merge has stopped. */

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
@@ -170,7 +172,7 @@ public final class MergeDispatcher {
     long now = host.clock().monotonicMs();
     running.forEach(
         (id, roles) -> {
-          if (now - startedMs.get(id) > TIMEOUT_MS) {
+          if (now - requireNonNull(startedMs.get(id)) > TIMEOUT_MS) {
             roles.merge.fail();
           }
         });

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +16,7 @@ import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the heavy keys of one shard. It adds up all participants' sketches, and tells them which
@@ -30,7 +33,7 @@ final class Reducer {
   private boolean pruned;
 
   /** Null until it arrives. A quicker participant's sketches can come first. */
-  private Scans request;
+  private @Nullable Scans request;
 
   Reducer(Merge merge, int group, int shard) {
     this.merge = merge;
@@ -86,12 +89,14 @@ final class Reducer {
     }
     List<Part> reduced = new ArrayList<>();
     byScan.forEach(
-        (scan, data) -> reduced.add(Merge.part(scan, reduce.apply(request.getScans(scan), data))));
+        (scan, data) ->
+            reduced.add(
+                Merge.part(scan, reduce.apply(requireNonNull(request).getScans(scan), data))));
     return reduced;
   }
 
   private ByteString totals(Scan scan, List<byte[]> counts) {
-    Measurement measurement = merge.queries.get(scan.getQuery()).measurement();
+    Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     KeyTable keys = merge.newTable(scan.getQuery());
     if (measurement.measure().isDistinct()) {
       CouponSets coupons = CouponSets.ofThread();

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.List;
 import org.highwater.aggregation.rows.RowBatch;
@@ -10,6 +12,7 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Scan;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The three readings of one measurement's rows, over one set of contributors: their declarations,
@@ -25,7 +28,7 @@ final class RowScan {
   private final long seed;
 
   /** Null for a sum. */
-  private final PairSampling sampling;
+  private final @Nullable PairSampling sampling;
 
   /** By the index of a contribution, its switch. */
   private final int[] devices;
@@ -73,7 +76,7 @@ final class RowScan {
         if (deviceOf(runs) != LEFT_OUT && sampling == null) {
           sketchSums(runs, sketch);
         } else if (deviceOf(runs) != LEFT_OUT) {
-          sketchCoupons(runs, sketch, sampling.cut(scan.getLevel()));
+          sketchCoupons(runs, sketch, requireNonNull(sampling).cut(scan.getLevel()));
         }
       }
     }

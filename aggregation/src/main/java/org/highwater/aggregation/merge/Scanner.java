@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A participant's reading of the switches that a merge has given it. It fixes once which of them it
@@ -40,7 +43,7 @@ final class Scanner {
   private int waitingFor;
 
   /** Null until the switches are fixed. */
-  private List<RowBatch> batches;
+  private @Nullable List<RowBatch> batches;
 
   Scanner(Merge merge) {
     this.merge = merge;
@@ -98,7 +101,7 @@ final class Scanner {
     ByteSink seals = new ByteSink();
     for (Contribution each : chosen) {
       indexes.put(each.device(), each.index());
-      contributors.add(new Contributor(each.device(), each.seal()));
+      contributors.add(new Contributor(each.device(), requireNonNull(each.seal())));
       Frame.writeSeal(seals.varint(each.device()), each.seal());
     }
     ByteString allSeals = seals.toByteString();
@@ -133,7 +136,7 @@ final class Scanner {
               Arrays.fill(devices, RowScan.LEFT_OUT);
               for (Contributor each : eligible) {
                 ids.set(each.device());
-                devices[indexes.get(each.device())] = each.device();
+                devices[requireNonNull(indexes.get(each.device()))] = each.device();
               }
               int set = message.getContributorsCount();
               message.addContributors(ByteString.copyFrom(ids.toByteArray()));
@@ -155,7 +158,7 @@ final class Scanner {
 
   private Declaration.Builder declaration(RowScan rows) {
     return Declaration.newBuilder()
-        .setDeclared(rows.declared(batches).toBytes())
+        .setDeclared(rows.declared(requireNonNull(batches)).toBytes())
         .setWords(batches.stream().mapToLong(rows::words).sum());
   }
 
@@ -179,7 +182,9 @@ final class Scanner {
       Scan scan = request.getScans(index);
       int partition = partitionIn(request, scan, shard);
       if (partition < scan.getPartitions()) {
-        Sketch sketch = scans.get(scan.getQuery()).sketch(batches, scan, partition);
+        Sketch sketch =
+            requireNonNull(scans.get(scan.getQuery()))
+                .sketch(requireNonNull(batches), scan, partition);
         parts.add(Merge.part(index, sketch.toBytes()));
       }
     }
@@ -190,7 +195,7 @@ final class Scanner {
   void onCandidates(int group, int shard, Parts candidates) {
     Scans request = requests.get(group);
     merge.run(
-        request.getShards(),
+        requireNonNull(request).getShards(),
         () -> count(request, shard, candidates),
         parts ->
             merge.sendParts(
@@ -202,10 +207,12 @@ final class Scanner {
     for (Part each : candidates.getPartsList()) {
       Scan scan = request.getScans(each.getScan());
       MessageSplitter counts =
-          scans
-              .get(scan.getQuery())
+          requireNonNull(scans.get(scan.getQuery()))
               .count(
-                  batches, scan, partitionIn(request, scan, shard), Sketch.bitsOf(each.getData()));
+                  requireNonNull(batches),
+                  scan,
+                  partitionIn(request, scan, shard),
+                  Sketch.bitsOf(each.getData()));
       counts.sinks.forEach(piece -> parts.add(Merge.part(each.getScan(), piece.toByteString())));
     }
     return parts;

@@ -10,6 +10,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.Downstream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which epochs still take reports, and which switches may forget each of them. It drops an epoch
@@ -85,7 +86,8 @@ public final class EpochWatermark {
         : Math.min(usual, Math.max(outageStart, oldest));
   }
 
-  private BitSet settle(Catalog catalog, long epoch, Predicate<EpochReports> isReplicated) {
+  private @Nullable BitSet settle(
+      Catalog catalog, long epoch, Predicate<EpochReports> isReplicated) {
     BitSet inSomeAnswer = new BitSet();
     boolean allInAll = true;
     DeviceSet last = null;

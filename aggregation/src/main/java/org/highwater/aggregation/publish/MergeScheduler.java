@@ -23,6 +23,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,8 +66,13 @@ public final class MergeScheduler {
   private static final class Attempt {
     long id;
     long startedMs;
+
+    @SuppressWarnings("NullAway.Init")
     List<String> participants;
+
+    @SuppressWarnings("NullAway.Init")
     BitSet switches;
+
     int groupsLeft;
     int answers;
   }
@@ -79,7 +85,7 @@ public final class MergeScheduler {
     long revisableSinceMs = NEVER;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
-    BitSet fruitless;
+    @Nullable BitSet fruitless;
   }
 
   private final MergeDispatcher.Host host;
@@ -208,7 +214,7 @@ public final class MergeScheduler {
   }
 
   /** Returns null if it is not time yet. */
-  private Trigger triggerOfFirstAnswers(long epoch, Catalog catalog, BitSet available) {
+  private @Nullable Trigger triggerOfFirstAnswers(long epoch, Catalog catalog, BitSet available) {
     long steadyMs = mesh.steadyForMs();
     // Just after an outage nobody has been heard from, which does not mean that nobody is there.
     BitSet awaited = catalog.enrolled().toBitSet();

@@ -21,6 +21,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /** The whole fleet, pieced together from what each coordinator says of its own switches. */
 final class FleetRegistry implements Fleet {
@@ -129,7 +130,7 @@ final class FleetRegistry implements Fleet {
     return enrolled.stream().mapToObj(id -> device(id, homeOf.get(id))).toList();
   }
 
-  private Device device(int id, String home) {
+  private Device device(int id, @Nullable String home) {
     TrafficStatsHistory.Heard heard = recentStats.of(id);
     return new Device(
         id,

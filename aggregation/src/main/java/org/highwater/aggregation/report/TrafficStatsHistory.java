@@ -1,5 +1,7 @@
 package org.highwater.aggregation.report;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each switch's last few statistics messages, however old, and its forecast until a statistics
@@ -32,15 +35,18 @@ final class TrafficStatsHistory {
    * @param forecast null if there is none
    */
   record Heard(
-      List<TrafficStats> sealed, StatsMessage last, StatsMessage forecast, List<TrafficStats> all) {
+      List<TrafficStats> sealed,
+      StatsMessage last,
+      @Nullable StatsMessage forecast,
+      List<TrafficStats> all) {
     static final Heard NOTHING = of(List.of(), StatsMessage.getDefaultInstance(), null);
 
-    static Heard of(List<TrafficStats> sealed, StatsMessage last, StatsMessage forecast) {
+    static Heard of(List<TrafficStats> sealed, StatsMessage last, @Nullable StatsMessage forecast) {
       List<TrafficStats> all = new ArrayList<>(sealed);
       boolean ahead =
           forecast != null && (sealed.isEmpty() || forecast.getEpoch() > last.getEpoch());
       if (ahead) {
-        all.add(TrafficStatsCodec.decode(forecast));
+        all.add(TrafficStatsCodec.decode(requireNonNull(forecast)));
       }
       return new Heard(sealed, last, ahead ? forecast : null, all);
     }
@@ -49,7 +55,7 @@ final class TrafficStatsHistory {
       return (forecast == null ? last : forecast).getCertificateSerial();
     }
 
-    TrafficStats lastSealed() {
+    @Nullable TrafficStats lastSealed() {
       return sealed.isEmpty() ? null : sealed.get(sealed.size() - 1);
     }
 

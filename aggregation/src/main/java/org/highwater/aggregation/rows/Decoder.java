@@ -15,6 +15,7 @@ import org.highwater.aggregation.work.Workers;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which frames are decoded when. A coordinator's own switches' frames are decoded as they
@@ -27,7 +28,7 @@ public final class Decoder {
 
   private static final class Cached {
     final EpochRows rows;
-    Plan checkedAgainst;
+    @Nullable Plan checkedAgainst;
     long usedInEpoch;
 
     Cached(EpochRows rows) {
@@ -144,7 +145,7 @@ public final class Decoder {
     }
   }
 
-  private void start(EpochRows rows, EpochRows.Task task, long now) {
+  private void start(EpochRows rows, EpochRows.@Nullable Task task, long now) {
     if (task == null) {
       return;
     }

@@ -12,6 +12,7 @@ import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.wire.codec.BadFrameException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one epoch at one coordinator, and which frames have yet to be decoded. Each frame is
@@ -52,7 +53,7 @@ public final class EpochRows {
     private final List<Input> inputs = new ArrayList<>();
 
     /** Returns null if the pool has no room. */
-    List<RowBatch> run() {
+    @Nullable List<RowBatch> run() {
       List<RowBatch> made = new ArrayList<>();
       RowWriter writer = new RowWriter(schema);
       for (Input input : inputs) {
@@ -146,7 +147,7 @@ public final class EpochRows {
   }
 
   /** Takes about so many bytes of frames from the queue; null if it had none. */
-  Task takeTask(long bytes) {
+  @Nullable Task takeTask(long bytes) {
     Task task = new Task();
     long taken = 0;
     while (taken < bytes && !queue.isEmpty()) {

@@ -65,7 +65,7 @@ final class PairReader extends ReportReader {
     // In two steps, as a shift by 64 would do nothing.
     int halfKept = 4 * Math.max(0, Math.min(8, shared - done));
     long fresh = -1L << halfKept << halfKept;
-    key[word] = key[word] & ~fresh | read & fresh;
+    key[word] = (key[word] & ~fresh) | (read & fresh);
   }
 
   /** One of this report's, by its place from 0. */

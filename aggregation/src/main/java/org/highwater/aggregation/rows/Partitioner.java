@@ -19,7 +19,7 @@ public record Partitioner(long seed) {
 
   /** Of {@code partitions}, a power of two, the one of the row that begins at {@code at}. */
   int of(long[] words, int at, int keyWords, int partitions) {
-    return (int) ((Runs.hashAt(seed, words, at, keyWords) >>> 32) * partitions >>> 32);
+    return (int) (((Runs.hashAt(seed, words, at, keyWords) >>> 32) * partitions) >>> 32);
   }
 
   /** The largest power of two from 1 to {@link #MAX_PARTITIONS} that is at most so many, or 1. */

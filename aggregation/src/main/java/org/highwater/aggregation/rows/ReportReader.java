@@ -19,7 +19,9 @@ abstract sealed class ReportReader permits SumReader, PairReader {
   /** The most that the report can add to its key. It is below 2^62. */
   long amount;
 
+  @SuppressWarnings("NullAway.Init")
   ByteSource source;
+
   int keyBytes;
 
   private final KeyLayout layout;

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.rows;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +14,7 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes frames into one {@link RowBatch}. Runs are first written in the order of the frames, to a
@@ -109,7 +112,7 @@ final class RowWriter {
   }
 
   /** Counting one filter's coupons by the other's rule would be wrong by a quarter or more. */
-  private static void checkFilter(Measurement measurement, Summary summary) {
+  private static void checkFilter(Measurement measurement, @Nullable Summary summary) {
     if (summary != null
         && measurement.measure().isDistinct()
         && summary.lossyFilter() != measurement.lossyFilter()) {
@@ -146,7 +149,7 @@ final class RowWriter {
     buffer[size++] = value;
   }
 
-  private void declare(int index, int level, Summary summary) {
+  private void declare(int index, int level, @Nullable Summary summary) {
     if (level > 0 || summary != null) {
       list = 2 * index;
       beginRun(Runs.DECLARATION);
@@ -179,7 +182,7 @@ final class RowWriter {
   }
 
   /** Returns null if the pool has no room for it. */
-  RowBatch finish(Arena arena) {
+  @Nullable RowBatch finish(Arena arena) {
     // Links the runs of each measurement's declarations, and of its rows, into a list.
     int[] first = new int[2 * schema.size()];
     int[] next = new int[runStarts.size()];
@@ -289,7 +292,7 @@ final class RowWriter {
     boolean full;
 
     private final Arena arena;
-    private long[] chunk;
+    private long @Nullable [] chunk;
     private int used = ChunkPool.CHUNK_WORDS;
 
     Output(Arena arena) {
@@ -299,7 +302,7 @@ final class RowWriter {
     void addRun(long header, long[] words, int from) {
       int length = Runs.wordsAfter(header);
       if (used + length < ChunkPool.CHUNK_WORDS || nextChunk()) {
-        chunk[used] = header;
+        requireNonNull(chunk)[used] = header;
         System.arraycopy(words, from, chunk, used + 1, length);
         used += 1 + length;
       }
@@ -307,7 +310,8 @@ final class RowWriter {
 
     private boolean nextChunk() {
       if (used < ChunkPool.CHUNK_WORDS) {
-        chunk[used] = Runs.header(0, Runs.PADDING, 0, ChunkPool.CHUNK_WORDS - used - 1);
+        requireNonNull(chunk)[used] =
+            Runs.header(0, Runs.PADDING, 0, ChunkPool.CHUNK_WORDS - used - 1);
         used = ChunkPool.CHUNK_WORDS;
       }
       chunk = full ? null : arena.takeWords();

@@ -2,6 +2,7 @@ package org.highwater.aggregation.rows;
 
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the runs of one partition of a measurement in a {@link RowBatch}. It owns their
@@ -33,13 +34,17 @@ public final class Runs {
   static final int SUMMARY_WORDS = 4;
 
   /** The run's rows are the words {@code [from, to)} of this array. */
+  @SuppressWarnings("NullAway.Init")
   public long[] words;
 
   public int from;
   public int to;
 
   private long header;
+
+  @SuppressWarnings("NullAway.Init")
   private long[][] chunks;
+
   private int position;
   private int end;
 
@@ -53,7 +58,7 @@ public final class Runs {
    */
   private boolean mixed;
 
-  private long[] selected;
+  private long @Nullable [] selected;
 
   /**
    * @param measurement its index in the schema
@@ -83,7 +88,7 @@ public final class Runs {
   }
 
   static long withWords(long header, int words) {
-    return header & ~0xffffL | words;
+    return (header & ~0xffffL) | words;
   }
 
   static int shapeOf(long header) {
@@ -176,7 +181,7 @@ public final class Runs {
   }
 
   /** Of a declaration; null if it has none. */
-  public Summary summary() {
+  public @Nullable Summary summary() {
     if (from == to) {
       return null;
     }

@@ -7,7 +7,9 @@ import org.highwater.wire.frame.KeyLayout;
 
 /** Reads a sum's reports: a key, and exactly how much to add to it. */
 final class SumReader extends ReportReader {
+  @SuppressWarnings("NullAway.Init")
   private Block block;
+
   private int report;
 
   SumReader(KeyLayout layout) {

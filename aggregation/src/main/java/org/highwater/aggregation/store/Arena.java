@@ -2,6 +2,7 @@ package org.highwater.aggregation.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chunks that go back to their pool together, when the last reference to them is released. The
@@ -18,16 +19,16 @@ public final class Arena {
   }
 
   /** Returns null if the pool is at its limit. */
-  public byte[] takeBytes() {
+  public byte @Nullable [] takeBytes() {
     return keep(pool.takeBytes());
   }
 
   /** Returns null if the pool is at its limit. */
-  public long[] takeWords() {
+  public long @Nullable [] takeWords() {
     return keep(pool.takeWords());
   }
 
-  private synchronized <T> T keep(T chunk) {
+  private synchronized <T> @Nullable T keep(@Nullable T chunk) {
     if (chunk != null) {
       chunks.add(chunk);
     }

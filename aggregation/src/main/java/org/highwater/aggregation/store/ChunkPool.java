@@ -2,6 +2,7 @@ package org.highwater.aggregation.store;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All the memory that holds reports: chunks of bytes for frames, and chunks of words for decoded
@@ -24,7 +25,7 @@ public final class ChunkPool {
   }
 
   /** Returns null at the limit. The chunk's content is whatever its last user left. */
-  byte[] takeBytes() {
+  byte @Nullable [] takeBytes() {
     byte[] chunk;
     synchronized (this) {
       if (!reserve(freeBytes, freeWords)) {
@@ -36,7 +37,7 @@ public final class ChunkPool {
   }
 
   /** Returns null at the limit. The chunk's content is whatever its last user left. */
-  long[] takeWords() {
+  long @Nullable [] takeWords() {
     long[] chunk;
     synchronized (this) {
       if (!reserve(freeWords, freeBytes)) {

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameHead;
+import org.jspecify.annotations.Nullable;
 
 /** What is held of one epoch from one run of one switch. An answer has all of it or none. */
 public final class Contribution {
@@ -14,7 +15,7 @@ public final class Contribution {
   private final List<StoredFrame> frames = new ArrayList<>();
   private final BitSet sequences = new BitSet();
   private int lastSequence = Integer.MAX_VALUE;
-  private EpochTrailer seal;
+  private @Nullable EpochTrailer seal;
   boolean damaged;
 
   Contribution(int index, int device, long incarnation) {
@@ -67,7 +68,7 @@ public final class Contribution {
   }
 
   /** Null until it arrives, and then never changed. */
-  public EpochTrailer seal() {
+  public @Nullable EpochTrailer seal() {
     return seal;
   }
 

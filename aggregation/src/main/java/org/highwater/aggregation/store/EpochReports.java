@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.frame.FrameHead;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The frames that a coordinator holds of one epoch: those of its own switches, and spare copies of
@@ -92,7 +93,7 @@ public final class EpochReports {
     return Outcome.KEPT;
   }
 
-  private Contribution contributionFor(int device, long incarnation) {
+  private @Nullable Contribution contributionFor(int device, long incarnation) {
     Contribution run = contribution(device, incarnation);
     List<Contribution> ofDevice = runs.computeIfAbsent(device, unused -> new ArrayList<>(1));
     if (run == null && ofDevice.size() < MAX_RUNS) {
@@ -104,7 +105,7 @@ public final class EpochReports {
   }
 
   /** Null if nothing is held of that run of the switch. */
-  public Contribution contribution(int device, long incarnation) {
+  public @Nullable Contribution contribution(int device, long incarnation) {
     for (Contribution run : runs.getOrDefault(device, List.of())) {
       if (run.incarnation() == incarnation) {
         return run;
@@ -114,7 +115,7 @@ public final class EpochReports {
   }
 
   /** The switch's run that was whole first; null if it has none. */
-  public Contribution wholeContribution(int device) {
+  public @Nullable Contribution wholeContribution(int device) {
     for (Contribution run : runs.getOrDefault(device, List.of())) {
       if (run.isWhole()) {
         return run;

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -73,7 +75,7 @@ public final class ReportStore {
               .add(device, incarnation, head, message, fromSwitch);
     }
     oldestArrival = outcome == Outcome.KEPT ? Math.min(oldestArrival, epoch) : oldestArrival;
-    outcomes.get(outcome).increment();
+    requireNonNull(outcomes.get(outcome)).increment();
   }
 
   /** The oldest epoch that gained a frame since the last call; Long.MAX_VALUE if none did. */

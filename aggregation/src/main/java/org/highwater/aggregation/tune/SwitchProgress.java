@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one switch has told of its latest epoch, and whether its statistics messages bear its
@@ -33,14 +34,14 @@ final class SwitchProgress {
     long matched;
 
     boolean outweighsFleet;
-    StatsMessage stats;
+    @Nullable StatsMessage stats;
 
     Claim(long epoch) {
       this.epoch = epoch;
     }
 
     /** Null if nothing speaks against it. */
-    String doubt() {
+    @Nullable String doubt() {
       if (stats == null) {
         return outweighsFleet
             ? format(
@@ -64,7 +65,7 @@ final class SwitchProgress {
   private Claim previous = claim;
 
   private int unconfirmed;
-  private String doubt;
+  private @Nullable String doubt;
 
   /** By {@link EpochProgress#placeOf}. */
   float[] parts = {};
@@ -124,7 +125,7 @@ final class SwitchProgress {
   }
 
   /** What it did for its progress to be ignored; null if that is not. */
-  String implausible() {
+  @Nullable String implausible() {
     return unconfirmed >= UNCONFIRMED_EPOCHS ? doubt : null;
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.tune;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -301,7 +303,8 @@ public final class Tuner {
       }
       double kept = PairSampling.keptPart(known.levels.getOrDefault(id, 0));
       double toCome = (factor - 1) * now.get(Quantity.DEMAND.key(id)).others * kept;
-      if (agreed >= 0 || now.get(Quantity.PAIRS.key(id)).others > distinctCounts.get(id)) {
+      if (agreed >= 0
+          || now.get(Quantity.PAIRS.key(id)).others > requireNonNull(distinctCounts.get(id))) {
         beyond.put(id, toCome);
       } else {
         spent += toCome;
@@ -312,7 +315,9 @@ public final class Tuner {
     while (beyond.values().stream().mapToDouble(Double::doubleValue).sum() > allowed) {
       long largest = Collections.max(beyond.entrySet(), Map.Entry.comparingByValue()).getKey();
       beyond.put(
-          largest, beyond.get(largest) * PairSampling.keptPart(PairSampling.LEVELS_PER_STEP));
+          largest,
+          requireNonNull(beyond.get(largest))
+              * PairSampling.keptPart(PairSampling.LEVELS_PER_STEP));
       known.levels.merge(largest, PairSampling.LEVELS_PER_STEP, Integer::sum);
     }
   }

@@ -7,6 +7,7 @@ import java.util.concurrent.PriorityBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.highwater.core.time.TimeBudget;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +86,7 @@ public final class Workers {
     pool.execute(() -> waiting.remove().work().run());
   }
 
-  private static <T> T attempt(Supplier<T> task) {
+  private static <T> @Nullable T attempt(Supplier<T> task) {
     try {
       return task.get();
     } catch (RuntimeException e) {

@@ -181,7 +181,7 @@ class MergeTest {
         if (v6) {
           layout.writeV6(key, rank % 5, rank / 3, 0, rank % 2, 0);
         } else {
-          layout.writeV4(key, rank / 3 << 32 | rank % 2, 0);
+          layout.writeV4(key, (rank / 3) << 32 | rank % 2, 0);
         }
         long value = distinct ? coupon(level) : 1 + random.nextInt(5);
         if (distinct) {
@@ -190,7 +190,7 @@ class MergeTest {
         } else if (v6) {
           block.addV6(layout, rank % 5, rank / 3, 0, rank % 2, 0, value);
         } else {
-          block.addV4(layout, rank / 3 << 32 | rank % 2, 0, value);
+          block.addV4(layout, (rank / 3) << 32 | rank % 2, 0, value);
         }
         reports.add(
             new Report(device, new Key(v6, ByteBuffer.wrap(key.toArray())), value * quantum));

@@ -38,7 +38,7 @@ class ExtremeFiguresTest {
     return switch (random.nextInt(4)) {
       case 0 -> 0;
       case 1 -> Long.MAX_VALUE;
-      default -> random.nextLong() >>> 1 + random.nextInt(63);
+      default -> random.nextLong() >>> (1 + random.nextInt(63));
     };
   }
 }

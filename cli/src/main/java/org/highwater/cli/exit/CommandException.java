@@ -1,5 +1,7 @@
 package org.highwater.cli.exit;
 
+import org.jspecify.annotations.Nullable;
+
 /** An expected failure: its message is shown as one line, and the command exits with its code. */
 public final class CommandException extends RuntimeException {
   private final int exitCode;
@@ -8,7 +10,7 @@ public final class CommandException extends RuntimeException {
     this(1, message);
   }
 
-  public CommandException(int exitCode, String message) {
+  public CommandException(int exitCode, @Nullable String message) {
     super(message);
     this.exitCode = exitCode;
   }

@@ -1,5 +1,7 @@
 package org.highwater.cli.exit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -22,7 +24,8 @@ public final class ErrorLine
     implements CommandLine.IExecutionExceptionHandler, CommandLine.IParameterExceptionHandler {
   @Override
   public int handleExecutionException(Exception thrown, CommandLine command, ParseResult parsed) {
-    Exception failure = thrown instanceof UncheckedIOException io ? io.getCause() : thrown;
+    Exception failure =
+        thrown instanceof UncheckedIOException io ? requireNonNull(io.getCause()) : thrown;
     PrintWriter err = command.getErr();
     err.println("highwater: " + describe(failure));
     if (!isExpected(failure) || System.getenv("HIGHWATER_DEBUG") != null) {
@@ -39,7 +42,7 @@ public final class ErrorLine
   public int handleParseException(ParameterException failure, String[] args) {
     CommandLine command = failure.getCommandLine();
     PrintWriter err = command.getErr();
-    if (failure.getMessage().startsWith("Missing required subcommand")) {
+    if (requireNonNull(failure.getMessage()).startsWith("Missing required subcommand")) {
       command.usage(err);
     } else {
       String name = command.getCommandSpec().qualifiedName();

@@ -22,6 +22,7 @@ import org.highwater.cli.exit.CommandException;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
 import org.highwater.wire.config.Addresses;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -210,10 +211,10 @@ public final class MitigateCommand implements Callable<Integer> {
     }
   }
 
-  private void log(String line) {
+  private void log(@Nullable String line) {
     System.out.println(
         Instant.now().truncatedTo(ChronoUnit.SECONDS)
             + (dryRun ? " (dry run) " : " ")
-            + line.replaceAll("\\p{Cc}", "?"));
+            + String.valueOf(line).replaceAll("\\p{Cc}", "?"));
   }
 }

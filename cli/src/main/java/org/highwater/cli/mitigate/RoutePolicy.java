@@ -1,5 +1,7 @@
 package org.highwater.cli.mitigate;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,7 +120,7 @@ record RoutePolicy(
 
   private static int number(Map<String, String> labels, String field, int most) throws Refused {
     String text = labels.get(field);
-    if (!text.matches("[0-9]{1,5}") || Integer.parseInt(text) > most) {
+    if (!requireNonNull(text).matches("[0-9]{1,5}") || Integer.parseInt(text) > most) {
       throw new Refused("its " + field + " is not a number up to " + most);
     }
     return Integer.parseInt(text);

@@ -1,6 +1,7 @@
 package org.highwater.cli.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -63,7 +64,7 @@ final class NamesCsv {
         }
       }
     } catch (UncheckedIOException e) {
-      throw malformed(file + ": " + e.getCause().getMessage());
+      throw malformed(file + ": " + requireNonNull(e.getCause()).getMessage());
     }
     if (names.isEmpty()) {
       throw malformed(file + ": it has no entries");

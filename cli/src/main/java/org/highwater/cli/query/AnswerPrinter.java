@@ -1,5 +1,7 @@
 package org.highwater.cli.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -23,6 +25,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
+import org.jspecify.annotations.Nullable;
 
 /** Prints answers. Whatever makes one less than whole and on time is said in capitals. */
 final class AnswerPrinter {
@@ -53,7 +56,7 @@ final class AnswerPrinter {
   private final int top;
 
   /** Null until an answer has a device in its key. */
-  private Map<Integer, String> deviceNames;
+  private @Nullable Map<Integer, String> deviceNames;
 
   /**
    * @param top how many keys a table shows; scripts always get all
@@ -64,13 +67,13 @@ final class AnswerPrinter {
     this.top = top <= 0 ? Integer.MAX_VALUE : top;
   }
 
-  void print(SavedQuery saved, JsonNode json) {
+  void print(@Nullable SavedQuery saved, JsonNode json) {
     if (!output.isForPeople()) {
       output.table(json, output.isJson() ? List.of() : rows(json), CSV_COLUMNS);
       return;
     }
     Answer answer = AnswerJson.parse(json);
-    Query query = queryOf(saved);
+    Query query = queryOf(requireNonNull(saved));
     output.say(heading(saved, query.measure(), answer));
     warnings(answer).forEach(warning -> output.say("  ! " + warning));
     int keys = answer.keys().size();

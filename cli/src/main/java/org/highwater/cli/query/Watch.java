@@ -1,5 +1,7 @@
 package org.highwater.cli.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.List;
@@ -87,7 +89,7 @@ final class Watch implements AnswerListener {
     return queries.values().stream()
         .allMatch(
             query ->
-                nextEpochs.get(query.id())
+                requireNonNull(nextEpochs.get(query.id()))
                     > Math.min(lastEpoch, query.json().path("last_epoch").asLong(lastEpoch)));
   }
 

@@ -10,6 +10,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.consensus.transport.PeriodicTask;
 import org.highwater.core.time.Clock;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's heartbeats to one follower. They wait for no disk and no entries. */
 public final class HeartbeatSender implements AutoCloseable {
@@ -27,8 +28,8 @@ public final class HeartbeatSender implements AutoCloseable {
   private final FollowerInfo follower;
   private final long term;
   private final AtomicBoolean hurried = new AtomicBoolean();
-  private Future<?> beating;
-  private volatile Echo echo;
+  private @Nullable Future<?> beating;
+  private volatile @Nullable Echo echo;
 
   /** The last heartbeat that was accepted: when it left, and the follower's clock on arrival. */
   private record Echo(long sentNanos, long followerNanos) {}

@@ -37,6 +37,7 @@ import org.highwater.consensus.storage.DiskContents;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.wire.config.Addresses;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the Ratis server, from its start to its first failure. */
 public final class RaftNode implements AutoCloseable {
@@ -199,7 +200,7 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** With no successor, it steps down. */
-  private CompletableFuture<RaftClientReply> transfer(RaftPeerId next, int timeoutMs)
+  private CompletableFuture<RaftClientReply> transfer(@Nullable RaftPeerId next, int timeoutMs)
       throws IOException {
     return server.transferLeadershipAsync(
         new TransferLeadershipRequest(

@@ -1,5 +1,7 @@
 package org.highwater.consensus.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +22,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replica as Ratis sees it. Failures are reported rather than thrown, because an exception on
@@ -32,8 +35,8 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final Consumer<Throwable> onFailure;
   private final LogRetention kept = new LogRetention();
   private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
-  private volatile Snapshot latest;
-  private volatile SnapshotInfo latestInfo;
+  private volatile @Nullable Snapshot latest;
+  private volatile @Nullable SnapshotInfo latestInfo;
   private volatile long bytesSinceSnapshot;
   private boolean receiving;
 
@@ -108,7 +111,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   }
 
   @Override
-  public SnapshotInfo getLatestSnapshot() {
+  public @Nullable SnapshotInfo getLatestSnapshot() {
     return latestInfo;
   }
 
@@ -145,8 +148,8 @@ public final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void load() throws IOException {
-    replica.load(latest.position().index(), latest.state());
-    setLastAppliedTermIndex(latestInfo.getTermIndex());
+    replica.load(requireNonNull(latest).position().index(), latest.state());
+    setLastAppliedTermIndex(requireNonNull(latestInfo).getTermIndex());
   }
 
   private synchronized void remember(Snapshot snapshot) throws IOException {

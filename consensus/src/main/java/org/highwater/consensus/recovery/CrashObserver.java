@@ -1,5 +1,7 @@
 package org.highwater.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ public final class CrashObserver implements LinkServer.Onlooker {
 
   @Override
   public synchronized void sawEnd(String name, long incarnation, byte[] lastPromise) {
-    boolean returned = incarnations.get(name) != incarnation;
+    boolean returned = requireNonNull(incarnations.get(name)) != incarnation;
     deaths.put(name, new CrashRecord(name, DurabilityMark.decode(lastPromise), returned));
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.consensus.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -22,13 +24,13 @@ public final class DurableFiles {
 
   public static void move(Path from, Path to) throws IOException {
     Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
-    sync(to.toAbsolutePath().getParent());
+    sync(requireNonNull(to.toAbsolutePath().getParent()));
   }
 
   public static void delete(Path path) throws IOException {
     if (Files.exists(path)) {
       FileUtils.deleteFully(path);
-      sync(path.toAbsolutePath().getParent());
+      sync(requireNonNull(path.toAbsolutePath().getParent()));
     }
   }
 

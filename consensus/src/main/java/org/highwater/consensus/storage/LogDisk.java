@@ -1,6 +1,7 @@
 package org.highwater.consensus.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.Reader;
@@ -105,19 +106,20 @@ public final class LogDisk {
         new AtomicReference<>(
             LogEntryProto.parseFrom(Files.readAllBytes(current.resolve("raft-meta.conf"))));
     if (!meta.containsKey("votedFor")
-        || members.get().getConfigurationEntry().getPeersCount() < 1) {
+        || requireNonNull(members.get()).getConfigurationEntry().getPeersCount() < 1) {
       throw new IOException("its vote or its members are missing");
     }
     replay(
         entry -> {
           last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
-          if (entry.hasConfigurationEntry() && entry.getIndex() > members.get().getIndex()) {
+          if (entry.hasConfigurationEntry()
+              && entry.getIndex() > requireNonNull(members.get()).getIndex()) {
             members.set(entry);
           }
         });
     return new DiskContents(
         readEra(),
-        Math.max(Long.parseLong(meta.getProperty("term")), last.get().term()),
+        Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
         RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
   }

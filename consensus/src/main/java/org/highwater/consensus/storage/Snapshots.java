@@ -1,6 +1,7 @@
 package org.highwater.consensus.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -86,7 +87,7 @@ public final class Snapshots {
     Snapshot received = latest().orElseThrow(() -> new IOException("no snapshot was received"));
     verify(received);
     DurableFiles.syncTree(root);
-    DurableFiles.sync(root.getParent());
+    DurableFiles.sync(requireNonNull(root.getParent()));
     return received;
   }
 

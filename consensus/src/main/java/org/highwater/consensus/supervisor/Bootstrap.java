@@ -1,5 +1,7 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +30,7 @@ final class Bootstrap {
     this.host = host;
     this.replica = host.replica();
     this.poll = poll;
-    this.self = poll.present().get(host.settings().name());
+    this.self = requireNonNull(poll.present().get(host.settings().name()));
     this.era = Math.max(poll.era() + 1, System.currentTimeMillis());
   }
 

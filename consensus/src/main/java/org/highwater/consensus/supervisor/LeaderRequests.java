@@ -1,5 +1,7 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -17,6 +19,7 @@ import org.highwater.consensus.raft.QuorumContact;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.consensus.transport.PeriodicTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets requests to whoever leads. An attempt has no timeout of its own: it is repeated the moment
@@ -42,8 +45,11 @@ final class LeaderRequests implements AutoCloseable {
     final MessageKind kind;
     final byte[] body;
     final CompletableFuture<byte[]> result = new CompletableFuture<>();
+
+    @SuppressWarnings("NullAway.Init")
     Target target;
-    CompletableFuture<byte[]> attempt;
+
+    @Nullable CompletableFuture<byte[]> attempt;
     long sentNanos;
 
     Request(MessageKind kind, byte[] body) {
@@ -57,7 +63,7 @@ final class LeaderRequests implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-requests", true));
   private final Set<Request> open = new LinkedHashSet<>();
-  private Future<?> reviewing;
+  private @Nullable Future<?> reviewing;
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
   private volatile long answeredNanos = Heartbeat.NEVER;
 
@@ -105,7 +111,7 @@ final class LeaderRequests implements AutoCloseable {
     }
     open.removeIf(LeaderRequests::finish);
     if (open.isEmpty()) {
-      reviewing.cancel(false);
+      requireNonNull(reviewing).cancel(false);
       reviewing = null;
     }
   }
@@ -118,7 +124,7 @@ final class LeaderRequests implements AutoCloseable {
     return done;
   }
 
-  private void attempt(Request request, Target target) {
+  private void attempt(Request request, @Nullable Target target) {
     if (target == null) {
       return;
     }
@@ -144,7 +150,7 @@ final class LeaderRequests implements AutoCloseable {
         });
   }
 
-  private Target target() {
+  private @Nullable Target target() {
     RaftNode node = running.get();
     return node == null
         ? null

@@ -1,5 +1,7 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +13,7 @@ import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.core.catalog.Member;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next step from the log's members to the wanted ones. No I/O. A step changes one
@@ -26,7 +29,8 @@ final class MembershipChanges {
             .collect(
                 Collectors.partitioningBy(
                     Member::voter, Collectors.toMap(Member::name, Member::logAddress)));
-    return new RaftMembers(byRole.get(true), Map.of(), byRole.get(false));
+    return new RaftMembers(
+        requireNonNull(byRole.get(true)), Map.of(), requireNonNull(byRole.get(false)));
   }
 
   static boolean settled(RaftMembers current, RaftMembers wanted) {
@@ -61,7 +65,7 @@ final class MembershipChanges {
     return Optional.empty();
   }
 
-  private static boolean hasMajority(RaftMembers next, StatusPoll poll, String newcomer) {
+  private static boolean hasMajority(RaftMembers next, StatusPoll poll, @Nullable String newcomer) {
     Set<String> others = new TreeSet<>(next.voters().keySet());
     int joining = newcomer != null && others.remove(newcomer) ? 1 : 0;
     return poll.recoveredAmong(others) + joining > next.voters().size() / 2;

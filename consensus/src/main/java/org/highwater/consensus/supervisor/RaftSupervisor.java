@@ -1,5 +1,7 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import org.highwater.consensus.recovery.StartDecision;
 import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.consensus.storage.DiskContents;
 import org.highwater.consensus.transport.MessageKind;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,15 +45,18 @@ final class RaftSupervisor {
   private final RaftMembers configured;
   private final Recovery recovery;
   private final LeaderRequests requests;
-  private volatile RaftNode node;
+  private volatile @Nullable RaftNode node;
   private volatile RaftMembers wanted = RaftMembers.NONE;
   private volatile String obstacle = "this disk to be checked";
   private final AtomicBoolean yieldWanted = new AtomicBoolean();
   private boolean inspected;
   private RaftMembers polled = RaftMembers.NONE;
   private long nextPollNanos = System.nanoTime();
+
+  @SuppressWarnings("NullAway.Init")
   private RaftMaintenance chores;
-  private CompletableFuture<?> barrier;
+
+  private @Nullable CompletableFuture<?> barrier;
 
   RaftSupervisor(NodeContext host) {
     this.host = host;
@@ -94,7 +100,7 @@ final class RaftSupervisor {
   }
 
   private StatusPoll poll() throws IOException {
-    StatusPoll poll = StatusPoll.take(host.links(), standing());
+    StatusPoll poll = StatusPoll.take(host.links(), requireNonNull(standing()));
     polled = poll.newest().roster();
     return poll;
   }
@@ -148,7 +154,7 @@ final class RaftSupervisor {
     if (!verdict.floor().equals(LogPosition.BEYOND)) {
       host.promises().inherit(verdict.era(), verdict.term(), verdict.floor());
       verdict.reliedOn().forEach(host.witness()::adopt);
-      node.lowerFloor(verdict.floor());
+      requireNonNull(node).lowerFloor(verdict.floor());
     }
   }
 
@@ -167,7 +173,7 @@ final class RaftSupervisor {
   }
 
   private void tend() throws Exception {
-    node.quorum().review();
+    requireNonNull(node).quorum().review();
     if (recovery.stage() == Stage.ADMITTED) {
       passBarrier();
     } else if (node.roster().listeners().containsKey(name) && !node.info().isListener()) {
@@ -182,10 +188,10 @@ final class RaftSupervisor {
   private void passBarrier() throws IOException {
     if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
       host.orders().clear();
-      node.lowerFloor(LogPosition.NONE);
+      requireNonNull(node).lowerFloor(LogPosition.NONE);
       recovery.caughtUp(node.contents());
     } else if ((barrier == null || barrier.isDone())
-        && node.roster().everyone().containsKey(name)) {
+        && requireNonNull(node).roster().everyone().containsKey(name)) {
       barrier =
           requests
               .send(MessageKind.PROPOSE, new byte[0], BARRIER_TIMEOUT)
@@ -255,7 +261,7 @@ final class RaftSupervisor {
   }
 
   /** Null until the disk has been checked. */
-  NodeStatus standing() {
+  @Nullable NodeStatus standing() {
     DiskContents held = held();
     return held == null ? null : recovery.standing(held, inTouch());
   }
@@ -282,7 +288,7 @@ final class RaftSupervisor {
   }
 
   /** Null while no Raft server runs. */
-  RaftNode node() {
+  @Nullable RaftNode node() {
     return node;
   }
 

@@ -24,6 +24,7 @@ final class Recovery {
   private volatile boolean diskLost;
 
   /** What the disk held when last seen. Null until it has been checked once. */
+  @SuppressWarnings("NullAway.Init")
   private volatile DiskContents contents;
 
   private long mayPollNanos = System.nanoTime() + RaftTransport.VOTING_WINDOW.toNanos();

@@ -1,6 +1,7 @@
 package org.highwater.consensus.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.wire.link.PortGuard;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /** The calling end of one lane, from its opening to its first fault. */
 final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
@@ -42,9 +44,12 @@ final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
   private final long incarnation;
   private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
+
+  @SuppressWarnings("NullAway.Init")
   private volatile Channel channel;
-  private volatile Identity peer;
-  private volatile Throwable fault;
+
+  private volatile @Nullable Identity peer;
+  private volatile @Nullable Throwable fault;
 
   ChannelClient(String peerName, ChannelKind lane, PeerAuthorizer trust, long incarnation) {
     this.peerName = peerName;
@@ -88,7 +93,7 @@ final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Why it ended, or null. */
-  Throwable fault() {
+  @Nullable Throwable fault() {
     return fault;
   }
 
@@ -97,7 +102,7 @@ final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     calls.put(call, reply);
     reply.whenComplete((result, failure) -> calls.remove(call));
-    if (ready() && trust.revoked().test(peer.serial())) {
+    if (ready() && trust.revoked().test(requireNonNull(peer).serial())) {
       // The entries that follow a revocation carry a new hash secret.
       abort(new IOException("the certificate of " + peerName + " is revoked"));
     } else if (ready() && LinkMessage.isUnread(channel)) {
@@ -119,7 +124,7 @@ final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   /** Resets the connection, so that the other end cannot take this for the end of the process. */
-  void abort(Throwable cause) {
+  void abort(@Nullable Throwable cause) {
     if (fault == null) {
       fault = cause;
     }
@@ -161,7 +166,7 @@ final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
-    trust.check(peer);
+    trust.check(requireNonNull(peer));
     LinkMessage message = LinkMessage.read(bytes);
     CompletableFuture<byte[]> call = calls.get(message.call());
     if (call == null) {

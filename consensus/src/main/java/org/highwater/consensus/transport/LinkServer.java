@@ -1,6 +1,7 @@
 package org.highwater.consensus.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.highwater.wire.link.PortGuard;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,12 +112,12 @@ public final class LinkServer implements AutoCloseable {
 
   private final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
     private final Channel channel;
-    private Identity peer;
-    private String key;
+    private @Nullable Identity peer;
+    private @Nullable String key;
     private long incarnation;
     private long unansweredBytes;
-    private byte[] lastPromise;
-    private Future<?> keepalive;
+    private byte @Nullable [] lastPromise;
+    private @Nullable Future<?> keepalive;
     private volatile boolean cutShort;
 
     Caller(Channel channel) {
@@ -165,7 +167,7 @@ public final class LinkServer implements AutoCloseable {
     private void greet(ByteBuffer hello) {
       ChannelKind lane = ChannelKind.values()[hello.get()];
       incarnation = hello.getLong();
-      onlooker.met(peer.name(), incarnation);
+      onlooker.met(requireNonNull(peer).name(), incarnation);
       key = peer.name() + "/" + lane;
       Caller replaced = callers.put(key, this);
       if (replaced != null) {
@@ -214,7 +216,7 @@ public final class LinkServer implements AutoCloseable {
         callers.remove(key, this);
       }
       if (lastPromise != null && !cutShort && !closing) {
-        onlooker.sawEnd(peer.name(), incarnation, lastPromise);
+        onlooker.sawEnd(requireNonNull(peer).name(), incarnation, lastPromise);
       }
     }
 

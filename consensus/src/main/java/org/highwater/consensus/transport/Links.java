@@ -1,5 +1,7 @@
 package org.highwater.consensus.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -20,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.highwater.wire.config.Addresses;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps every lane to every other coordinator open, so that an election needs no handshake. Calls
@@ -43,7 +46,7 @@ public final class Links implements AutoCloseable {
   private final Future<?> tending;
 
   /** The latest promise, which every new connection hears first. Owned by the control loop. */
-  private byte[] promise;
+  private byte @Nullable [] promise;
 
   public Links(PeerAuthorizer trust) {
     this.trust = trust;
@@ -135,9 +138,11 @@ public final class Links implements AutoCloseable {
     volatile List<String> addresses = List.of();
     volatile boolean refusing;
     volatile String trouble = "no answer";
-    String address;
+    @Nullable String address;
     int attempts;
-    ChannelClient promisedOn;
+    @Nullable ChannelClient promisedOn;
+
+    @SuppressWarnings("NullAway.Init")
     byte[] promised;
 
     Peer(String name) {
@@ -157,7 +162,7 @@ public final class Links implements AutoCloseable {
       } else if (!known.isEmpty() && (control == null || control.fault() != null)) {
         if (control != null) {
           Throwable fault = control.fault();
-          trouble = String.valueOf(fault.getMessage());
+          trouble = String.valueOf(requireNonNull(fault).getMessage());
           // Netty's timeout is a ConnectException too, but has no cause.
           refusedAt.put(address, fault.getCause() instanceof ConnectException);
           refusing = known.stream().allMatch(each -> refusedAt.getOrDefault(each, false));
@@ -190,7 +195,7 @@ public final class Links implements AutoCloseable {
         lookups.execute(
             () -> {
               try {
-                next.open(loop, Addresses.resolve(target));
+                next.open(loop, Addresses.resolve(requireNonNull(target)));
               } catch (RuntimeException e) {
                 next.abort(e);
               }

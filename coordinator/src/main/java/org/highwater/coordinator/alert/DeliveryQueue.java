@@ -19,6 +19,7 @@ import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEvent;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +43,7 @@ final class DeliveryQueue {
 
   private final List<Alert> batch = new ArrayList<>();
   private final List<AlertProgress> afterBatch = new ArrayList<>();
-  private CompletableFuture<Optional<String>> attempt;
+  private @Nullable CompletableFuture<Optional<String>> attempt;
   private int failures;
   private long retryAtMs;
   private String trouble = "";
@@ -146,7 +147,7 @@ final class DeliveryQueue {
   }
 
   /** Null if it is past retention. */
-  private Answer read(AlertRule rule, long epoch, int revision) {
+  private @Nullable Answer read(AlertRule rule, long epoch, int revision) {
     byte[] json = ledger.answers().read(rule.getQuery(), epoch, revision);
     return json == null ? null : AnswerJson.parse(json);
   }

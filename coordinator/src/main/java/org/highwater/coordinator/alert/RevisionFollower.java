@@ -13,6 +13,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.OpenEpoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one rule's answers and revisions in the order of publication, and decides which revision of
@@ -33,7 +34,7 @@ final class RevisionFollower {
 
   /** The rule's published answers. */
   interface Answers {
-    Answer read(long epoch, int revision);
+    @Nullable Answer read(long epoch, int revision);
   }
 
   private final AlertTracker tracker;
@@ -41,7 +42,7 @@ final class RevisionFollower {
   private final long lastEpoch;
   private final NavigableMap<Long, Integer> openRevisions = new TreeMap<>();
   private final Map<Long, Answer> parsed = new HashMap<>();
-  private DeviceSet awaited;
+  private @Nullable DeviceSet awaited;
 
   /**
    * @param lastEpoch of the rule or of its query, whichever ends first
@@ -125,7 +126,7 @@ final class RevisionFollower {
   }
 
   /** The latest revision that has been accepted; null if none has, or if the epoch is final. */
-  private Answer open(long epoch) {
+  private @Nullable Answer open(long epoch) {
     Integer revision = openRevisions.get(epoch);
     return revision == null ? null : parsed.computeIfAbsent(epoch, e -> stored.read(e, revision));
   }

@@ -14,12 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.highwater.state.message.AlertDestination;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one attempt to hand alerts to a destination. It follows no redirects. */
 final class WebhookClient {
   private static final long TIMEOUT_SECONDS = 10;
 
-  private HttpClient http;
+  private @Nullable HttpClient http;
 
   /** Completes with what went wrong, if anything did. Viewers see that, so it omits the URL. */
   CompletableFuture<Optional<String>> send(

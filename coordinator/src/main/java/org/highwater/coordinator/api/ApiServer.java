@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Context;
@@ -85,7 +87,8 @@ public final class ApiServer implements AutoCloseable {
       String address =
           server.config.listen().getHostString() + ":" + server.config.listen().getPort();
       throw new IOException(
-          "cannot serve the API on " + address + ": " + e.getCause().getMessage(), e.getCause());
+          "cannot serve the API on " + address + ": " + requireNonNull(e.getCause()).getMessage(),
+          e.getCause());
     }
   }
 
@@ -138,7 +141,7 @@ public final class ApiServer implements AutoCloseable {
           .setKeyCertOptions(
               new PemKeyCertOptions()
                   .setCertPath(config.certificate().toString())
-                  .setKeyPath(config.key().toString()));
+                  .setKeyPath(requireNonNull(config.key()).toString()));
     }
     return options;
   }

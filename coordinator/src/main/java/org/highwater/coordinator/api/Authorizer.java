@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import io.vertx.core.MultiMap;
@@ -93,7 +94,8 @@ final class Authorizer {
     }
     if (token.getRole().compareTo(endpoint.role()) < 0) {
       throw new Problem(
-          Problem.Kind.FORBIDDEN, "this needs the role " + Tokens.label(endpoint.role()));
+          Problem.Kind.FORBIDDEN,
+          "this needs the role " + Tokens.label(requireNonNull(endpoint.role())));
     }
     return token;
   }

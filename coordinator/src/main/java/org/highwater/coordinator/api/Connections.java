@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import org.highwater.state.message.Token;
 import org.highwater.wire.link.FairShare;
 import org.highwater.wire.link.PortGuard;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the API's connections, and the bytes that are held for them: requests' bodies, and replies
@@ -77,7 +78,7 @@ final class Connections {
       }
 
       @Override
-      public Throwable unavailabilityCause() {
+      public @Nullable Throwable unavailabilityCause() {
         return null;
       }
 
@@ -108,7 +109,7 @@ final class Connections {
   final class Client extends ChannelInboundHandlerAdapter {
     private final Channel socket;
     private String holder = ANONYMOUS;
-    private FairShare.Claim place;
+    private FairShare.@Nullable Claim place;
     private int pipelined;
     private boolean closing;
     private Runnable abandon = () -> {};

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.wire.link.FairShare;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,7 @@ final class Exchange {
   private final Connections.Client client;
   private final Context loop = Vertx.currentContext();
   private final List<Runnable> releases = new ArrayList<>();
-  private Buffer body;
+  private @Nullable Buffer body;
   private long receivedBytes;
 
   Exchange(HttpServerRequest request, Connections.Client client) {

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -75,7 +77,7 @@ final class Workers implements AutoCloseable {
 
   private synchronized void startNext(String id) {
     Caller caller = callers.get(id);
-    if (!caller.waiting.isEmpty()) {
+    if (!requireNonNull(caller).waiting.isEmpty()) {
       Runnable next = caller.waiting.iterator().next();
       caller.waiting.remove(next);
       start(id, next);

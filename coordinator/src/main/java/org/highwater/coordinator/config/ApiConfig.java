@@ -4,6 +4,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.config.Setting;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where and how the HTTP API is served.
@@ -16,8 +17,8 @@ import org.highwater.wire.config.Setting;
  */
 public record ApiConfig(
     InetSocketAddress listen,
-    Path certificate,
-    Path key,
+    @Nullable Path certificate,
+    @Nullable Path key,
     int maxRequestBytes,
     int requestsPerSecond,
     int streamsPerToken,

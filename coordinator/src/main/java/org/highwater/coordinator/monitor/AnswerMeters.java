@@ -1,5 +1,7 @@
 package org.highwater.coordinator.monitor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -100,7 +102,7 @@ final class AnswerMeters {
       revisions.increment();
       return 0;
     }
-    byStatus.get(answer.status()).increment();
+    requireNonNull(byStatus.get(answer.status())).increment();
     wait.record(Math.max(0, mark.atMs() - Epochs.closeMs(answer.epoch())), TimeUnit.MILLISECONDS);
     return answer.missing().size();
   }

@@ -2,6 +2,7 @@ package org.highwater.core.answer;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One revision of one query's answer for one epoch.
@@ -21,17 +22,17 @@ public record Answer(
     long epoch,
     int revision,
     Status status,
-    String reason,
+    @Nullable String reason,
     long publishedAtMs,
     boolean late,
     DeviceSet contributors,
     DeviceSet missing,
-    Long total,
+    @Nullable Long total,
     double threshold,
     double epsilon,
     double delta,
     List<ListedKey> keys,
-    Traffic traffic,
+    @Nullable Traffic traffic,
     Map<String, Integer> lists,
     DeviceSet sampled) {
 
@@ -41,12 +42,12 @@ public record Answer(
       long epoch,
       int revision,
       Status status,
-      String reason,
+      @Nullable String reason,
       long publishedAtMs,
       boolean late,
       DeviceSet contributors,
       DeviceSet missing,
-      Long total,
+      @Nullable Long total,
       double threshold,
       double epsilon,
       double delta,

@@ -3,6 +3,7 @@ package org.highwater.core.answer;
 import java.util.BitSet;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** An immutable set of switch ids, written as ranges: {@code 0-1711,1713-3999}. */
 public final class DeviceSet {
@@ -12,7 +13,7 @@ public final class DeviceSet {
   public static final DeviceSet EMPTY = new DeviceSet(new BitSet());
 
   private final BitSet ids;
-  private String text;
+  private @Nullable String text;
 
   private DeviceSet(BitSet ids) {
     this.ids = ids;
@@ -84,7 +85,7 @@ public final class DeviceSet {
   }
 
   @Override
-  public boolean equals(Object other) {
+  public boolean equals(@Nullable Object other) {
     return other instanceof DeviceSet set && ids.equals(set.ids);
   }
 

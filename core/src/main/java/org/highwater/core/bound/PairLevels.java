@@ -1,5 +1,7 @@
 package org.highwater.core.bound;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -67,7 +69,8 @@ public final class PairLevels {
           Measurement measurement = each.measurement();
           int slack =
               measurement.lossyFilter()
-                  ? SingletonSuppression.slack(sharing.get(measurement.id()), switches)
+                  ? SingletonSuppression.slack(
+                      requireNonNull(sharing.get(measurement.id())), switches)
                   : 0;
           return new Count(each.query(), PairSampling.of(measurement), slack);
         };

@@ -87,7 +87,7 @@ public enum PairSampling {
   }
 
   public long coupon(long hash) {
-    return roundedDown(hash >>> Long.SIZE - hashBits);
+    return roundedDown(hash >>> (Long.SIZE - hashBits));
   }
 
   private long roundedDown(long value) {
@@ -135,7 +135,7 @@ public enum PairSampling {
 
   /** The same cut, on the top 62 bits of a hash. */
   public long hashCut(int level) {
-    return significand(cut(level)) << exponent(cut(level)) + 62 - hashBits;
+    return significand(cut(level)) << (exponent(cut(level)) + 62 - hashBits);
   }
 
   public double probability(int level) {

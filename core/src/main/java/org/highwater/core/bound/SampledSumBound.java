@@ -36,6 +36,8 @@ public final class SampledSumBound implements Bound {
   private final double leastThreshold;
   private final double mostThreshold;
   private final double most;
+
+  @SuppressWarnings("NullAway") // The constructor compares each choice with the last, if any.
   private Choice choice;
 
   /**

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the report path needs of the replicated state: the plan, which answers exist, and a way to
@@ -30,7 +31,7 @@ public interface AnswerLog {
    * Null if not published, as far as this node has read. Known at least for every epoch that closed
    * in the last minute, and for every epoch from {@link #firstUnpublishedEpoch} on.
    */
-  Published latest(long query, long epoch);
+  @Nullable Published latest(long query, long epoch);
 
   /**
    * Offers answers to the log, which keeps revision 0 only if there is none, revision n only if its

@@ -3,6 +3,7 @@ package org.highwater.core.catalog;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.flow.TrafficStats;
+import org.jspecify.annotations.Nullable;
 
 /** What this coordinator knows about switches and its peers right now. Safe for any thread. */
 public interface Fleet {
@@ -20,12 +21,12 @@ public interface Fleet {
   record Device(
       int id,
       boolean connected,
-      String home,
+      @Nullable String home,
       long clockOffsetMs,
       int countersPeak,
       long upstreamBitsPerSecondPeak,
       long upstreamBytesTotal,
-      TrafficStats stats,
+      @Nullable TrafficStats stats,
       Map<String, Long> counters,
       String problem,
       int sourceDelayMs) {}

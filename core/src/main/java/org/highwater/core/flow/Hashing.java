@@ -54,6 +54,6 @@ public final class Hashing {
 
   /** An index in {@code [0, size)} from the hash's upper half. */
   public static int index(long hash, int size) {
-    return (int) ((hash >>> 32) * size >>> 32);
+    return (int) (((hash >>> 32) * size) >>> 32);
   }
 }

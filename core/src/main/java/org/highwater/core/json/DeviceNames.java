@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets a filter name switches. Names are replaced by ids as a query is read, so renaming a switch
@@ -24,7 +25,7 @@ public interface DeviceNames {
    */
   static DeviceNames of(Supplier<Map<Integer, String>> byId) {
     return new DeviceNames() {
-      private Map<String, Integer> ids;
+      private @Nullable Map<String, Integer> ids;
 
       @Override
       public Optional<Integer> idOf(String name) {

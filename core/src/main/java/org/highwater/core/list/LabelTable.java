@@ -1,9 +1,12 @@
 package org.highwater.core.list;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the label number of an address's longest matching prefix. Immutable.
@@ -125,6 +128,7 @@ public final class LabelTable {
     private int size = 1;
 
     /** The interval that each value of the leading bits begins in, and last the final interval. */
+    @SuppressWarnings("NullAway.Init")
     private int[] first;
 
     private int shift;
@@ -159,7 +163,7 @@ public final class LabelTable {
       long highest = Integer.toUnsignedLong(address) << 31 | Integer.MAX_VALUE;
       int at = first[lead];
       for (int left = first[lead + 1] - at + 1; left > 1; left -= left / 2) {
-        at += left / 2 & ~(int) (highest - entries[at + left / 2] >> 63);
+        at += left / 2 & ~(int) ((highest - entries[at + left / 2]) >> 63);
       }
       return labelAt(at);
     }
@@ -173,7 +177,7 @@ public final class LabelTable {
     private final long[] highs;
 
     /** Null while all are 0, as they are unless a prefix is longer than 64 bits. */
-    private long[] lows;
+    private long @Nullable [] lows;
 
     private final int[] labels;
     private int size = 1;
@@ -224,7 +228,7 @@ public final class LabelTable {
      */
     private int advanced(int at, int step, long high) {
       long start = highs[at + step];
-      return at + (step & ~(int) ((~high & start | ~(high ^ start) & high - start) >> 63));
+      return at + (step & ~(int) (((~high & start) | (~(high ^ start) & high - start)) >> 63));
     }
 
     /**
@@ -238,7 +242,10 @@ public final class LabelTable {
       int at = 0;
       for (int left = last + 1; left > 1; left -= left / 2) {
         int probe = at + left / 2;
-        at = highs[probe] != high || Long.compareUnsigned(lows[probe], low) <= 0 ? probe : at;
+        at =
+            highs[probe] != high || Long.compareUnsigned(requireNonNull(lows)[probe], low) <= 0
+                ? probe
+                : at;
       }
       return at;
     }

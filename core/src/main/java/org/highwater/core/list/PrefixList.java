@@ -22,6 +22,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.highwater.core.query.Prefix;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prefixes with labels. An address has the label of the longest prefix that contains it. Labels are
@@ -72,7 +73,7 @@ public final class PrefixList {
   /** A table is several times the size of the list, so it lasts only while somebody uses it. */
   private WeakReference<LabelTable> table = new WeakReference<>(null);
 
-  private List<String> labels;
+  private @Nullable List<String> labels;
 
   private PrefixList(byte[] encoded) {
     require(encoded.length >= HEAD_BYTES);
@@ -116,7 +117,7 @@ public final class PrefixList {
       last = address;
       int number = 1 + Collections.binarySearch(labels, entries.get(prefix));
       for (int place = 0; place < NUMBER_BYTES; place++) {
-        numbers[place * prefixes.size() + i] = (byte) (number >>> Byte.SIZE * place);
+        numbers[place * prefixes.size() + i] = (byte) (number >>> (Byte.SIZE * place));
       }
     }
     int v6 = (int) prefixes.stream().filter(Prefix::v6).count();
@@ -256,7 +257,7 @@ public final class PrefixList {
         int bytes = (length + 7) / 8;
         int number = 0;
         for (int place = 0; place < NUMBER_BYTES; place++) {
-          number |= (numbers[place * size() + i] & 0xff) << Byte.SIZE * place;
+          number |= (numbers[place * size() + i] & 0xff) << (Byte.SIZE * place);
         }
         require(
             length <= (v6 ? 128 : 32) && shared <= bytes && number >= 1 && number <= labelCount);

@@ -1,6 +1,7 @@
 package org.highwater.core.plan;
 
 import org.highwater.core.list.PrefixList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a named prefix list, and the epochs that it holds for.
@@ -18,7 +19,7 @@ public record ListVersion(
     long firstEpoch,
     long lastEpoch,
     int bytes,
-    PrefixList content) {
+    @Nullable PrefixList content) {
   public boolean isActiveIn(long epoch) {
     return firstEpoch <= epoch && epoch <= lastEpoch;
   }

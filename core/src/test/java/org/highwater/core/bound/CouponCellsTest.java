@@ -15,7 +15,7 @@ class CouponCellsTest {
     for (PairSampling sampling : PairSampling.values()) {
       for (int level = 0; level <= PairSampling.MAX_LEVEL; level++) {
         long cut = sampling.hashCut(level);
-        assertThat(sampling.coupon(cut - 1 << 2)).isEqualTo(sampling.cut(level) - 1);
+        assertThat(sampling.coupon((cut - 1) << 2)).isEqualTo(sampling.cut(level) - 1);
         assertThat(Math.scalb((double) cut, -62)).isEqualTo(sampling.probability(level));
         if (level > 0) {
           assertThat(sampling.coupon(cut << 2)).isEqualTo(sampling.cut(level));

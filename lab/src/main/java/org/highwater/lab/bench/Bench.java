@@ -1,5 +1,7 @@
 package org.highwater.lab.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,10 +46,19 @@ public final class Bench {
   private double admitMs;
   private long firstEpoch;
   private long lastEpoch;
+
+  @SuppressWarnings("NullAway.Init")
   private List<Submission> submissions;
+
+  @SuppressWarnings("NullAway.Init")
   private List<ExpectedAnswer> dues;
+
+  @SuppressWarnings("NullAway.Init")
   private List<ResourceUsage> readings;
+
+  @SuppressWarnings("NullAway.Init")
   private List<String> failures;
+
   private int clients;
   private int streamMoves;
 
@@ -165,7 +176,7 @@ public final class Bench {
     List<Submission> admitted = seated.stream().filter(Submission::isAdmitted).toList();
     long allStand =
         admitted.stream()
-            .mapToLong(one -> one.saved().firstEpoch())
+            .mapToLong(one -> requireNonNull(one.saved()).firstEpoch())
             .max()
             .orElse(WallClock.epoch() + 1);
     firstEpoch =

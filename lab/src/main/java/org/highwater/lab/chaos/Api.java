@@ -1,5 +1,7 @@
 package org.highwater.lab.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.history.Recording;
+import org.jspecify.annotations.Nullable;
 
 /** Plain HTTP to one named coordinator, with no retries of its own and every call recorded. */
 final class Api {
@@ -96,7 +99,7 @@ final class Api {
       Ask ask,
       String coordinator,
       String subject,
-      JsonNode sent,
+      @Nullable JsonNode sent,
       HttpRequest.Builder request,
       Function<String, JsonNode> success)
       throws InterruptedException {
@@ -127,7 +130,8 @@ final class Api {
   }
 
   private HttpRequest.Builder anonymous(String coordinator, String path) {
-    return HttpRequest.newBuilder(target.apis().get(coordinator).resolve(path)).timeout(TIMEOUT);
+    return HttpRequest.newBuilder(requireNonNull(target.apis().get(coordinator)).resolve(path))
+        .timeout(TIMEOUT);
   }
 
   private static JsonNode trimList(String text) {

@@ -1,5 +1,7 @@
 package org.highwater.lab.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -139,6 +141,6 @@ final class Disks implements AutoCloseable {
         "PATH=$PATH:/usr/sbin:/sbin\ndata=$1\n" + script + "\n",
         "sh",
         "-es",
-        cluster.process(coordinator).dataDir());
+        requireNonNull(cluster.process(coordinator).dataDir()));
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.lab.chaos;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -169,7 +171,7 @@ final class FaultContext {
   private DeviceSet switchesOf(List<String> processes) {
     BitSet ids = new BitSet();
     others(processes, coordinators())
-        .forEach(name -> cluster.process(name).switches().forEach(ids::set));
+        .forEach(name -> requireNonNull(cluster.process(name).switches()).forEach(ids::set));
     return DeviceSet.copyOf(ids);
   }
 }

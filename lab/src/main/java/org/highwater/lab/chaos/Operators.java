@@ -109,7 +109,7 @@ final class Operators {
     if (call.status() != 201) {
       return Optional.empty();
     }
-    String id = call.reply().path("id").asText();
+    String id = call.requiredReply().path("id").asText();
     standing.add(id);
     return Optional.of(id);
   }
@@ -117,7 +117,7 @@ final class Operators {
   private void cancel(String id) throws InterruptedException {
     Call call = retryUntilDefinite(coordinator -> api.cancel(coordinator, id));
     standing.remove(id);
-    lastEpoch.accumulateAndGet(call.reply().path("last_epoch").asLong(), Math::max);
+    lastEpoch.accumulateAndGet(call.requiredReply().path("last_epoch").asLong(), Math::max);
   }
 
   private Call retryUntilDefinite(Request request) throws InterruptedException {

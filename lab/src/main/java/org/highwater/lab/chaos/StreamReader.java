@@ -1,6 +1,7 @@
 package org.highwater.lab.chaos;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.BufferedReader;
@@ -16,6 +17,7 @@ import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.Recording;
+import org.jspecify.annotations.Nullable;
 
 /** One client of the answers' stream, which resumes by {@code Last-Event-ID} whenever it must. */
 final class StreamReader {
@@ -29,7 +31,7 @@ final class StreamReader {
   private final Recording recording;
   private final long fromEpoch;
   private final Consumer<AnswerName> listener;
-  private String lastEventId;
+  private @Nullable String lastEventId;
   private volatile long events;
 
   StreamReader(
@@ -58,7 +60,8 @@ final class StreamReader {
     HttpURLConnection connection = null;
     try {
       URI uri =
-          target.apis().get(coordinator).resolve("/v1/answers/stream?from_epoch=" + fromEpoch);
+          requireNonNull(target.apis().get(coordinator))
+              .resolve("/v1/answers/stream?from_epoch=" + fromEpoch);
       connection = (HttpURLConnection) uri.toURL().openConnection();
       if (open(connection, coordinator)) {
         read(connection.getInputStream(), coordinator, goOn);

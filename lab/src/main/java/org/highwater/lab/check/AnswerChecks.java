@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,7 +50,7 @@ final class AnswerChecks {
     AcknowledgedQuery query = history.queries.get(name.query());
     findings.check(
         Promise.LIFETIME,
-        name.epoch() >= query.firstEpoch()
+        name.epoch() >= requireNonNull(query).firstEpoch()
             && (!query.isCancelled() || name.epoch() <= query.lastEpoch()),
         "%s is outside %d to %d",
         name,
@@ -98,7 +100,7 @@ final class AnswerChecks {
             read.sentMs() - known.firstReadMs);
         findings.check(
             Promise.FINAL,
-            read.status() != 200 || read.reply().asLong() == known.digest,
+            read.status() != 200 || read.requiredReply().asLong() == known.digest,
             "%s gave another text for %s",
             read.coordinator(),
             read.subject());

@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -91,7 +93,7 @@ final class EnvelopeChecks {
       if (list.status() != 200) {
         continue;
       }
-      for (JsonNode query : list.reply().path("queries")) {
+      for (JsonNode query : list.requiredReply().path("queries")) {
         String id = query.path("id").asText();
         Known known = largest.get(id);
         if (known == null || !query.has("envelope")) {
@@ -171,7 +173,7 @@ final class EnvelopeChecks {
   }
 
   private AcknowledgedQuery queryOf(PublishedAnswer answer) {
-    return history.queries.get(answer.name.query());
+    return requireNonNull(history.queries.get(answer.name.query()));
   }
 
   private static boolean isDegraded(PublishedAnswer answer) {

@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -157,7 +159,7 @@ final class EpochChecks {
         answers.stream()
             .filter(
                 a ->
-                    Epochs.startMs(history.queries.get(a.name.query()).firstEpoch())
+                    Epochs.startMs(requireNonNull(history.queries.get(a.name.query())).firstEpoch())
                         < fault.startMs())
             .toList();
     checkRevised(Promise.LATE_REPORTS, known, held, arrivedMs, when);

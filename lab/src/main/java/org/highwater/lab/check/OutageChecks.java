@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Objects;
 import org.highwater.core.answer.DeviceSet;
@@ -117,6 +119,6 @@ final class OutageChecks {
   }
 
   private AcknowledgedQuery queryOf(PublishedAnswer answer) {
-    return history.queries.get(answer.name.query());
+    return requireNonNull(history.queries.get(answer.name.query()));
   }
 }

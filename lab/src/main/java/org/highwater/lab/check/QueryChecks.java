@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,10 +56,10 @@ final class QueryChecks {
   }
 
   private void checkRetries(Call saved, List<Call> attempts) {
-    String id = saved.reply().path("id").asText();
+    String id = saved.requiredReply().path("id").asText();
     findings.check(
         Promise.QUERY_KEPT,
-        history.queries.get(id).name().equals(saved.subject()),
+        requireNonNull(history.queries.get(id)).name().equals(saved.subject()),
         "%s was given to both %s and %s",
         id,
         history.queries.get(id).name(),
@@ -66,7 +68,7 @@ final class QueryChecks {
       if (retry != saved && (retry.status() == 201 || retry.status() == 422)) {
         findings.check(
             Promise.IDEMPOTENT,
-            retry.reply().equals(saved.reply()),
+            retry.requiredReply().equals(saved.reply()),
             "%s was %s at %s, but %s said %d %s",
             saved.subject(),
             id,
@@ -94,8 +96,8 @@ final class QueryChecks {
     long closed = Epochs.at(attempts.get(0).sentMs()) - 1;
     for (Call call : attempts) {
       if (call.status() == 200) {
-        long last = call.reply().path("last_epoch").asLong();
-        long agreed = history.queries.get(id).lastEpoch();
+        long last = call.requiredReply().path("last_epoch").asLong();
+        long agreed = requireNonNull(history.queries.get(id)).lastEpoch();
         findings.check(
             Promise.LAST_EPOCH,
             last >= closed && last == agreed,
@@ -119,7 +121,7 @@ final class QueryChecks {
   private void checkList(Call list, Set<String> refused) {
     Map<String, JsonNode> listed = new HashMap<>();
     Map<String, List<String>> idsByName = new HashMap<>();
-    for (JsonNode query : list.reply().path("queries")) {
+    for (JsonNode query : list.requiredReply().path("queries")) {
       String id = query.path("id").asText();
       listed.put(id, query);
       idsByName.computeIfAbsent(query.path("name").asText(), none -> new ArrayList<>()).add(id);

@@ -56,8 +56,10 @@ final class ServiceChecks {
   private void checkReply(Call call) {
     boolean explained =
         call.status() < 400
-            || (call.reply() != null && call.reply().path("status").asInt() == call.status());
-    boolean namesField = call.status() != 400 || (explained && call.reply().hasNonNull("field"));
+            || (call.reply() != null
+                && call.requiredReply().path("status").asInt() == call.status());
+    boolean namesField =
+        call.status() != 400 || (explained && call.requiredReply().hasNonNull("field"));
     findings.check(
         Promise.REPLIES,
         call.ask().allows(call.status()) && explained && namesField,
@@ -72,12 +74,12 @@ final class ServiceChecks {
 
   private void checkExplained(Call call) {
     if (call.status() == 201 || call.status() == 422) {
-      JsonNode envelope = call.reply().path("envelope");
+      JsonNode envelope = call.requiredReply().path("envelope");
       findings.check(
           Promise.EXPLAINED,
           call.status() == 201
               ? envelope.path("total").isNumber() && envelope.path("busiest_switch").isNumber()
-              : call.reply().hasNonNull("budget"),
+              : call.requiredReply().hasNonNull("budget"),
           "%s got %d %s",
           call.subject(),
           call.status(),
@@ -88,8 +90,9 @@ final class ServiceChecks {
   private void checkBudgets(Call call) {
     findings.check(
         Promise.BUDGETS,
-        call.reply().path("counters_peak").asLong() <= COUNTERS
-            && call.reply().path("upstream_bits_per_second_peak").asLong() <= BITS_PER_SECOND,
+        call.requiredReply().path("counters_peak").asLong() <= COUNTERS
+            && call.requiredReply().path("upstream_bits_per_second_peak").asLong()
+                <= BITS_PER_SECOND,
         "%s showed %s at %d",
         call.coordinator(),
         call.reply(),

@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,7 +51,7 @@ final class TruthChecks {
                     + (conditions.faultsIn(epoch).isEmpty() ? 0 : 1)));
     Set<Long> counted =
         byEpoch.keySet().stream()
-            .sorted(Comparator.comparingLong(epoch -> -interest.get(epoch)))
+            .sorted(Comparator.comparingLong(epoch -> -requireNonNull(interest.get(epoch))))
             .limit(mostEpochs)
             .collect(Collectors.toSet());
 
@@ -67,7 +69,7 @@ final class TruthChecks {
     DeviceSet enrolled = history.run.enrolled();
     List<Oracle.Claim> claims = new ArrayList<>();
     for (PublishedAnswer published : answers) {
-      Query query = history.queries.get(published.name.query()).query();
+      Query query = requireNonNull(history.queries.get(published.name.query())).query();
       List<String> faults;
       try {
         Answer answer = published.parse();

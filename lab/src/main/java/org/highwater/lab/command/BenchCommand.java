@@ -1,5 +1,7 @@
 package org.highwater.lab.command;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -96,7 +99,7 @@ final class BenchCommand implements Callable<Integer> {
   double deadShare;
 
   @Option(names = "--dir", paramLabel = "DIR", description = "Default: a new temporary one.")
-  Path directory;
+  @Nullable Path directory;
 
   @Option(names = "--coordinators", paramLabel = "N", description = "How many vote.")
   int coordinators = 3;
@@ -132,7 +135,7 @@ final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = Scenario.named(scenarioName);
     Scorecard report = (clusterFile == null ? launch(scenario) : attach(scenario)).score();
-    Path file = json == null ? directory.resolve("bench.json") : json;
+    Path file = json == null ? requireNonNull(directory).resolve("bench.json") : json;
     Files.writeString(file, report.json());
     System.err.println("The figures of every epoch are in " + file + ".");
     System.out.print(report.table());
@@ -144,7 +147,7 @@ final class BenchCommand implements Callable<Integer> {
       throw new CommandException(ExitCode.USAGE, "name a running cluster's dead with --dead");
     }
     directory = Files.isDirectory(clusterFile) ? clusterFile : clusterFile.toRealPath().getParent();
-    Cluster cluster = Cluster.open(directory);
+    Cluster cluster = Cluster.open(requireNonNull(directory));
     Workload workload =
         generated.profile != null
             ? Workload.parse(generated.profile)

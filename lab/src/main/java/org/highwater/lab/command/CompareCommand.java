@@ -1,5 +1,7 @@
 package org.highwater.lab.command;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -107,7 +109,10 @@ final class CompareCommand implements Callable<Integer> {
     }
     Cluster cluster =
         Cluster.open(
-            Files.isDirectory(clusterFile) ? clusterFile : clusterFile.toRealPath().getParent());
+            requireNonNull(
+                Files.isDirectory(clusterFile)
+                    ? clusterFile
+                    : clusterFile.toRealPath().getParent()));
     Workload workload =
         cluster
             .workload()

@@ -1,5 +1,7 @@
 package org.highwater.lab.command;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -106,7 +108,9 @@ final class UpCommand implements Callable<Integer> {
     System.out.printf(
         "Up: %d coordinators, and %d switches in %d processes.%n",
         cluster.coordinators().size(),
-        switchProcesses.stream().mapToInt(process -> process.switches().size()).sum(),
+        switchProcesses.stream()
+            .mapToInt(process -> requireNonNull(process.switches()).size())
+            .sum(),
         switchProcesses.size());
     cluster.apis().forEach(api -> System.out.println("  " + api));
     System.out.println("The token is in " + cluster.directory().resolve("cluster.json") + ".");

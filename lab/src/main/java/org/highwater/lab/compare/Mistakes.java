@@ -1,5 +1,7 @@
 package org.highwater.lab.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -29,7 +31,7 @@ record Mistakes(long due, long missed, long wrongly) {
     return new Mistakes(
         due.size(),
         due.stream().filter(key -> !keys.contains(key)).count(),
-        keys.stream().filter(key -> truth.values().get(key) < least).count());
+        keys.stream().filter(key -> requireNonNull(truth.values().get(key)) < least).count());
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.highwater.lab.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -24,6 +26,8 @@ final class SampleFeed {
   private final List<SampleExporter> exporters;
   private final Map<List<Long>, Integer> bytesBySwitchAndSecond = new HashMap<>();
   private long payloadBytes;
+
+  @SuppressWarnings("NullAway.Init")
   private FutureTask<Void> sending;
 
   SampleFeed(Sampling sampling, int switches) {
@@ -64,7 +68,7 @@ final class SampleFeed {
       }
       CompletableFuture<List<Datagram>> next = prepare(firstEpoch);
       for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
-        List<Datagram> datagrams = next.join();
+        List<Datagram> datagrams = requireNonNull(next).join();
         WallClock.until(Epochs.startMs(epoch));
         next = epoch < lastEpoch ? prepare(epoch + 1) : null;
         for (Datagram datagram : datagrams) {

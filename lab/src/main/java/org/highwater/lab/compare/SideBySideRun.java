@@ -1,5 +1,7 @@
 package org.highwater.lab.compare;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -24,10 +26,20 @@ public final class SideBySideRun {
   private final double samplesPerSecond;
 
   private long firstEpoch;
+
+  @SuppressWarnings("NullAway.Init")
   private Trial.Result highwater;
+
+  @SuppressWarnings("NullAway.Init")
   private Sampling fed;
+
+  @SuppressWarnings("NullAway.Init")
   private SampleFeed feed;
+
+  @SuppressWarnings("NullAway.Init")
   private Pmacct pmacct;
+
+  @SuppressWarnings("NullAway.Init")
   private Duration pmacctCpu;
 
   /**
@@ -112,7 +124,8 @@ public final class SideBySideRun {
     for (Submission one : highwater.submissions()) {
       if (!one.isAdmitted()) {
         out.printf(
-            "It refused %s: %s%n", one.query().name(), one.problem().path("detail").asText());
+            "It refused %s: %s%n",
+            one.query().name(), requireNonNull(one.problem()).path("detail").asText());
       }
     }
     out.flush();

@@ -1,5 +1,7 @@
 package org.highwater.lab.demo;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Instant;
@@ -126,7 +128,7 @@ final class DemoScript {
       }
     }
     unshown.values().removeIf(event -> event.answer().epoch() < epoch);
-    return unshown.remove(query + "@" + epoch);
+    return requireNonNull(unshown.remove(query + "@" + epoch));
   }
 
   private void print(Example example, AnswerEvent event) {

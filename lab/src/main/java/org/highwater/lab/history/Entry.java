@@ -1,9 +1,12 @@
 package org.highwater.lab.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One thing that a client did or saw. All times are Unix milliseconds on the client's clock. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "is")
@@ -52,12 +55,17 @@ public sealed interface Entry {
       Ask ask,
       String coordinator,
       String subject,
-      JsonNode request,
+      @Nullable JsonNode request,
       long sentMs,
       long receivedMs,
       int status,
-      JsonNode reply)
-      implements Entry {}
+      @Nullable JsonNode reply)
+      implements Entry {
+    /** Returns the reply of a call whose status says that it has one. */
+    public JsonNode requiredReply() {
+      return requireNonNull(reply);
+    }
+  }
 
   /**
    * An event of a stream.

@@ -1,5 +1,7 @@
 package org.highwater.lab.history;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ import org.highwater.lab.history.Entry.Crash;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.Entry.Sighting;
+import org.jspecify.annotations.Nullable;
 
 /** A record, sorted for the checks. It passes no judgement itself. */
 public final class History {
@@ -67,13 +70,13 @@ public final class History {
   }
 
   /** Null if it was never read. */
-  public PublishedAnswer answer(AnswerName name) {
+  public @Nullable PublishedAnswer answer(AnswerName name) {
     List<PublishedAnswer> read = texts.get(name);
     return read == null ? null : read.get(0);
   }
 
   /** Null if the text was no answer. */
-  public PublishedAnswer answer(long digest) {
+  public @Nullable PublishedAnswer answer(long digest) {
     return byDigest.get(digest);
   }
 
@@ -166,7 +169,7 @@ public final class History {
       if (saved == null) {
         continue;
       }
-      String id = saved.reply().path("id").asText();
+      String id = saved.requiredReply().path("id").asText();
       Optional<Call> cancel = firstReply(cancels.getOrDefault(id, List.of()), 200);
       // If two submissions got one id, the second shows as lost in the lists.
       queries.putIfAbsent(
@@ -174,10 +177,12 @@ public final class History {
           new AcknowledgedQuery(
               id,
               first.subject(),
-              QueryJson.parse(first.request()),
-              envelopeOf(saved.reply()),
-              saved.reply().path("first_epoch").asLong(),
-              cancel.map(call -> call.reply().path("last_epoch").asLong()).orElse(lastEpoch()),
+              QueryJson.parse(requireNonNull(first.request())),
+              envelopeOf(requireNonNull(saved.reply())),
+              saved.requiredReply().path("first_epoch").asLong(),
+              cancel
+                  .map(call -> call.requiredReply().path("last_epoch").asLong())
+                  .orElse(lastEpoch()),
               first.sentMs(),
               saved.receivedMs(),
               cancel.map(Call::receivedMs).orElse(Long.MAX_VALUE)));

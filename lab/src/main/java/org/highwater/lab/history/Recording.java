@@ -23,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.GZIPOutputStream;
 import org.highwater.lab.history.Entry.Body;
+import org.jspecify.annotations.Nullable;
 
 /** Writes entries on a thread of its own, so that the disk never delays what a client times. */
 public final class Recording implements AutoCloseable {
@@ -56,7 +57,7 @@ public final class Recording implements AutoCloseable {
     return digest;
   }
 
-  public AnswerName nameOf(long digest) {
+  public @Nullable AnswerName nameOf(long digest) {
     return names.get(digest);
   }
 

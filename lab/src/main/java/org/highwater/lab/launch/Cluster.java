@@ -1,5 +1,7 @@
 package org.highwater.lab.launch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -220,7 +222,9 @@ public final class Cluster implements AutoCloseable {
   public void awaitHealthy() throws IOException {
     Startup startup =
         new Startup(
-            coordinators().stream().map(process -> new ApiProbe(process.api(), token())).toList(),
+            coordinators().stream()
+                .map(process -> new ApiProbe(requireNonNull(process.api()), token()))
+                .toList(),
             line -> {});
     startup.awaitCoordinators();
     startup.awaitSwitches(switchProcesses());

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code cluster.json}: how tools find a cluster. Only its owner may read it, for the token.
@@ -16,7 +17,7 @@ import java.util.List;
  * @param workload null unless the traffic is generated
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record ClusterFile(String token, String workload, List<LabProcess> processes) {
+record ClusterFile(String token, @Nullable String workload, List<LabProcess> processes) {
   static final String NAME = "cluster.json";
   static final ObjectMapper JSON =
       new ObjectMapper()

@@ -1,5 +1,7 @@
 package org.highwater.lab.launch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -68,7 +70,7 @@ public final class FleetDirectory {
     return new FleetDirectory(
         directory,
         ClusterFile.JSON.readValue(json, ClusterLayout.class),
-        Workload.parse(ClusterFile.read(directory.root()).workload()));
+        Workload.parse(requireNonNull(ClusterFile.read(directory.root()).workload())));
   }
 
   public Workload workload() {

@@ -11,6 +11,7 @@ import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** This machine's part of a fleet: the processes that belong to one data directory. */
 public final class FleetMachine {
@@ -25,7 +26,7 @@ public final class FleetMachine {
   /**
    * @param logs where output goes; null for {@code logs} in the data directory
    */
-  public FleetMachine(Path data, Path logs) throws IOException {
+  public FleetMachine(Path data, @Nullable Path logs) throws IOException {
     this.data = LabDirectory.create(data);
     this.logs = logs == null ? this.data.root().resolve("logs") : logs.toAbsolutePath();
     this.table = new ProcessTable(this.data.root());

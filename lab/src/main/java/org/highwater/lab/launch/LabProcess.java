@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.nio.file.Path;
 import java.util.List;
 import org.highwater.core.catalog.Member;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One process of a lab, as {@code cluster.json} lists it.
@@ -22,11 +23,11 @@ public record LabProcess(
     String name,
     String role,
     long pid,
-    String api,
-    @JsonProperty("data_dir") String dataDir,
-    List<Integer> switches,
-    String address,
-    String log,
+    @Nullable String api,
+    @JsonProperty("data_dir") @Nullable String dataDir,
+    @Nullable List<Integer> switches,
+    @Nullable String address,
+    @Nullable String log,
     List<String> command) {
   private static final String COORDINATOR = "coordinator";
   private static final String SWITCH = "switch";
@@ -39,7 +40,7 @@ public record LabProcess(
   }
 
   static LabProcess switches(
-      String name, List<Integer> ids, String address, Path log, List<String> command) {
+      String name, List<Integer> ids, @Nullable String address, Path log, List<String> command) {
     return new LabProcess(name, SWITCH, 0, null, null, ids, address, log.toString(), command);
   }
 

@@ -1,6 +1,7 @@
 package org.highwater.lab.launch;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import java.io.File;
 import java.io.IOException;
@@ -45,7 +46,7 @@ final class ProcessTable {
     Files.createDirectories(log.getParent());
     ProcessBuilder builder =
         new ProcessBuilder(detached)
-            .directory(log.getParent().toFile())
+            .directory(requireNonNull(log.getParent()).toFile())
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.appendTo(log.toFile()))
             .redirectErrorStream(true);

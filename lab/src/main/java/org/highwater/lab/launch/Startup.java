@@ -1,6 +1,7 @@
 package org.highwater.lab.launch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -94,7 +95,8 @@ final class Startup {
     fewestAwaited = Integer.MAX_VALUE;
     for (int round = 0; !queue.isEmpty(); round++) {
       BitSet connected = probes.get(round % probes.size()).connectedSwitches();
-      connecting.removeIf(process -> process.switches().stream().allMatch(connected::get));
+      connecting.removeIf(
+          process -> requireNonNull(process.switches()).stream().allMatch(connected::get));
       while (connecting.size() < window && !queue.isEmpty()) {
         connecting.add(queue.peek());
         start(queue.remove());
@@ -106,7 +108,8 @@ final class Startup {
   }
 
   void awaitSwitches(List<LabProcess> processes) throws IOException {
-    List<Integer> ids = processes.stream().flatMap(each -> each.switches().stream()).toList();
+    List<Integer> ids =
+        processes.stream().flatMap(each -> requireNonNull(each.switches()).stream()).toList();
     for (ApiProbe probe : probes) {
       fewestAwaited = Integer.MAX_VALUE;
       while (true) {

@@ -20,6 +20,7 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -112,9 +113,9 @@ public class FullLinkBenchmark {
     private final Plan plan;
     private final Set<Long> local;
     private final Tuner tuner = new Tuner();
-    private Listener listener;
+    private @Nullable Listener listener;
     private StatsMessage stats = StatsMessage.getDefaultInstance();
-    private Tuning due;
+    private @Nullable Tuning due;
     private long spokeMs;
     private long frames;
 

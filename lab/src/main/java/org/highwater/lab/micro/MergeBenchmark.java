@@ -18,6 +18,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Fork;
@@ -48,7 +49,7 @@ public class MergeBenchmark {
   private final List<List<Sent>> sent = new ArrayList<>();
   private final ChunkPool pool = new ChunkPool(Long.MAX_VALUE);
   private final SplittableRandom random = new SplittableRandom();
-  private LocalMerge decoded;
+  private @Nullable LocalMerge decoded;
   private Catalog catalog;
   private int turn;
 

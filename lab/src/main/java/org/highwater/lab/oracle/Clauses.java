@@ -1,5 +1,7 @@
 package org.highwater.lab.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +50,10 @@ public final class Clauses {
     }
     for (List<Object> key : truth.keysAbove(1 + answer.epsilon())) {
       if (known.test(key) && !listed.contains(key)) {
-        faults.add(key + " is left out at " + relative(truth.values().get(key), answer, threshold));
+        faults.add(
+            key
+                + " is left out at "
+                + relative(requireNonNull(truth.values().get(key)), answer, threshold));
       }
     }
     return faults;

@@ -1,5 +1,7 @@
 package org.highwater.lab.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.HashMap;
@@ -10,6 +12,7 @@ import java.util.function.Function;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The counting for one question, in two passes over the traffic. The first adds every record to the
@@ -26,23 +29,25 @@ final class ExactCount {
   private final Query query;
   private final Matcher matcher;
   private final Projection key;
-  private final Projection item;
+  private final @Nullable Projection item;
   private final boolean inBytes;
   private final int bucketMask;
   private final long[][] sums;
   private final Counts[] counts;
 
   /** A distinct count is at most its number of records. Shared, as it is large and saturates. */
-  private final AtomicIntegerArray recordsSeen;
+  private final @Nullable AtomicIntegerArray recordsSeen;
 
-  private boolean[] wanted;
-  private Long total;
+  private boolean @Nullable [] wanted;
+  private @Nullable Long total;
   private double threshold;
 
   private static final class Count {
+    @SuppressWarnings("NullAway.Init")
     Flow example;
+
     long sum;
-    LongOpenHashSet items;
+    @Nullable LongOpenHashSet items;
   }
 
   private static final class Counts extends Long2ObjectOpenHashMap<Count> {}
@@ -86,7 +91,7 @@ final class ExactCount {
         sums[thread] = new long[SUM_BUCKETS];
       }
       sums[thread][bucket] += inBytes ? flow.bytes : flow.packets;
-    } else if (recordsSeen.get(bucket) < threshold) {
+    } else if (requireNonNull(recordsSeen).get(bucket) < threshold) {
       recordsSeen.incrementAndGet(bucket);
     }
   }
@@ -108,10 +113,12 @@ final class ExactCount {
     }
     wanted = new boolean[bounds.length];
     for (int bucket = 0; bucket < bounds.length; bucket++) {
-      wanted[bucket] = (item == null ? bounds[bucket] : recordsSeen.get(bucket)) >= threshold;
+      wanted[bucket] =
+          (item == null ? bounds[bucket] : requireNonNull(recordsSeen).get(bucket)) >= threshold;
     }
     for (List<Object> asked : question.keys()) {
-      key.fingerprint(asked).ifPresent(print -> wanted[(int) print & bucketMask] = true);
+      key.fingerprint(asked)
+          .ifPresent(print -> requireNonNull(wanted)[(int) print & bucketMask] = true);
     }
   }
 
@@ -129,7 +136,7 @@ final class ExactCount {
     if (item == null) {
       count.sum += inBytes ? flow.bytes : flow.packets;
     } else {
-      count.items.add(item.fingerprint(flow));
+      requireNonNull(count.items).add(item.fingerprint(flow));
     }
   }
 

@@ -57,6 +57,6 @@ final class Flow {
 
   /** The first {@code bits} bits of a word; all of them from 64 up, and none from 0 down. */
   static long leading(long word, int bits) {
-    return bits >= 64 ? word : bits <= 0 ? 0 : word >>> 64 - bits << 64 - bits;
+    return bits >= 64 ? word : bits <= 0 ? 0 : word >>> (64 - bits) << (64 - bits);
   }
 }

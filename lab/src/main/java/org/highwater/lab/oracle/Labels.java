@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
+import org.jspecify.annotations.Nullable;
 
 /** A prefix list, searched in the plainest way: each length is tried, from the longest down. */
 final class Labels {
@@ -42,7 +43,7 @@ final class Labels {
   }
 
   /** Null if no prefix contains that address of the record. */
-  String of(Field address, Flow flow) {
+  @Nullable String of(Field address, Flow flow) {
     long high = address == Field.SRC_IP ? flow.srcHigh : flow.dstHigh;
     long low = address == Field.SRC_IP ? flow.srcLow : flow.dstLow;
     BitSet used = lengths[flow.v6 ? 1 : 0];

@@ -1,5 +1,7 @@
 package org.highwater.lab.oracle;
 
+import static java.util.Objects.requireNonNull;
+
 import inet.ipaddr.IPAddress;
 import inet.ipaddr.IPAddressString;
 import inet.ipaddr.ipv4.IPv4Address;
@@ -37,7 +39,7 @@ final class Projection {
       KeyPart part = parts[i];
       Field field = part.field();
       if (labels[i] != null) {
-        print = withLabel(print, labels[i].of(field, flow));
+        print = withLabel(print, requireNonNull(labels[i].of(field, flow)));
       } else if (field == Field.SRC_IP) {
         print = withAddress(print, part, flow.v6, flow.srcHigh, flow.srcLow);
       } else if (field == Field.DST_IP) {

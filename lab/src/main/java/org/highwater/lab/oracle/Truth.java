@@ -2,6 +2,7 @@ package org.highwater.lab.oracle;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is really so, for one query, epoch and set of contributors.
@@ -10,7 +11,7 @@ import java.util.Map;
  * @param values of every key at or above the threshold, and of every key that was asked about. A
  *     key that was asked about is absent only if it is not written as the contract says
  */
-public record Truth(Long total, double threshold, Map<List<Object>, Long> values) {
+public record Truth(@Nullable Long total, double threshold, Map<List<Object>, Long> values) {
   /** The keys whose true value is above this multiple, at least 1, of the threshold. */
   public List<List<Object>> keysAbove(double multiple) {
     return values.entrySet().stream()

@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.answer.Answer;
@@ -80,7 +82,12 @@ public final class AttackStudy {
       for (int epoch = 0; epoch <= study.epochs(); epoch++) {
         outcome = coarse.run();
       }
-      row(kind, "fixed at " + 100 * part + "% of the threshold", outcome, victim, decoys);
+      row(
+          kind,
+          "fixed at " + 100 * part + "% of the threshold",
+          requireNonNull(outcome),
+          victim,
+          decoys);
     }
     return right;
   }

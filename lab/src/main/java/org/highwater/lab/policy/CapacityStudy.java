@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -216,7 +218,7 @@ public final class CapacityStudy {
 
   private static Demand stated(Claim claim) {
     Answer.Traffic traffic = claim.answer().traffic();
-    return new Demand(traffic.total(), traffic.busiestSwitch());
+    return new Demand(requireNonNull(traffic).total(), traffic.busiestSwitch());
   }
 
   private boolean isInside(Claim claim, Demand demand) {

@@ -6,6 +6,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /** What turns one switch's records into frames: the product's meter, or a baseline. */
 interface Counting {
@@ -18,7 +19,7 @@ interface Counting {
   default void tune(Tuning tuning) {}
 
   /** Null if there is nothing to tell. */
-  default Progress progress(int elapsedMs) {
+  default @Nullable Progress progress(int elapsedMs) {
     return null;
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -137,7 +139,7 @@ public final class EnvelopeStudy {
     for (int i = 0; i < claims.size(); i++) {
       Query query = claims.get(i).query();
       Answer answer = claims.get(i).answer();
-      if (demands.get(i).isInside(envelopes.get(query))) {
+      if (demands.get(i).isInside(requireNonNull(envelopes.get(query)))) {
         inside++;
         notes.add(
             "epoch %d, %s, inside its envelope, from switches %s: epsilon %.3f for %s; %s"

@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -17,6 +19,7 @@ import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The textbook switch: every sum gets the same number of counters for a Misra-Gries summary, and
@@ -35,9 +38,14 @@ final class EvenSplitCounting implements Counting {
   private final FrameBuilder frames;
   private final BlockBuilder block = new BlockBuilder();
   private final Classifier.Scratch scratch = new Classifier.Scratch();
+
+  @SuppressWarnings("NullAway.Init")
   private Plan plan;
+
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan program;
-  private Table[] tables;
+
+  private Table @Nullable [] tables;
 
   private int countersEach;
   private long epoch;
@@ -100,7 +108,7 @@ final class EvenSplitCounting implements Counting {
   }
 
   private void count(int slot, RecordBatch batch, int row, long weight) {
-    Table table = tables[slot];
+    Table table = requireNonNull(tables)[slot];
     table.mass += weight;
     Key key = keyOf(program.sums[slot].key(), batch, row);
     table.counts.computeIfAbsent(key, unused -> new long[1])[0] += weight;
@@ -133,7 +141,7 @@ final class EvenSplitCounting implements Counting {
   public StatsMessage.Builder seal() {
     int reportBytes = 0;
     int held = 0;
-    for (int slot = 0; slot < tables.length; slot++) {
+    for (int slot = 0; slot < requireNonNull(tables).length; slot++) {
       held += tables[slot].slack > 0 ? countersEach : tables[slot].counts.size();
       reportBytes += tables[slot].mass > 0 ? report(program.sums[slot], tables[slot]) : 0;
     }

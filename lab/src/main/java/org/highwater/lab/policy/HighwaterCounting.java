@@ -8,6 +8,7 @@ import org.highwater.traffic.InputQuality;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /** The product's packet path. */
 record HighwaterCounting(Meter meter) implements Counting {
@@ -32,7 +33,7 @@ record HighwaterCounting(Meter meter) implements Counting {
   }
 
   @Override
-  public Progress progress(int elapsedMs) {
+  public @Nullable Progress progress(int elapsedMs) {
     return meter.progress(elapsedMs);
   }
 

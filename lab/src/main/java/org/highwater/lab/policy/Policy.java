@@ -2,6 +2,7 @@ package org.highwater.lab.policy;
 
 import java.util.Locale;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /** A way to spend a switch's budgets: ours, ours with one mechanism switched off, or a baseline. */
 public enum Policy {
@@ -49,7 +50,7 @@ public enum Policy {
   }
 
   /** What switches are told of a tuning; null for nothing. */
-  Tuning heard(Tuning tuning) {
+  @Nullable Tuning heard(@Nullable Tuning tuning) {
     if (tuning == null || this == NO_TUNING) {
       return null;
     }

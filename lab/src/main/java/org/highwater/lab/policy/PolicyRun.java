@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -237,7 +239,7 @@ public final class PolicyRun {
         .forEach(id -> switches.get(id).frames.forEach(frame -> merge.add(id, frame)));
     List<Claim> claims =
         merge.merge().stream()
-            .map(answer -> new Claim(byNumber.get(answer.query()), answer))
+            .map(answer -> new Claim(requireNonNull(byNumber.get(answer.query())), answer))
             .toList();
     List<TrafficStats> all = switches.stream().map(each -> each.stats).toList();
     if (policy == Policy.POLLING) {

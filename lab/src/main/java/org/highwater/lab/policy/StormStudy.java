@@ -1,5 +1,7 @@
 package org.highwater.lab.policy;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -144,7 +146,11 @@ public final class StormStudy {
       ok += times <= 1 ? 1 : 0;
       if (times > 1 && !query.measure().isDistinct()) {
         sumsNotOk++;
-        inside += new Demand((long) own.mass, own.busiestMass).isInside(planned.envelope()) ? 1 : 0;
+        inside +=
+            new Demand((long) requireNonNull(own).mass, own.busiestMass)
+                    .isInside(planned.envelope())
+                ? 1
+                : 0;
       }
       worst = Math.max(worst, times);
       if (times > 1 && policy == Policy.OURS) {

@@ -19,6 +19,7 @@ import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One switch in virtual time. Its uplink loses nothing and drains at the budget's rate, and it
@@ -38,9 +39,9 @@ final class VirtualSwitch {
   final List<byte[]> frames = new ArrayList<>();
 
   /** Of the last step; null if it told nothing. */
-  Progress progress;
+  @Nullable Progress progress;
 
-  TrafficStats stats;
+  @Nullable TrafficStats stats;
 
   /** Bytes that have yet to leave. */
   long backlog;
@@ -52,7 +53,10 @@ final class VirtualSwitch {
   private final Counting counting;
   private final RecordBatch batch = new RecordBatch();
   private final ReportSchedule schedule = new ReportSchedule();
+
+  @SuppressWarnings("NullAway.Init")
   private RecordSource source;
+
   private long epoch;
   private long records;
   private long trafficBytes;
@@ -100,7 +104,7 @@ final class VirtualSwitch {
    *
    * @param tuning from the progress of earlier steps; null for none
    */
-  void step(int elapsedMs, Tuning tuning) {
+  void step(int elapsedMs, @Nullable Tuning tuning) {
     int startMs = elapsedMs - STEP_MS;
     boolean closing = elapsedMs == Epochs.LENGTH_MS;
     boolean often = isBusy() || (tuning != null && tuning.getLevelsCount() > 0);

@@ -16,6 +16,7 @@ import org.highwater.lab.simulation.invariant.Evidence;
 import org.highwater.lab.simulation.invariant.Findings;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Timeline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of real switches and coordinators on one thread in virtual time. The seed decides
@@ -45,7 +46,7 @@ public final class Simulation {
    * @param kinds those that the faults are drawn from
    * @param narrator is told what happens, a line at a time; null for nobody
    */
-  public static Result run(long seed, List<FaultKind> kinds, Consumer<String> narrator) {
+  public static Result run(long seed, List<FaultKind> kinds, @Nullable Consumer<String> narrator) {
     SplittableRandom random = new SplittableRandom(seed);
     Timeline timeline = new Timeline(narrator);
     SimulatedCluster cluster = new SimulatedCluster(timeline, random.split());

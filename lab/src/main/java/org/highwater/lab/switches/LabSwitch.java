@@ -1,5 +1,7 @@
 package org.highwater.lab.switches;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,10 +40,10 @@ public final class LabSwitch {
 
   private static List<SwitchSettings> switches(Map<String, String> options) throws IOException {
     Path tls = Path.of(options.get("--tls"));
-    List<String> coordinators = List.of(options.get("--coordinators").split(","));
+    List<String> coordinators = List.of(requireNonNull(options.get("--coordinators")).split(","));
     SourceOpener sources = sources(options);
     List<SwitchSettings> switches = new ArrayList<>();
-    for (int id : DeviceSet.parse(options.get("--switches")).stream().toArray()) {
+    for (int id : DeviceSet.parse(requireNonNull(options.get("--switches"))).stream().toArray()) {
       Credentials credentials =
           new Credentials(
               tls.resolve("ca.pem"),

@@ -76,13 +76,13 @@ public final class AddressPlan {
   static int destinationNetwork(int rank, int salt) {
     int index = rank * 0x9E3779B1;
     int inside = customerNetwork(index & 255, (index >>> 8) + salt & 255);
-    int beyond = BEYOND_BASE + ((index + (salt >>> 8) & 0xffff) * 31 << 8);
+    int beyond = BEYOND_BASE + (((index + (salt >>> 8) & 0xffff) * 31) << 8);
     int isBeyond = index << 15 >> 31;
-    return inside & ~isBeyond | beyond & isBeyond;
+    return (inside & ~isBeyond) | (beyond & isBeyond);
   }
 
   static long twinHigh(int address) {
-    return (0x2a00_0000L | address >>> 16) << 32 | (address & 0xff00) << 8 | address & 0xff;
+    return (0x2a00_0000L | address >>> 16) << 32 | (address & 0xff00) << 8 | (address & 0xff);
   }
 
   /** Ends in the IPv4 address. */

@@ -98,7 +98,7 @@ final class BackboneLink {
     int src = (int) batch.srcLow[row];
     int dst = (int) batch.dstLow[row];
     if (lone) {
-      dst = AddressPlan.destinationNetwork((int) draw & 0x1ffff, 0) | (int) (draw >>> 17) & 255;
+      dst = AddressPlan.destinationNetwork((int) draw & 0x1ffff, 0) | ((int) (draw >>> 17) & 255);
     }
     if (kind == Kind.ACCESS) {
       src = AddressPlan.source(AddressPlan.GLOBAL_BLOCK, (int) (draw >>> 32), 0);
@@ -111,9 +111,9 @@ final class BackboneLink {
       batch.bytes[row] = sweep ? 32 : 76;
     }
     batch.srcHigh[row] = v6 ? AddressPlan.twinHigh(src) : 0;
-    batch.srcLow[row] = (v6 ? AddressPlan.twinLow(src) : 0) | src & 0xffff_ffffL;
+    batch.srcLow[row] = (v6 ? AddressPlan.twinLow(src) : 0) | (src & 0xffff_ffffL);
     batch.dstHigh[row] = v6 ? AddressPlan.twinHigh(dst) : 0;
-    batch.dstLow[row] = (v6 ? AddressPlan.twinLow(dst) : 0) | dst & 0xffff_ffffL;
+    batch.dstLow[row] = (v6 ? AddressPlan.twinLow(dst) : 0) | (dst & 0xffff_ffffL);
   }
 
   private long draw(long index) {

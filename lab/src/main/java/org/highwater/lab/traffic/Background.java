@@ -4,6 +4,7 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.traffic.TrafficPhase.Purpose;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ordinary traffic of one switch in one epoch. Record {@code i} is a function of {@code i}.
@@ -42,7 +43,7 @@ final class Background {
   private final int[] blocks;
 
   /** What chooses the flows in place of the slots; null in all profiles but one. */
-  private final BackboneLink link;
+  private final @Nullable BackboneLink link;
 
   /**
    * @param previous the same switch's last epoch, whose tables may be reused; may be null
@@ -74,7 +75,7 @@ final class Background {
   }
 
   long timeMs(long index) {
-    return startMs + (index * msPerRecord >>> 48);
+    return startMs + ((index * msPerRecord) >>> 48);
   }
 
   /** The first record that is stamped at or after the time, which lies in this epoch. */
@@ -131,11 +132,11 @@ final class Background {
     for (int row = from; row < to; row++) {
       long slot = flows[row];
       long nature = (slot + 1) * HashRandom.GOLDEN;
-      int lifetime = LIFETIMES >>> (int) (nature >>> 61) * 4 & 15;
-      long generation = epoch + (nature >>> 40 & 31) >>> lifetime;
+      int lifetime = LIFETIMES >>> ((int) (nature >>> 61) * 4) & 15;
+      long generation = (epoch + (nature >>> 40 & 31)) >>> lifetime;
       // One flow in eight takes several paths: every switch of the region has it.
-      long shared = (slot & 7) - 1 >> 63;
-      long seed = ownSeed ^ (ownSeed ^ sharedSeed) & shared;
+      long shared = ((slot & 7) - 1) >> 63;
+      long seed = ownSeed ^ ((ownSeed ^ sharedSeed) & shared);
       long flow = HashRandom.fold(seed + nature + generation * 0xD1342543DE82EF95L);
       flows[row] = flow;
       origins[row] = HashRandom.fold(flow) >>> 1 | shared << 63;
@@ -146,7 +147,7 @@ final class Background {
     for (int row = from; row < to; row++) {
       long origin = origins[row];
       int choices = blocks.length - (blocks.length - SHARED_BLOCKS & (int) (origin >> 63));
-      int block = blocks[((int) (origin >>> 48) & 0xfff) * choices >>> 12];
+      int block = blocks[(((int) (origin >>> 48) & 0xfff) * choices) >>> 12];
       addresses[row] = AddressPlan.source(block, SOURCES.rank((int) origin), (int) keySalt);
     }
   }
@@ -157,7 +158,7 @@ final class Background {
       int rank = NETWORKS.rank((int) flow);
       int network = AddressPlan.destinationNetwork(rank, (int) (keySalt >>> 32));
       int host = HOSTS[(int) (flow >>> 26) & HOSTS.length - 1] + rank + (int) keySalt;
-      addresses[row] = network | host * 37 & 255;
+      addresses[row] = network | (host * 37 & 255);
     }
   }
 
@@ -166,7 +167,7 @@ final class Background {
       long v6 = v6Mask(origins[row]);
       int address = (int) low[row];
       high[row] = AddressPlan.twinHigh(address) & v6;
-      low[row] = AddressPlan.twinLow(address) & v6 | address & 0xffff_ffffL;
+      low[row] = (AddressPlan.twinLow(address) & v6) | (address & 0xffff_ffffL);
     }
   }
 
@@ -180,11 +181,11 @@ final class Background {
       long draw = bytes[row];
       int service = (int) (flow >>> 54);
       // A pair has up to two connections, told apart by a port's last bit.
-      long ports = (flow * HashRandom.GOLDEN >>> 32) ^ (draw & 1) * 0x1_0001;
+      long ports = ((flow * HashRandom.GOLDEN) >>> 32) ^ (draw & 1) * 0x1_0001;
       long drawn = (ports | Services.sessionFlags((int) draw >>> 1)) & Services.DRAWN[service];
       int train = Services.EXTRA_PACKETS[(int) (flow >>> 44) & 1023] & Services.BULK[service];
       long count = 1 + (train & trainMask);
-      header[row] = Services.HEADER[service] | drawn | Header.V6 & v6Mask(origin);
+      header[row] = Services.HEADER[service] | drawn | (Header.V6 & v6Mask(origin));
       packets[row] = count;
       bytes[row] = count * (Services.PACKET_BYTES[service] - (draw >>> 5 & 15));
     }
@@ -192,16 +193,16 @@ final class Background {
 
   /** All ones for one flow in seven. */
   private static long v6Mask(long origin) {
-    return (origin >>> 32 & 255) - 36 >> 63;
+    return ((origin >>> 32 & 255) - 36) >> 63;
   }
 
   private long slot(long index, long draw) {
-    long inTurn = index * slotsPerRecord >>> 32;
-    long itsTurn = inTurn - ((index + 1) * slotsPerRecord >>> 32) >> 63;
+    long inTurn = (index * slotsPerRecord) >>> 32;
+    long itsTurn = (inTurn - (((index + 1) * slotsPerRecord) >>> 32)) >> 63;
     // A uniform octave and a uniform place in it: Zipf with exponent 1, in steps.
-    long place = (draw >>> 34) * octaves >>> 30;
-    long popular = ((1L << 24 | place & 0xff_ffff) * HEAD_SLOTS << (place >>> 24) >>> 24);
-    return inTurn & itsTurn | popular - HEAD_SLOTS & ~itsTurn;
+    long place = ((draw >>> 34) * octaves) >>> 30;
+    long popular = (((1L << 24 | (place & 0xff_ffff)) * HEAD_SLOTS) << (place >>> 24) >>> 24);
+    return (inTurn & itsTurn) | (popular - HEAD_SLOTS & ~itsTurn);
   }
 
   /** The inverse of the stepped exponential in {@link #slot}, with 24 bits of fraction. */

@@ -13,8 +13,13 @@ final class GeneratedSource implements RecordSource {
 
   private long epoch;
   private boolean entered;
+
+  @SuppressWarnings("NullAway.Init")
   private Background background;
+
+  @SuppressWarnings("NullAway.Init")
   private List<PlantedRecord> planted;
+
   private long nextIndex;
   private int nextPlanted;
 

@@ -106,6 +106,6 @@ record TrafficPhase(Workload workload, long seed, double volume) {
   }
 
   private static int pick(long draw, int choices) {
-    return (int) ((draw >>> 32) * choices >>> 32);
+    return (int) (((draw >>> 32) * choices) >>> 32);
   }
 }

@@ -23,7 +23,7 @@ final class Zipf {
   int rank(int bits) {
     int cell = bits >>> 16 & CELLS - 1;
     int low = quantiles[cell];
-    return low + (int) ((long) (quantiles[cell + 1] - low) * (bits & 0xffff) >>> 16)
+    return (low + (int) (((long) (quantiles[cell + 1] - low) * (bits & 0xffff)) >>> 16))
         >>> FRACTION_BITS;
   }
 

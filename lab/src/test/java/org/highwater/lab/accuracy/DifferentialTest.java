@@ -78,7 +78,7 @@ class DifferentialTest {
     for (long host = 0; host < 64; host++) {
       for (long flip : new long[] {0, ~1L}) {
         long header = Header.of(true, 1, 2, 17, 0);
-        rows.add(new Row(1, 1, host & 1 ^ flip, host >> 1 ^ flip, header, 1, 100));
+        rows.add(new Row(1, 1, (host & 1) ^ flip, host >> 1 ^ flip, header, 1, 100));
       }
     }
     Measure destinations = Measure.distinct(List.of(KeyPart.whole(Field.DST_IP)));

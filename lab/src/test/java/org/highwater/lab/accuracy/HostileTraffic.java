@@ -36,7 +36,7 @@ enum HostileTraffic {
   SWELL {
     @Override
     Row row(int index, int records, Random random) {
-      long packets = 1L << 12L * index / records;
+      long packets = 1L << (12L * index / records);
       return index % 8 == 0
           ? flow(random.nextInt(2_000), index, packets, 64 * packets)
           : flow(10_000 + index, index, 1, 64);

@@ -24,6 +24,7 @@ import org.highwater.state.store.Changes;
 import org.highwater.state.store.Keys;
 import org.highwater.state.store.Table;
 import org.highwater.state.store.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The published answers, by key and in the order of the stream, until their retention ends. Any
@@ -97,12 +98,12 @@ public final class AnswerState {
   }
 
   /** Null if there is none. Reads the disk. */
-  public byte[] read(long query, long epoch, long revision) {
+  public byte @Nullable [] read(long query, long epoch, long revision) {
     return epoch < oldestEpoch ? null : store.get(Table.ANSWERS, Keys.of(epoch, query, revision));
   }
 
   /** Null if there is none. Reads the disk. */
-  public byte[] readLatest(long query, long epoch) {
+  public byte @Nullable [] readLatest(long query, long epoch) {
     byte[] latest = null;
     byte[] next;
     for (int revision = 0; (next = read(query, epoch, revision)) != null; revision++) {

@@ -24,6 +24,7 @@ import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.store.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state that the log's commands build. The log's thread applies; any thread may read, and sees
@@ -118,7 +119,7 @@ public final class ClusterState implements ReplicatedState {
         .orElse(Long.MAX_VALUE);
   }
 
-  public Published latest(long query, long epoch) {
+  public @Nullable Published latest(long query, long epoch) {
     return books.answers.revisions.latest(query, epoch);
   }
 

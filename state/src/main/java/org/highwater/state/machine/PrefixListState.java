@@ -1,5 +1,7 @@
 package org.highwater.state.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -72,7 +74,7 @@ public final class PrefixListState {
     Optional<StoredList> standing = find(name);
     standing.ifPresent(list -> requireOwner(list, token));
     if (standing.isPresent()
-        && standing.get().version().content().encoded().equals(content.encoded())) {
+        && requireNonNull(standing.get().version().content()).encoded().equals(content.encoded())) {
       return false;
     }
     int bytes = request.getContent().size();
@@ -122,7 +124,7 @@ public final class PrefixListState {
         ListLimits.MAX_LISTS,
         "There would be %,d prefix lists, and a switch can hold %,d. Remove one.");
     requireAtMost(
-        standing.stream().mapToLong(list -> list.content().size()).sum(),
+        standing.stream().mapToLong(list -> requireNonNull(list.content()).size()).sum(),
         ListLimits.MAX_PREFIXES_IN_ALL,
         "The lists would have %,d prefixes in all, and a switch can hold %,d.");
     requireAtMost(
@@ -194,7 +196,7 @@ public final class PrefixListState {
                 .map(list -> list.toBuilder().setFirstEpoch(firstEpoch).build())
                 .toList());
     requireRoom(book.planned(), firstEpoch);
-    book.planned().forEach(list -> list.content().entries());
+    book.planned().forEach(list -> requireNonNull(list.content()).entries());
     return book;
   }
 

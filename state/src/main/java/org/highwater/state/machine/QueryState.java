@@ -1,5 +1,7 @@
 package org.highwater.state.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +64,8 @@ public final class QueryState {
   private long validFromEpoch;
   private int switches;
   private volatile long lastNumber;
+
+  @SuppressWarnings("NullAway.Init")
   private Plan plan;
 
   QueryState(SavedQueries saved, int switches) {
@@ -158,7 +162,8 @@ public final class QueryState {
               .setCode(Code.REFUSED)
               .setDetail(
                   "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
-              .setExceededBudget(refused.get(RetryKey.of(receipt)).getExceededBudget())
+              .setExceededBudget(
+                  requireNonNull(refused.get(RetryKey.of(receipt))).getExceededBudget())
               .build());
     }
     Optional<String> objection = quotaObjection(token, receipt.getShare());
@@ -171,7 +176,8 @@ public final class QueryState {
           token.getOwner()
               + " has too many queries on record: cancelled ones count until their answers expire");
     }
-    if (!AdmissionCodec.of(submit).holds(plan, other -> byNumber.get(other).cost())) {
+    if (!AdmissionCodec.of(submit)
+        .holds(plan, other -> requireNonNull(byNumber.get(other)).cost())) {
       throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other queries took the room");
     }
     long listsFromEpoch = listsInForceFrom(query, firstEpoch, nowMs);
@@ -270,7 +276,8 @@ public final class QueryState {
 
   /** Does nothing if the room has been taken since. The leader then proposes it again. */
   void raise(RaiseEnvelopes raise, long fromEpoch, long nowMs) {
-    if (!AdmissionCodec.of(raise).holds(plan, other -> byNumber.get(other).cost())) {
+    if (!AdmissionCodec.of(raise)
+        .holds(plan, other -> requireNonNull(byNumber.get(other)).cost())) {
       return;
     }
     raiseVersion(nowMs);

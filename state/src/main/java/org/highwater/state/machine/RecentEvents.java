@@ -2,6 +2,7 @@ package org.highwater.state.machine;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.highwater.state.model.StreamEvent;
+import org.jspecify.annotations.Nullable;
 
 /** The newest events, in bounded memory, so that live streams never wait for the disk. */
 final class RecentEvents {
@@ -26,7 +27,7 @@ final class RecentEvents {
   }
 
   /** For any thread. Null if it is no longer here. */
-  StreamEvent at(long position) {
+  @Nullable StreamEvent at(long position) {
     StreamEvent event = ring.get(slot(position));
     return event != null && event.position() == position ? event : null;
   }

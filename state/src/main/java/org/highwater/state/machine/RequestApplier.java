@@ -1,5 +1,7 @@
 package org.highwater.state.machine;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -17,6 +19,7 @@ import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.BadFrameException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the commands that people give: each once, with the rights that its token has at that
@@ -67,7 +70,7 @@ final class RequestApplier {
     Token token = books.tokens.withId(caller.getToken()).orElse(null);
     try {
       authorise(token, command);
-      outcome = carryOut(command, token);
+      outcome = carryOut(command, requireNonNull(token));
     } catch (CommandRejectedException refusal) {
       outcome = refusal.outcome();
     } catch (IllegalArgumentException | BadFrameException e) {
@@ -92,7 +95,7 @@ final class RequestApplier {
     return outcome;
   }
 
-  private void authorise(Token token, Command command) {
+  private void authorise(@Nullable Token token, Command command) {
     if (token == null || !TokenState.isValid(token, command.getTimestampMs())) {
       throw new CommandRejectedException(
           Code.UNAUTHENTICATED, "this token is revoked or has expired");

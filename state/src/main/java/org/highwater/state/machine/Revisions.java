@@ -13,6 +13,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.state.message.AnswerHead;
 import org.highwater.state.message.SavedAnswers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rule that makes answers final, and what it needs to remember: the newest revision of every
@@ -37,7 +38,7 @@ final class Revisions {
   }
 
   /** Null if there is none, or if the epoch is settled. */
-  Published latest(long query, long epoch) {
+  @Nullable Published latest(long query, long epoch) {
     Map<Long, Published> answers = byEpoch.get(epoch);
     return answers == null ? null : answers.get(query);
   }

@@ -13,6 +13,7 @@ import org.highwater.state.message.SavedQueries;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Token;
 import org.highwater.state.store.Tables;
+import org.jspecify.annotations.Nullable;
 
 /** The whole of the ledger's state. Loading a snapshot replaces this object. */
 final class StateParts {
@@ -73,7 +74,7 @@ final class StateParts {
   }
 
   /** Null if this request is new. */
-  Outcome outcomeOf(String request) {
+  @Nullable Outcome outcomeOf(String request) {
     return outcomes.get(request);
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.state.model;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.UnsafeByteOperations;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
@@ -28,7 +30,7 @@ public record StoredList(ListVersion version, String owner, long savedAtMs) {
 
   public SavedList save() {
     return head().toBuilder()
-        .setContent(UnsafeByteOperations.unsafeWrap(version.content().encoded()))
+        .setContent(UnsafeByteOperations.unsafeWrap(requireNonNull(version.content()).encoded()))
         .build();
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.state.store;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,6 +21,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -47,9 +50,9 @@ public final class Store implements Tables, AutoCloseable {
   /** Using a RocksDB that another thread closes would crash the process. */
   private final ReadWriteLock open = new ReentrantReadWriteLock();
 
-  private Database database;
+  private @Nullable Database database;
   private volatile boolean closed;
-  private volatile String trouble;
+  private volatile @Nullable String trouble;
 
   /** Discards whatever the directory holds. */
   public Store(Path directory, MeterRegistry metrics) throws IOException {
@@ -79,6 +82,7 @@ public final class Store implements Tables, AutoCloseable {
 
   /** Shows the rows from {@code first} on to the visitor, until it returns false. */
   @Override
+  @SuppressWarnings("NullAway") // The work has no result.
   public void scan(Table table, byte[] first, BiPredicate<byte[], byte[]> visitor) {
     use(
         db -> {
@@ -111,7 +115,7 @@ public final class Store implements Tables, AutoCloseable {
         if (trouble == null) {
           LOG.error("Cannot write to {}; waiting until it can be written", directory, e);
         }
-        trouble = "cannot write to " + directory + ": " + e.getCause().getMessage();
+        trouble = "cannot write to " + directory + ": " + requireNonNull(e.getCause()).getMessage();
         writeRetries.increment();
         LockSupport.parkNanos(RETRY_NANOS);
       }
@@ -126,6 +130,7 @@ public final class Store implements Tables, AutoCloseable {
 
   /** Creates the directory, with a durable copy that shares its large files with this store. */
   @Override
+  @SuppressWarnings("NullAway") // The work has no result.
   public void checkpointTo(Path target) throws IOException {
     try {
       use(

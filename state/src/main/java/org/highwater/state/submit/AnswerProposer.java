@@ -22,6 +22,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Publish;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way of answers into the log. A proposal goes out at once if there is room; those that find
@@ -114,7 +115,7 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
-  public Published latest(long query, long epoch) {
+  public @Nullable Published latest(long query, long epoch) {
     return ledger.latest(query, epoch);
   }
 

@@ -14,6 +14,7 @@ import org.highwater.consensus.ReplicatedLog;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** The API's way into the log. Every future here fails with {@link NoQuorumException} alone. */
 public final class CommandSubmitter {
@@ -33,7 +34,7 @@ public final class CommandSubmitter {
   private final ScheduledExecutorService timer;
   private final Counter retries;
   private boolean catchingUp;
-  private CompletableFuture<Void> nextCatchUp;
+  private @Nullable CompletableFuture<Void> nextCatchUp;
 
   public CommandSubmitter(
       ReplicatedLog log,

@@ -1,10 +1,12 @@
 package org.highwater.traffic.decode;
 
+import org.jspecify.annotations.Nullable;
+
 /** Input that breaks its format. It has no stack trace, since a hostile sender can cause many. */
 public final class MalformedInputException extends RuntimeException {
   private final long offset;
 
-  public MalformedInputException(long offset, String problem) {
+  public MalformedInputException(long offset, @Nullable String problem) {
     super(problem, null, false, false);
     this.offset = offset;
   }

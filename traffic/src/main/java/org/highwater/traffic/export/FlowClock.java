@@ -112,6 +112,6 @@ final class FlowClock {
   private static long ofNtp(long stamp) {
     // The subtraction wraps, as NTP's seconds will in 2036.
     long seconds = ((stamp >>> 32) - NTP_TO_UNIX_SECONDS) & 0xffffffffL;
-    return seconds * 1000 + ((stamp & 0xffffffffL) * 1000 >>> 32);
+    return seconds * 1000 + (((stamp & 0xffffffffL) * 1000) >>> 32);
   }
 }

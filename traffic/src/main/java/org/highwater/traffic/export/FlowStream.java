@@ -14,6 +14,7 @@ import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
+import org.jspecify.annotations.Nullable;
 
 /**
  * IPFIX (RFC 7011) or NetFlow v9 (RFC 3954) from one observation domain. Its records are flows, or
@@ -146,7 +147,8 @@ final class FlowStream implements ExportStream {
     }
   }
 
-  private void readRecords(Template template, byte[] bytes, int start, int end, ExportSink sink) {
+  private void readRecords(
+      @Nullable Template template, byte[] bytes, int start, int end, ExportSink sink) {
     if (template == null) {
       counted = false;
       sink.lose(Counter.SETS_WITHOUT_TEMPLATE);

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
+import org.jspecify.annotations.Nullable;
 
 /** The packet sampling rates that an exporter has stated in options records. */
 final class SamplingRates {
@@ -62,7 +63,7 @@ final class SamplingRates {
     unanimous = alone || unanimous == rate ? rate : UNUSABLE_RATE;
   }
 
-  private static Element samplerElement(Template template) {
+  private static @Nullable Element samplerElement(Template template) {
     return template.has(Element.SELECTOR_ID)
         ? Element.SELECTOR_ID
         : template.has(Element.SAMPLER_ID) ? Element.SAMPLER_ID : null;

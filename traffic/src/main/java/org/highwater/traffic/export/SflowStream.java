@@ -139,7 +139,7 @@ final class SflowStream implements ExportStream {
 
   /** Gives a compact (type, index) word its expanded form. Type 0 means an ifIndex. */
   private static long split(long word, int indexBits) {
-    return word >>> indexBits << 32 | word & (1L << indexBits) - 1;
+    return word >>> indexBits << 32 | (word & (1L << indexBits) - 1);
   }
 
   /** A sampler on another port saw the packet leave, and would count it a second time. */

@@ -1,5 +1,7 @@
 package org.highwater.traffic.ipfix;
 
+import org.jspecify.annotations.Nullable;
+
 /** The information elements that are read, by IANA number. NetFlow v9 uses the same numbers. */
 public enum Element {
   BYTES(1),
@@ -70,7 +72,7 @@ public enum Element {
   }
 
   /** Null for one that is not read. */
-  static Element numbered(int number) {
+  static @Nullable Element numbered(int number) {
     return number < BY_NUMBER.length ? BY_NUMBER[number] : null;
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.traffic.ipfix;
 
+import static java.util.Objects.requireNonNull;
 import static org.highwater.traffic.decode.Bytes.i32;
 import static org.highwater.traffic.decode.Bytes.u16;
 
@@ -11,6 +12,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * IPFIX messages back to back (RFC 5655). A step reads on until a message ends or a batch fills.
@@ -36,7 +38,7 @@ public final class IpfixDecoder implements StreamDecoder {
   private int messageEnd;
 
   /** Of the set being read, or null between sets. */
-  private Template template;
+  private @Nullable Template template;
 
   private long skipBeforeMs;
 
@@ -139,7 +141,7 @@ public final class IpfixDecoder implements StreamDecoder {
     at = messageEnd;
   }
 
-  private Template usable(Template found) {
+  private @Nullable Template usable(@Nullable Template found) {
     if (found == null) {
       counters.add(Counter.SETS_WITHOUT_TEMPLATE);
     } else if (found.describesTraffic() && found.has(Element.END_MS)) {
@@ -155,7 +157,7 @@ public final class IpfixDecoder implements StreamDecoder {
   }
 
   private void readRecords(RecordBatch batch) {
-    FixedLayout fixed = template.fixed;
+    FixedLayout fixed = requireNonNull(template).fixed;
     if (fixed != null && skipBeforeMs > 0) {
       at = fixed.skipBefore(skipBeforeMs, bytes, at, setEnd);
     } else if (fixed != null && edges == EdgeInterfaces.ALL) {
@@ -170,7 +172,7 @@ public final class IpfixDecoder implements StreamDecoder {
   }
 
   private void readRecord(RecordBatch batch) {
-    int end = template.locate(bytes, at, setEnd);
+    int end = requireNonNull(template).locate(bytes, at, setEnd);
     long timeMs = template.value(Element.END_MS, bytes, at);
     if (timeMs < 0 || timeMs > MAX_TIME_MS) {
       throw new MalformedInputException(at, "a record's time is out of range");
@@ -190,6 +192,6 @@ public final class IpfixDecoder implements StreamDecoder {
   }
 
   private boolean entersAtEdge(int record) {
-    return edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, record));
+    return edges.contains(requireNonNull(template).value(Element.INGRESS_INTERFACE, bytes, record));
   }
 }

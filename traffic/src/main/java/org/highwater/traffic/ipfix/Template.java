@@ -1,5 +1,6 @@
 package org.highwater.traffic.ipfix;
 
+import static java.util.Objects.requireNonNull;
 import static org.highwater.traffic.decode.Bytes.i64;
 import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u8;
@@ -10,6 +11,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.LinkType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where each element lies in the records of one template.
@@ -24,7 +26,7 @@ public final class Template {
   final int id;
 
   /** Null unless this is a template of the usual kind. */
-  final FixedLayout fixed;
+  final @Nullable FixedLayout fixed;
 
   private final boolean options;
   private final int shortestRecord;
@@ -33,9 +35,9 @@ public final class Template {
   private final long present;
 
   /** Kept only if some field's length varies, when each record must be walked. */
-  private final Element[] elements;
+  private final Element @Nullable [] elements;
 
-  private final int[] lengths;
+  private final int @Nullable [] lengths;
 
   /** By whether it is a frame's: the length of the packet section last located. */
   private final int[] sectionLengths = new int[2];
@@ -193,7 +195,7 @@ public final class Template {
 
   private int walk(byte[] bytes, int start, int setEnd) {
     int at = start;
-    for (int i = 0; i < lengths.length; i++) {
+    for (int i = 0; i < requireNonNull(lengths).length; i++) {
       int length = lengths[i];
       if (length == VARIABLE) {
         require(at < setEnd, start);
@@ -205,7 +207,7 @@ public final class Template {
         }
       }
       require(at + length <= setEnd, start);
-      if (elements[i] != null) {
+      if (requireNonNull(elements)[i] != null) {
         if (!elements[i].fits(length)) {
           throw new MalformedInputException(
               at, "element " + elements[i].number + " has the length " + length);
@@ -228,7 +230,7 @@ public final class Template {
       sectionLengths[element == Element.FRAME_SECTION ? 1 : 0] = length;
     }
     word[element.ordinal()] = offset + length - 8;
-    mask[element.ordinal()] = length >= 8 ? -1 : (1L << 8 * length) - 1;
+    mask[element.ordinal()] = length >= 8 ? -1 : (1L << (8 * length)) - 1;
   }
 
   private static long bit(Element element) {

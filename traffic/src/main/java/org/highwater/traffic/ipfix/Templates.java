@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.jspecify.annotations.Nullable;
 
 /** The templates in force, by observation domain, within a fixed amount of memory. */
 public final class Templates {
@@ -36,7 +37,7 @@ public final class Templates {
   }
 
   /** Null if it is not known. */
-  public Template get(int id) {
+  public @Nullable Template get(int id) {
     Template template = recent[id & (recent.length - 1)];
     if (template == null || template.id != id) {
       template = byDomainAndId.get(key(id));
@@ -113,7 +114,7 @@ public final class Templates {
     return at;
   }
 
-  private static Element scope(int netflowScope) {
+  private static @Nullable Element scope(int netflowScope) {
     return netflowScope == INTERFACE_SCOPE ? Element.INGRESS_INTERFACE : null;
   }
 

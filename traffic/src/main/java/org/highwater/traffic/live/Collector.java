@@ -14,6 +14,7 @@ import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.Exporters.Exporter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns one router's exports, which come late, out of order or not at all, into epochs that are
@@ -66,7 +67,7 @@ public final class Collector {
   // Of the datagram being read.
   private long nowMs;
   private long previousMs;
-  private Object sender;
+  private @Nullable Object sender;
 
   public Collector(CollectorSettings settings, Counters counters, long startMs) {
     this.settings = settings;
@@ -278,7 +279,7 @@ public final class Collector {
     spread(one, startMs, endMs, rate);
   }
 
-  private Counter fault(RecordBatch one, long endMs, int rate) {
+  private @Nullable Counter fault(RecordBatch one, long endMs, int rate) {
     if (endMs < 0) {
       return Counter.FRAMES_WITHOUT_TIME;
     }

@@ -3,6 +3,7 @@ package org.highwater.traffic.live;
 import java.util.Arrays;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.decode.Counter;
+import org.jspecify.annotations.Nullable;
 
 /** Remembers what recent epochs lost, and how they were sampled. Its owner guards it. */
 public final class EpochLossTracker {
@@ -14,11 +15,13 @@ public final class EpochLossTracker {
 
   private static final class Entry {
     final long epoch;
-    Counter gap;
+    @Nullable Counter gap;
     int rate;
     long jumboBytes;
     long samples;
     long lostSamples;
+
+    @SuppressWarnings("NullAway.Init")
     Counter lossCause;
 
     Entry(long epoch) {
@@ -80,7 +83,7 @@ public final class EpochLossTracker {
   }
 
   /** Why the switch cannot contribute to the epoch; null if it can. */
-  public Counter gap(long epoch) {
+  public @Nullable Counter gap(long epoch) {
     Entry entry = find(epoch);
     if (entry.gap != null) {
       return entry.gap;

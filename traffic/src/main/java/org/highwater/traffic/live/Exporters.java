@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Function;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.StreamId;
+import org.jspecify.annotations.Nullable;
 
 /** The streams that a listener hears, and when it last heard each. */
 final class Exporters {
@@ -34,7 +35,7 @@ final class Exporters {
   }
 
   /** Null if it is new and there is no room for it. */
-  Exporter find(StreamId id, long nowMs) {
+  @Nullable Exporter find(StreamId id, long nowMs) {
     Exporter exporter = byId.get(id);
     if (exporter == null && (byId.size() < MAX_STREAMS || evictGone(nowMs))) {
       exporter = new Exporter(newStream.apply(id));

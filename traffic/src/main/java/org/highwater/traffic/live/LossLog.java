@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.highwater.traffic.decode.Counter;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +17,7 @@ public final class LossLog {
   private final Map<Counter, String> lines = new EnumMap<>(Counter.class);
 
   /** Notes a cause with its usual advice. */
-  void note(Counter why, Object about, long nowMs) {
+  void note(Counter why, @Nullable Object about, long nowMs) {
     note(why, nowMs, () -> about + ": " + advice(why));
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds records for an exporter's delay, and gives them back in time order to within a quarter of a
@@ -144,7 +145,7 @@ final class RecordBuffer {
   }
 
   /** Null if the JVM allows no more memory outside the heap, which then becomes the limit. */
-  private ByteBuffer take() {
+  private @Nullable ByteBuffer take() {
     try {
       return spare.isEmpty() ? ByteBuffer.allocateDirect(BLOCK_BYTES) : spare.pop();
     } catch (OutOfMemoryError e) {

@@ -1,8 +1,10 @@
 package org.highwater.wire.codec;
 
+import org.jspecify.annotations.Nullable;
+
 /** Bytes from another node that do not follow the format. */
 public final class BadFrameException extends RuntimeException {
-  public BadFrameException(String problem) {
+  public BadFrameException(@Nullable String problem) {
     super(problem);
   }
 }

@@ -12,7 +12,7 @@ public final class BitSink {
       bits(value >>> Integer.SIZE, count - Integer.SIZE);
       count = Integer.SIZE;
     }
-    pending = pending << count | value & ~(-1L << count);
+    pending = pending << count | (value & ~(-1L << count));
     pendingBits += count;
     if (pendingBits >= Integer.SIZE) {
       pendingBits -= Integer.SIZE;
@@ -33,7 +33,7 @@ public final class BitSink {
 
   /** Pads to a whole byte, and is then empty. */
   public void moveTo(ByteSink sink) {
-    int rest = Integer.reverseBytes((int) (pending << Integer.SIZE - pendingBits));
+    int rest = Integer.reverseBytes((int) (pending << (Integer.SIZE - pendingBits)));
     sink.append(bytes.fixed(rest, (pendingBits + 7) / 8));
     bytes.clear();
     pendingBits = 0;

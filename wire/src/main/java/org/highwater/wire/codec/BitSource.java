@@ -29,7 +29,7 @@ public final class BitSource {
   private long peek(int count) {
     int at = position >>> 3;
     long word = Long.reverseBytes(ByteSource.fixedAt(bytes, at, Math.min(8, bytes.length - at)));
-    return word << (position & 7) >>> 1 >>> 63 - count;
+    return word << (position & 7) >>> 1 >>> (63 - count);
   }
 
   private void skip(int count) {
@@ -49,8 +49,8 @@ public final class BitSource {
     }
     // Without a branch on the length, which cannot be predicted.
     long code = peek(shorter + 1);
-    int isLong = (int) (shortCodes - 1 - (code >>> 1) >>> 63);
+    int isLong = (int) ((shortCodes - 1 - (code >>> 1)) >>> 63);
     skip(shorter + isLong);
-    return (code >>> 1 - isLong) - (shortCodes & -isLong);
+    return (code >>> (1 - isLong)) - (shortCodes & -isLong);
   }
 }

@@ -57,11 +57,11 @@ public final class ByteSource {
   public static long fixedAt(byte[] bytes, int at, int count) {
     if (at + 8 <= bytes.length) {
       long word = (long) LONGS.get(bytes, at);
-      return count == 8 ? word : word & ~(-1L << 8 * count);
+      return count == 8 ? word : word & ~(-1L << (8 * count));
     }
     long value = 0;
     for (int i = count - 1; i >= 0; i--) {
-      value = value << 8 | bytes[at + i] & 0xff;
+      value = value << 8 | (bytes[at + i] & 0xff);
     }
     return value;
   }
@@ -77,9 +77,12 @@ public final class ByteSource {
     if (stops == 0) {
       return varintByBytes();
     }
-    skip(Long.numberOfTrailingZeros(stops) + 1 >>> 3);
+    skip((Long.numberOfTrailingZeros(stops) + 1) >>> 3);
     word &= stops ^ stops - 1;
-    return word & 0x7f | word >>> 1 & 0x7f << 7 | word >>> 2 & 0x7f << 14 | word >>> 3 & 0x7f << 21;
+    return (word & 0x7f)
+        | (word >>> 1 & 0x7f << 7)
+        | (word >>> 2 & 0x7f << 14)
+        | (word >>> 3 & 0x7f << 21);
   }
 
   private long varintByBytes() {

@@ -28,6 +28,7 @@ import org.highwater.wire.message.HashSecret;
 import org.highwater.wire.message.ListEntry;
 import org.highwater.wire.message.PlanEntry;
 import org.highwater.wire.message.PlanUpdate;
+import org.jspecify.annotations.Nullable;
 
 /** The plan on the wire. A query's name does not travel: switches have no use for it. */
 public final class PlanCodec {
@@ -68,7 +69,7 @@ public final class PlanCodec {
   /**
    * @param content null on a switch
    */
-  public static ListVersion decode(ListEntry list, PrefixList content) {
+  public static ListVersion decode(ListEntry list, @Nullable PrefixList content) {
     return new ListVersion(
         list.getId(),
         list.getName(),

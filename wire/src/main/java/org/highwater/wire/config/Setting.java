@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.Mark;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
@@ -26,7 +27,7 @@ import org.yaml.snakeyaml.nodes.Tag;
  * @param node null if the file does not have it
  * @param mark its position, or that of the nearest enclosing value
  */
-public record Setting(Path file, String path, Node node, Mark mark) {
+public record Setting(Path file, String path, @Nullable Node node, Mark mark) {
   public static Setting read(Path file) {
     try (Reader reader = Files.newBufferedReader(file)) {
       Node root = new Yaml().compose(reader);
@@ -81,7 +82,8 @@ public record Setting(Path file, String path, Node node, Mark mark) {
         .toList();
   }
 
-  public <T> T or(T absent, Function<Setting, T> reader) {
+  @SuppressWarnings("NullAway") // The result is null only if the caller passed null.
+  public <T> T or(@Nullable T absent, Function<Setting, T> reader) {
     return isPresent() ? reader.apply(this) : absent;
   }
 
@@ -138,13 +140,13 @@ public record Setting(Path file, String path, Node node, Mark mark) {
     return location;
   }
 
-  public ConfigException wrong(String problem) {
+  public ConfigException wrong(@Nullable String problem) {
     String position = mark == null ? "" : ":" + (mark.getLine() + 1) + ":" + (mark.getColumn() + 1);
     String subject = path.isEmpty() ? "" : path + ": ";
-    return new ConfigException(file + position + ": " + subject + oneLine(problem));
+    return new ConfigException(file + position + ": " + subject + oneLine(String.valueOf(problem)));
   }
 
-  private Node required() {
+  private @Nullable Node required() {
     if (!isPresent()) {
       throw wrong("is required");
     }

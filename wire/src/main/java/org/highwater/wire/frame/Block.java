@@ -5,6 +5,7 @@ import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads blocks, and owns their layout. A block is some of one measurement's reports:
@@ -47,7 +48,7 @@ public final class Block {
   private int v4Reports;
   private int firstOne;
   private int ones;
-  private Summary summary;
+  private @Nullable Summary summary;
 
   /** Starts on one shard's section of a frame. */
   public void open(Frame frame, int shard) {
@@ -119,7 +120,7 @@ public final class Block {
   }
 
   /** Null unless this is the measurement's last block. */
-  public Summary summary() {
+  public @Nullable Summary summary() {
     return summary;
   }
 

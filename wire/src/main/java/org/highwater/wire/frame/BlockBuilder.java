@@ -2,6 +2,7 @@ package org.highwater.wire.frame;
 
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
+import org.jspecify.annotations.Nullable;
 
 /** Collects reports of one measurement and one scale, and writes them as a {@link Block}. */
 public final class BlockBuilder {
@@ -20,7 +21,7 @@ public final class BlockBuilder {
   private int ones;
 
   /** The last report of a distinct count: where it is, and its key. */
-  private ByteSink lastSink;
+  private @Nullable ByteSink lastSink;
 
   private int lastReportAt;
   private long[] lastKey = {};
@@ -115,7 +116,7 @@ public final class BlockBuilder {
     }
     sink.oneByte(shared << 4);
     for (int at = shared; at < length; at = (at | 7) + 1) {
-      sink.fixed(Long.reverseBytes(key[at >> 3] << 8 * at), Math.min(length, (at | 7) + 1) - at);
+      sink.fixed(Long.reverseBytes(key[at >> 3] << (8 * at)), Math.min(length, (at | 7) + 1) - at);
     }
     return sink;
   }
@@ -134,7 +135,8 @@ public final class BlockBuilder {
   }
 
   /** Writes the block, and is then empty. {@code head} is scratch space. */
-  void writeTo(ByteSink section, long measurement, long scale, Summary summary, ByteSink head) {
+  void writeTo(
+      ByteSink section, long measurement, long scale, @Nullable Summary summary, ByteSink head) {
     head.clear();
     int flags = ones > 0 ? Block.ONES : 0;
     if (summary == null) {

@@ -9,6 +9,7 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports from one switch for one epoch. Immutable. Blocks are grouped into a section for each
@@ -115,7 +116,7 @@ public final class Frame {
         : new InputSampling(rate, 0, 0, 0);
   }
 
-  static void writeHead(ByteSink sink, long epoch, int sequence, EpochTrailer seal) {
+  static void writeHead(ByteSink sink, long epoch, int sequence, @Nullable EpochTrailer seal) {
     sink.oneByte(Messages.FRAME).varint(epoch).varint(2L * sequence + (seal == null ? 0 : 1));
     if (seal != null) {
       writeSeal(sink, seal);

@@ -3,6 +3,7 @@ package org.highwater.wire.frame;
 import java.util.Arrays;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one switch's blocks, and cuts them into numbered {@link Frame}s. */
 public final class FrameBuilder {
@@ -34,7 +35,7 @@ public final class FrameBuilder {
   }
 
   /** Empties the block into the frame, and returns the bytes that it took. */
-  public int add(long measurement, BlockBuilder block, long scale, Summary summary) {
+  public int add(long measurement, BlockBuilder block, long scale, @Nullable Summary summary) {
     int shard = (int) (measurement % Measurement.SHARDS);
     int before = sections[shard].size();
     block.writeTo(sections[shard], measurement, scale, summary, scratch);
@@ -76,7 +77,7 @@ public final class FrameBuilder {
     emit(seal);
   }
 
-  private void emit(EpochTrailer seal) {
+  private void emit(@Nullable EpochTrailer seal) {
     scratch.clear();
     Frame.writeHead(scratch, epoch, sequence++, seal);
     scratch.fixed(present | (pack.size() > 0 ? Frame.HAS_PACK : 0), 8);

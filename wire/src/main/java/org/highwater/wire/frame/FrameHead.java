@@ -1,6 +1,7 @@
 package org.highwater.wire.frame;
 
 import org.highwater.wire.codec.ByteSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a {@link Frame}, which is all that a coordinator reads to store it.
@@ -8,7 +9,7 @@ import org.highwater.wire.codec.ByteSource;
  * @param sequence counts a switch's frames of the epoch from 0
  * @param seal null unless this is the epoch's last frame
  */
-public record FrameHead(long epoch, int sequence, EpochTrailer seal) {
+public record FrameHead(long epoch, int sequence, @Nullable EpochTrailer seal) {
   /** A switch sends far fewer frames in one epoch. */
   public static final int MAX_SEQUENCE = 1023;
 

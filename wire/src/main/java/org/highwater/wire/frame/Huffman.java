@@ -6,11 +6,12 @@ import java.util.zip.Inflater;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
+import org.jspecify.annotations.Nullable;
 
 /** Huffman coding of bytes, by zlib: a raw DEFLATE stream without matches, after its length. */
 final class Huffman {
-  private Deflater deflater;
-  private Inflater inflater;
+  private @Nullable Deflater deflater;
+  private @Nullable Inflater inflater;
   private byte[] buffer = {};
 
   /** Each part gets a code of its own. */

@@ -143,7 +143,7 @@ public final class PairPacker {
       key.writeWide(strings, ingress, labels);
     }
     int couponBytes = couponBytes(kind);
-    strings.fixed(Long.reverseBytes(~coupon << 64 - 8 * couponBytes), couponBytes);
+    strings.fixed(Long.reverseBytes(~coupon << (64 - 8 * couponBytes)), couponBytes);
   }
 
   /**
@@ -272,7 +272,7 @@ public final class PairPacker {
   private long digit(int start, int depth) {
     int left = Math.min(DIGIT_BYTES, length(start) - depth);
     long bytes = Long.reverseBytes(ByteSource.fixedAt(strings.array(), start + depth, left));
-    return bytes >>> 64 - 8 * DIGIT_BYTES;
+    return bytes >>> (64 - 8 * DIGIT_BYTES);
   }
 
   /** By the strings' digits from {@code depth} on; those before are equal. */
@@ -368,7 +368,7 @@ public final class PairPacker {
   private long coupon(int start) {
     int count = couponBytes(strings.array()[start]);
     long inverted = ByteSource.fixedAt(strings.array(), start + length(start) - count, count);
-    return ~Long.reverseBytes(inverted) >>> 64 - 8 * count;
+    return ~Long.reverseBytes(inverted) >>> (64 - 8 * count);
   }
 
   private int length(int start) {

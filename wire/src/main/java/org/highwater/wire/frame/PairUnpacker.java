@@ -99,7 +99,7 @@ final class PairUnpacker {
     }
     for (int end = 8 * (kind & PairPack.LENGTH); bit < end; bit = (bit | 63) + 1) {
       int stop = Math.min(end, (bit | 63) + 1);
-      key[bit >> 6] = key[bit >> 6] & ~(-1L >>> bit) | bits.bits(stop - bit) << -stop;
+      key[bit >> 6] = (key[bit >> 6] & ~(-1L >>> bit)) | bits.bits(stop - bit) << -stop;
     }
   }
 

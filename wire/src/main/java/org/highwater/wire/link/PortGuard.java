@@ -1,5 +1,7 @@
 package org.highwater.wire.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the connections of one listening socket that have not yet shown a certificate or a token.
@@ -115,7 +118,7 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
   private final class PendingConnection extends ChannelInboundHandlerAdapter {
     private final Channel socket;
     private final FairShare.Claim place;
-    private Future<?> deadline;
+    private @Nullable Future<?> deadline;
 
     PendingConnection(Channel socket) {
       this.socket = socket;
@@ -151,7 +154,7 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
 
     void leave() {
       place.release();
-      deadline.cancel(false);
+      requireNonNull(deadline).cancel(false);
     }
   }
 }

@@ -52,8 +52,13 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final AtomicLong outboxBytes = new AtomicLong();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final CompletableFuture<Void> established = new CompletableFuture<>();
+
+  @SuppressWarnings("NullAway.Init")
   private volatile Channel channel;
+
+  @SuppressWarnings("NullAway.Init")
   private volatile ChannelFuture lastWrite;
+
   private volatile boolean closed;
 
   /**

@@ -1,5 +1,7 @@
 package org.highwater.wire.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -25,6 +27,7 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.tls.Identity;
 import org.highwater.wire.tls.WireVersion;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +135,7 @@ public final class TlsPort {
     }
 
     /** A node that is refused dials again and again, so only the first refusal is logged. */
-    synchronized void warnOnce(Channel socket, String refusal) {
+    synchronized void warnOnce(Channel socket, @Nullable String refusal) {
       if (!warned) {
         warned = true;
         LOG.warn("Refusing {}: {}", socket.remoteAddress(), refusal);
@@ -143,7 +146,7 @@ public final class TlsPort {
   /** Decides whether one socket is read. It runs on that socket's thread. */
   private final class Reading extends ChannelInboundHandlerAdapter {
     private final Channel socket;
-    private Sender sender;
+    private @Nullable Sender sender;
     private boolean overRate;
     private long waitingBytes;
     private long unmarkedBytes;
@@ -168,7 +171,7 @@ public final class TlsPort {
     }
 
     /** Returns why the other end is refused, or null. */
-    private String admit(SslHandler tls) throws SSLPeerUnverifiedException {
+    private @Nullable String admit(SslHandler tls) throws SSLPeerUnverifiedException {
       Identity peer = Identity.of(tls.engine().getSession());
       Sender known = senders.computeIfAbsent(peer, first -> new Sender());
       if (peer.role() != limits.role()) {
@@ -221,7 +224,7 @@ public final class TlsPort {
     }
 
     private void waitForRate() {
-      long aheadNanos = sender.charge(0);
+      long aheadNanos = requireNonNull(sender).charge(0);
       overRate = aheadNanos > 0 && socket.isOpen();
       if (overRate) {
         socket.eventLoop().schedule(this::waitForRate, aheadNanos, TimeUnit.NANOSECONDS);

@@ -7,6 +7,7 @@ import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes blocks into frames, and keeps account of the uplink. There is one limit: at the close, the
@@ -42,7 +43,7 @@ public final class ReportWriter {
   }
 
   /** Writes reports of a sum, or any measurement's summary. */
-  public void report(long measurement, BlockBuilder block, long scale, Summary summary) {
+  public void report(long measurement, BlockBuilder block, long scale, @Nullable Summary summary) {
     queue(frames.add(measurement, block, scale, summary));
   }
 

@@ -18,7 +18,10 @@ public final class TrafficTotals {
   public long records;
   public long packets;
   public long bytes;
+
+  @SuppressWarnings("NullAway.Init")
   private int[][] classesOfFilter;
+
   private long[] ofClass = {};
 
   public void open(CompiledPlan compiled) {

@@ -23,7 +23,7 @@ final class BloomPairFilter implements PairFilter {
   /** Risks drop this many bits, rounding up, so that their sum fits a word. */
   private static final int RISK_SHIFT = 14;
 
-  private static final long FULL_BLOCK = 1L << PLACES * PLACE_BITS - RISK_SHIFT;
+  private static final long FULL_BLOCK = 1L << (PLACES * PLACE_BITS - RISK_SHIFT);
 
   private static final int TRIAL_ONE_IN = 16;
 
@@ -50,7 +50,7 @@ final class BloomPairFilter implements PairFilter {
     int block = blockOf(hash);
     long present = 1;
     for (int place = 0; place < PLACES; place++) {
-      int bit = (int) (hash >>> PLACE_BITS * place);
+      int bit = (int) (hash >>> (PLACE_BITS * place));
       present &= words[block + (bit >>> 6 & BLOCK_WORDS - 1)] >>> bit;
     }
     if (present != 0) {
@@ -65,7 +65,7 @@ final class BloomPairFilter implements PairFilter {
     }
     risk -= riskOf(block);
     for (int place = 0; place < PLACES; place++) {
-      int bit = (int) (hash >>> PLACE_BITS * place);
+      int bit = (int) (hash >>> (PLACE_BITS * place));
       words[block + (bit >>> 6 & BLOCK_WORDS - 1)] |= 1L << bit;
     }
     risk += riskOf(block);
@@ -112,7 +112,7 @@ final class BloomPairFilter implements PairFilter {
       bits += Long.bitCount(words[block + word]);
     }
     long cubed = bits * bits * bits;
-    return cubed * cubed + (1L << RISK_SHIFT) - 1 >>> RISK_SHIFT;
+    return (cubed * cubed + (1L << RISK_SHIFT) - 1) >>> RISK_SHIFT;
   }
 
   @Override

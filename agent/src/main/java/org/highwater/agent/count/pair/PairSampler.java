@@ -1,5 +1,7 @@
 package org.highwater.agent.count.pair;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
@@ -53,7 +55,9 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   public final PairFilters filters;
 
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan program;
+
   private PairSlot[] slots = {};
   private long slotSalt;
   private long salt;
@@ -139,7 +143,12 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         gauge.see(slot, hash);
         boolean belowCut = !isCoarsened(slot) || hash >>> 2 < slots[slot].cut(levels[slot]);
         if (belowCut && filters.of(slots[slot].sampling()).add(salted[i])) {
-          keep(slot, hash, selection.rules.device, batch, selection.pairs[from + i] & 0xff);
+          keep(
+              slot,
+              hash,
+              requireNonNull(selection.rules).device,
+              batch,
+              selection.pairs[from + i] & 0xff);
         }
       }
     }

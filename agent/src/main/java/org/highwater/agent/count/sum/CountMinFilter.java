@@ -97,7 +97,7 @@ final class CountMinFilter extends CacheLinePadding {
 
   /** Rounded up. */
   private static long unitsIn(long amount, int shift) {
-    return (amount - 1 >> shift) + 1;
+    return ((amount - 1) >> shift) + 1;
   }
 
   private static int lengthOf(long value) {

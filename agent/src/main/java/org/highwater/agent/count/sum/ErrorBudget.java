@@ -31,13 +31,19 @@ final class ErrorBudget {
   private final NetworkVolumeEstimate network;
 
   private SumSlot[] slots = {};
+
+  @SuppressWarnings("NullAway.Init")
   private long[] slack;
+
+  @SuppressWarnings("NullAway.Init")
   private double[] variance;
 
   /** While its light keys are being sampled, the count that they are lifted to; or else 0. */
+  @SuppressWarnings("NullAway.Init")
   private long[] evictionThresholds;
 
   /** A {@link LogScale} code that no eviction threshold of this epoch was above. */
+  @SuppressWarnings("NullAway.Init")
   private byte[] evictionThresholdCodes;
 
   /** How often the measurement's error budget was doubled to keep a budget. */

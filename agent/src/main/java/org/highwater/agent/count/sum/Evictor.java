@@ -40,17 +40,21 @@ final class Evictor {
   private final SplittableRandom random;
   private final int[] listed = new int[SumTable.STAGED];
 
+  @SuppressWarnings("NullAway.Init")
   private SumSlot[] slots;
+
   private int unfiltered;
   private double filteredPart;
   private double unfilteredPart;
 
   /** Null for a slot that has none. */
+  @SuppressWarnings("NullAway.Init")
   private CountMinFilter[] countMins;
 
   private int countMinCounters;
 
   /** By slot, during an eviction pass: the largest count that may go. */
+  @SuppressWarnings("NullAway.Init")
   private long[] lightUpTo;
 
   Evictor(
@@ -119,7 +123,7 @@ final class Evictor {
     long evictionThreshold = errorBudget.evictionThreshold(slot);
     if (weight < evictionThreshold) {
       return evictionThreshold
-          & Math.multiplyHigh(coins.nextLong() >>> 1, 2 * evictionThreshold) - weight >> 63;
+          & (Math.multiplyHigh(coins.nextLong() >>> 1, 2 * evictionThreshold) - weight) >> 63;
     }
     CountMinFilter countMin = countMins[slot];
     return countMin == null || weight == 0 ? weight : countMin.absorb(keyHash, weight);
@@ -200,7 +204,7 @@ final class Evictor {
   private void addLight(SumTable table, long[] light, int[] entries) {
     for (int entry = 0; entry < table.size(); entry++) {
       int slot = table.slot(entry);
-      long isLight = ~(lightUpTo[slot] - table.count(entry) >> 63);
+      long isLight = ~((lightUpTo[slot] - table.count(entry)) >> 63);
       light[slot] += table.count(entry) & isLight;
       entries[slot] -= (int) isLight;
     }
@@ -234,7 +238,7 @@ final class Evictor {
         long left =
             dropsAll ? 0 : admit(slot, table.keyHash(listed[i]), table.count(listed[i]), random);
         table.setCount(listed[i], left);
-        held[slot] -= (int) (left - 1 >>> 63);
+        held[slot] -= (int) ((left - 1) >>> 63);
       }
     }
     table.dropZeros();
@@ -245,7 +249,7 @@ final class Evictor {
     int count = 0;
     for (int entry = first; entry < end; entry++) {
       listed[count] = entry;
-      count += (int) (table.count(entry) - lightUpTo[table.slot(entry)] - 1 >>> 63);
+      count += (int) ((table.count(entry) - lightUpTo[table.slot(entry)] - 1) >>> 63);
     }
     return count;
   }

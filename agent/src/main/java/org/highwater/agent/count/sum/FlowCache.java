@@ -93,8 +93,8 @@ final class FlowCache {
 
   /** Whether no value can overflow by the next batch, which is in the totals already. */
   boolean canAddUp(TrafficTotals totals) {
-    return totals.bytes + (lifted & BYTES) >>> BYTE_BITS - 1 == 0
-        && totals.packets + (lifted >>> BYTE_BITS) >>> 62 - BYTE_BITS == 0;
+    return (totals.bytes + (lifted & BYTES)) >>> (BYTE_BITS - 1) == 0
+        && (totals.packets + (lifted >>> BYTE_BITS)) >>> (62 - BYTE_BITS) == 0;
   }
 
   boolean isWorthThinning() {
@@ -118,9 +118,10 @@ final class FlowCache {
 
   /** 0, or a multiple of the value. Its mean is the value. */
   private long thinned(long value, long draw) {
-    long most = Math.min(mostBytes / (value & BYTES | 1), mostPackets / (value >>> BYTE_BITS | 1));
+    long most =
+        Math.min(mostBytes / ((value & BYTES) | 1), mostPackets / (value >>> BYTE_BITS | 1));
     long times = Math.max(1, most);
-    return times * value & Math.multiplyHigh(draw >>> 1, 2 * times) - 1 >> 63;
+    return times * value & (Math.multiplyHigh(draw >>> 1, 2 * times) - 1) >> 63;
   }
 
   /**
@@ -199,7 +200,7 @@ final class FlowCache {
     int count = 0;
     for (int row = from; row < to; row++) {
       values[row] = random.nextLong();
-      long rough = values[row] >>> Long.SIZE - ROUGH_BITS;
+      long rough = values[row] >>> (Long.SIZE - ROUGH_BITS);
       long bytes = batch.bytes[row] | 1;
       long packets = batch.packets[row] | 1;
       long byBytes = rough * (mostBytes - bytes) - (bytes << ROUGH_BITS);

@@ -10,6 +10,7 @@ import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a switch knows of the whole network's traffic in this epoch: its own, and what coordinators
@@ -60,7 +61,10 @@ public final class NetworkVolumeEstimate {
   final EnvelopeMonitor envelopes;
 
   private final TrafficTotals own;
+
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
+
   private long epoch;
   private int switches;
   private long recordsBefore;
@@ -188,7 +192,7 @@ public final class NetworkVolumeEstimate {
   }
 
   /** The traffic not yet told, where it would make a difference. Null if there is none. */
-  public Progress.Builder tell(int elapsedMs) {
+  public Progress.@Nullable Builder tell(int elapsedMs) {
     if (own.packets == toldPackets && own.bytes == toldBytes) {
       return null;
     }

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets helper threads count, each in a {@link SumPartition} of its own. The switch's thread
@@ -27,9 +28,13 @@ public final class ParallelCounting {
 
   /** Rows {@code [from, to)}, and the sampling thresholds that they must pass. */
   private static final class Job {
+    @SuppressWarnings("NullAway.Init")
     RecordBatch batch;
+
     int from;
     int to;
+
+    @SuppressWarnings("NullAway.Init")
     SamplingThresholds thresholds;
   }
 
@@ -75,7 +80,7 @@ public final class ParallelCounting {
   private final List<Follower> followers = new ArrayList<>();
   private final Consumer<SumPartition> makeRoom;
   private volatile long published;
-  private volatile Throwable failure;
+  private volatile @Nullable Throwable failure;
 
   /** No follower has done fewer jobs. */
   private long doneByAll;

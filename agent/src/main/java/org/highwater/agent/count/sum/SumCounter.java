@@ -1,5 +1,7 @@
 package org.highwater.agent.count.sum;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,6 +19,7 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts bytes and packets by key, for all sum measurements, within one limit on their counters.
@@ -89,19 +92,27 @@ public final class SumCounter {
   private final EarlyFlush earlyFlush;
 
   /** Null until there are helpers. */
-  private ParallelCounting parallel;
+  private @Nullable ParallelCounting parallel;
 
   private SumSlot[] slots = {};
+
+  @SuppressWarnings("NullAway.Init")
   private long[] keyMasks;
+
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
+
   private int limit;
   private int cacheCounters;
   private int evictAtRoom;
   private int needed;
   private int evictionPasses;
+
+  @SuppressWarnings("NullAway.Init")
   private int[] held;
 
   /** How many of its entries eviction passes have removed in this epoch. */
+  @SuppressWarnings("NullAway.Init")
   private int[] removed;
 
   public SumCounter(
@@ -223,7 +234,7 @@ public final class SumCounter {
       int to = Math.min(selection.sumCount, from + own.room());
       int v6Updates = stageV4(batch, selection, from, to);
       own.apply(own.v4, to - from - v6Updates);
-      stageV6(batch, selection.rules.thresholds, v6Updates);
+      stageV6(batch, requireNonNull(selection.rules).thresholds, v6Updates);
       if (compiled.hasWideSums) {
         stageWide(batch, selection.rules, v6Updates);
       }
@@ -285,7 +296,7 @@ public final class SumCounter {
   private int stageV4(RecordBatch batch, SampledBatch selection, int from, int to) {
     long[] masks = keyMasks;
     byte[] isWide = compiled.sumIsWide;
-    SamplingThresholds thresholds = selection.rules.thresholds;
+    SamplingThresholds thresholds = requireNonNull(selection.rules).thresholds;
     int[] items = selection.sums;
     int v6Updates = 0;
     for (int i = from; i < to; i++) {
@@ -332,7 +343,7 @@ public final class SumCounter {
 
   private static long weightOf(RecordBatch batch, int item) {
     long bytes = batch.bytes[item >>> 1 & 0xff];
-    return bytes ^ (bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L);
+    return bytes ^ ((bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L));
   }
 
   /** Whether the {@link FlowCache} can have so many counters, for which it may evict. */

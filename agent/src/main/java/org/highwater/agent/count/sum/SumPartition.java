@@ -8,6 +8,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.wire.frame.KeyLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tables of some of the sums, with a share of the free counters. One thread at a time uses a
@@ -43,19 +44,31 @@ final class SumPartition extends CacheLinePadding {
   private int v4Staged;
   private int v6Staged;
 
+  @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
+
+  @SuppressWarnings("NullAway.Init")
   private int[] held;
-  private SumTable.InsertPolicy insertPolicy;
+
+  @SuppressWarnings("NullAway.Init")
+  private SumTable.@Nullable InsertPolicy insertPolicy;
+
   private int askAtSize;
   private int mostSize;
 
   /** By slot: whether it counts the sum. */
+  @SuppressWarnings("NullAway.Init")
   private boolean[] owned;
 
+  @SuppressWarnings("NullAway.Init")
   private RecordBatch batch;
+
   private int from;
   private int to;
+
+  @SuppressWarnings("NullAway.Init")
   private SamplingThresholds thresholds;
+
   private int unit;
 
   /**
@@ -97,7 +110,7 @@ final class SumPartition extends CacheLinePadding {
    * @param most new entries, and no fewer than {@code untilAsking}
    * @param newPolicy null to let every new key in
    */
-  void allow(int untilAsking, int most, SumTable.InsertPolicy newPolicy) {
+  void allow(int untilAsking, int most, SumTable.@Nullable InsertPolicy newPolicy) {
     askAtSize = size() + untilAsking;
     mostSize = size() + most;
     insertPolicy = newPolicy;
@@ -207,7 +220,7 @@ final class SumPartition extends CacheLinePadding {
 
   /** 1 with the chance {@code weight / sampling threshold}, or else 0. */
   private static int passes(long draw, long threshold, long weight) {
-    return (int) (Math.multiplyHigh(draw, 2 * threshold) - weight >>> 63);
+    return (int) ((Math.multiplyHigh(draw, 2 * threshold) - weight) >>> 63);
   }
 
   private int listPassing() {
@@ -261,7 +274,7 @@ final class SumPartition extends CacheLinePadding {
     long least = threshold;
     for (int i = first, end = i + count, at = 3 * firstUpdate; i < end; i++, at += 3) {
       int row = rows[i];
-      staged[at] = headers[row] & headerMask | tag;
+      staged[at] = (headers[row] & headerMask) | tag;
       staged[at + 1] = both[row] & addressMask;
       staged[at + 2] = SamplingThresholds.lift(least, weights[row]);
     }

@@ -16,6 +16,7 @@ import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rounds the sum tables' counts to quanta and writes them as reports. A slot's quantum is positive
@@ -188,7 +189,7 @@ final class SumReports {
    *
    * @param closing the last sampling thresholds, for the summaries; null before the close
    */
-  private void roundAndReport(long[] quanta, SamplingThresholds closing) {
+  private void roundAndReport(long[] quanta, @Nullable SamplingThresholds closing) {
     long[] lost = new long[slots.length];
     char[][] first = new char[tables.size()][];
     for (int i = 0; i < first.length; i++) {

@@ -5,6 +5,7 @@ import java.util.SplittableRandom;
 import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts of one address family, for all sum measurements together. Entries lie back to back as
@@ -88,7 +89,7 @@ final class SumTable extends CacheLinePadding {
   }
 
   static long tag(int slot, long maskedHeader) {
-    return (long) slot << SLOT_SHIFT | maskedHeader & ~Header.V6;
+    return (long) slot << SLOT_SHIFT | (maskedHeader & ~Header.V6);
   }
 
   /** For a caller that stages a run of updates itself, laid out as entries are. */
@@ -133,7 +134,7 @@ final class SumTable extends CacheLinePadding {
    * @param held null for a table without slots
    * @param insertPolicy null to let every new key in
    */
-  void apply(int count, int[] held, InsertPolicy insertPolicy) {
+  void apply(int count, int @Nullable [] held, @Nullable InsertPolicy insertPolicy) {
     makeRoom(size + count + 1);
     if (!indexed) {
       reindex();
@@ -218,7 +219,7 @@ final class SumTable extends CacheLinePadding {
     for (int update = 0; update < count; update++) {
       int at = found[update];
       int from = 3 * update;
-      long difference = all[at] ^ staged[from] | all[at + 1] ^ staged[from + 1];
+      long difference = (all[at] ^ staged[from]) | (all[at + 1] ^ staged[from + 1]);
       long other = (difference | -difference) >> 63;
       all[at + 2] += staged[from + 2] & ~other;
       found[missed] = update;
@@ -241,9 +242,9 @@ final class SumTable extends CacheLinePadding {
 
   private long difference(int at, int from) {
     long[] all = entries;
-    long bits = all[at] ^ staged[from] | all[at + 1] ^ staged[from + 1];
+    long bits = (all[at] ^ staged[from]) | (all[at + 1] ^ staged[from + 1]);
     if (stride == 6) {
-      bits |= all[at + 2] ^ staged[from + 2] | all[at + 3] ^ staged[from + 3];
+      bits |= (all[at + 2] ^ staged[from + 2]) | (all[at + 3] ^ staged[from + 3]);
       bits |= all[at + 4] ^ staged[from + 4];
     } else if (stride != 3) {
       for (int word = 2; word < stride - 1; word++) {
@@ -254,7 +255,7 @@ final class SumTable extends CacheLinePadding {
   }
 
   /** Most often the home cell is empty. */
-  private void insert(int update, int[] held, InsertPolicy insertPolicy) {
+  private void insert(int update, int @Nullable [] held, @Nullable InsertPolicy insertPolicy) {
     long[] all = entries;
     char[] cells = index;
     int from = update * stride;

@@ -25,7 +25,10 @@ final class TableFullPolicy {
   private final SumReports reports;
   private final ReportWriter reporter;
 
+  @SuppressWarnings("NullAway.Init")
   private SumSlot[] slots;
+
+  @SuppressWarnings("NullAway.Init")
   private int[] held;
 
   TableFullPolicy(

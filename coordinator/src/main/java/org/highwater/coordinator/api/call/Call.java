@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.call;
 
+import static java.util.Objects.requireNonNull;
+
 import io.vertx.core.MultiMap;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
@@ -21,6 +23,11 @@ public record Call(
     MultiMap parameters,
     MultiMap headers,
     byte[] body) {
+
+  /** Returns a part of the path that the endpoint names, as in {@code /v1/queries/:id}. */
+  public String pathParameter(String name) {
+    return requireNonNull(path.get(name), name);
+  }
 
   public OptionalLong number(String parameter) {
     String text = parameters.get(parameter);

@@ -6,6 +6,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Locale;
 import org.highwater.state.message.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** An error reply: an RFC 9457 problem document. Thrown from anywhere in an endpoint. */
 public final class Problem extends RuntimeException implements Reply {
@@ -43,7 +44,7 @@ public final class Problem extends RuntimeException implements Reply {
   public final Kind kind;
   private final ObjectNode document;
 
-  public Problem(Kind kind, String detail) {
+  public Problem(Kind kind, @Nullable String detail) {
     super(detail, null, false, false);
     this.kind = kind;
     document =

@@ -120,7 +120,7 @@ final class Alerts {
   }
 
   Reply removeRule(Call call) {
-    String id = call.path().get("id");
+    String id = call.pathParameter("id");
     if (!id.matches("a-[1-9][0-9]{0,17}")) {
       throw new Problem(Problem.Kind.NOT_FOUND, "no alert rule " + id);
     }
@@ -168,7 +168,7 @@ final class Alerts {
   }
 
   private static String name(Call call) {
-    String name = call.path().get("name");
+    String name = call.pathParameter("name");
     if (!name.matches("[\\w.-]{1,64}")) {
       throw Problem.malformed("name", "must be up to 64 letters, digits, dots and dashes");
     }

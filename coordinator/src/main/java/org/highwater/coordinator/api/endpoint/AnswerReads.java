@@ -15,6 +15,7 @@ import org.highwater.coordinator.api.stream.AnswerExcerpt;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
+import org.jspecify.annotations.Nullable;
 
 /** Reading published answers, exactly as their merge rendered them. */
 final class AnswerReads {
@@ -32,13 +33,13 @@ final class AnswerReads {
   }
 
   Reply one(Call call) {
-    String when = call.path().get("epoch");
+    String when = call.pathParameter("epoch");
     if (when.equals("latest")) {
       return latest(call);
     }
     long epoch = when.contains(":") ? Call.epochAt("epoch", when) : Call.wholeNumber("epoch", when);
     long revision = revision(call);
-    long query = Queries.find(backend, call.path().get("id")).number();
+    long query = Queries.find(backend, call.pathParameter("id")).number();
     if (revision == LATEST) {
       backend.catchUp();
     }
@@ -51,9 +52,10 @@ final class AnswerReads {
   private Reply latest(Call call) {
     backend.catchUp();
     return current
-        .of(Queries.find(backend, call.path().get("id")).planned())
+        .of(Queries.find(backend, call.pathParameter("id")).planned())
         .map(CurrentAnswers.Current::head)
-        .map(head -> Reply.json(readKept(head.query(), head.epoch(), head.revision())))
+        .map(head -> readKept(head.query(), head.epoch(), head.revision()))
+        .map(Reply::json)
         .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "this query has no recent answer"));
   }
 
@@ -62,7 +64,7 @@ final class AnswerReads {
     long revision = revision(call);
     AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call);
     backend.catchUp();
-    PlannedQuery query = Queries.find(backend, call.path().get("id")).planned();
+    PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
     AnswerState book = backend.ledger().answers();
     long newest = Math.min(query.lastEpoch(), book.highestEpoch());
     long last = Math.min(newest, call.epoch("to").orElse(newest));
@@ -86,7 +88,7 @@ final class AnswerReads {
   }
 
   /** Checks after reading, so that an answer that expires meanwhile is a 410 and not a 404. */
-  private byte[] readKept(long query, long epoch, long revision) {
+  private byte @Nullable [] readKept(long query, long epoch, long revision) {
     byte[] answer = read(backend.ledger().answers(), query, epoch, revision);
     long oldest = backend.ledger().answers().oldestEpoch();
     if (epoch < oldest) {
@@ -102,7 +104,7 @@ final class AnswerReads {
     return answer;
   }
 
-  private static byte[] read(AnswerState book, long query, long epoch, long revision) {
+  private static byte @Nullable [] read(AnswerState book, long query, long epoch, long revision) {
     return revision == LATEST ? book.readLatest(query, epoch) : book.read(query, epoch, revision);
   }
 

@@ -16,6 +16,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /** The switches, as this coordinator sees them now. */
 final class Devices {
@@ -39,7 +40,7 @@ final class Devices {
 
   static DeviceSet ids(Call call) {
     try {
-      return DeviceSet.parse(call.path().get("ids"));
+      return DeviceSet.parse(call.pathParameter("ids"));
     } catch (IllegalArgumentException e) {
       throw Problem.malformed("ids", "must be switch ids such as 7 or 0-15,20");
     }
@@ -95,7 +96,7 @@ final class Devices {
   }
 
   /** Why the switch is not in the answers, or not in revision 0; null if it is. */
-  private static String problem(Device device, DeviceSet missing, DeviceSet late) {
+  private static @Nullable String problem(Device device, DeviceSet missing, DeviceSet late) {
     if (!device.connected()) {
       return "not connected";
     }
@@ -122,7 +123,11 @@ final class Devices {
   }
 
   private static void write(
-      JsonGenerator json, Device device, String name, String problem, String implausible)
+      JsonGenerator json,
+      Device device,
+      @Nullable String name,
+      @Nullable String problem,
+      @Nullable String implausible)
       throws IOException {
     json.writeStartObject();
     json.writeNumberField("id", device.id());

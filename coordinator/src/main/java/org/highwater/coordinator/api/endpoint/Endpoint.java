@@ -5,6 +5,7 @@ import java.util.function.Function;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.state.message.Role;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One row of the API.
@@ -13,4 +14,5 @@ import org.highwater.state.message.Role;
  * @param role the least that may call it; null if it needs no token
  * @param handler runs on a worker thread, and may block
  */
-public record Endpoint(HttpMethod method, String path, Role role, Function<Call, Reply> handler) {}
+public record Endpoint(
+    HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {}

@@ -22,6 +22,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
+import org.jspecify.annotations.Nullable;
 
 /** How this coordinator is doing. None of it needs a majority, since it matters most without. */
 public final class Health {
@@ -178,7 +179,7 @@ public final class Health {
     return json;
   }
 
-  private static Long orNull(long value) {
+  private static @Nullable Long orNull(long value) {
     return value < 0 ? null : value;
   }
 }

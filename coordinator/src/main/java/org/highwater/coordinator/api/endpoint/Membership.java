@@ -78,7 +78,7 @@ final class Membership {
   }
 
   Reply revoke(Call call) {
-    String serial = call.path().get("serial").replace(":", "");
+    String serial = call.pathParameter("serial").replace(":", "");
     if (!serial.matches("\\p{XDigit}{1,42}")) {
       throw Problem.malformed("serial", "must be a certificate's serial number, in hexadecimal");
     }
@@ -125,7 +125,7 @@ final class Membership {
   }
 
   private static String name(Call call) {
-    String name = call.path().get("name");
+    String name = call.pathParameter("name");
     if (!name.matches("[\\w.-]{1,64}")) {
       throw Problem.malformed("name", "must be up to 64 letters, digits, dots and dashes");
     }

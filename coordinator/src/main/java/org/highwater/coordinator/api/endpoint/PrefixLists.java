@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.endpoint;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -64,7 +66,7 @@ public final class PrefixLists {
             json.writeTree(field.getValue());
           }
           json.writeObjectFieldStart("entries");
-          for (var entry : list.version().content().entries().entrySet()) {
+          for (var entry : requireNonNull(list.version().content()).entries().entrySet()) {
             json.writeStringField(entry.getKey().toString(), entry.getValue());
           }
           json.writeEndObject();
@@ -164,7 +166,7 @@ public final class PrefixLists {
   }
 
   private ObjectNode view(StoredList list) {
-    return view(list.head(), list.version().content());
+    return view(list.head(), requireNonNull(list.version().content()));
   }
 
   private ObjectNode view(SavedList list, PrefixList content) {
@@ -187,7 +189,7 @@ public final class PrefixLists {
   }
 
   private static String name(Call call) {
-    String name = call.path().get("name");
+    String name = call.pathParameter("name");
     if (!name.matches(PrefixList.NAME)) {
       throw Problem.malformed(
           "name",

@@ -49,11 +49,11 @@ final class Queries {
   Reply show(Call call) {
     backend.catchUp();
     return Reply.json(
-        QueryViews.current(find(backend, call.path().get("id")), backend.admission()));
+        QueryViews.current(find(backend, call.pathParameter("id")), backend.admission()));
   }
 
   Reply cancel(Call call) {
-    Command.Builder cancel = Command.newBuilder().setCancel(number(call.path().get("id")));
+    Command.Builder cancel = Command.newBuilder().setCancel(number(call.pathParameter("id")));
     StoredQuery cancelled = StoredQuery.load(backend.change(call, cancel).getQuery());
     return Reply.json(
         Json.object()

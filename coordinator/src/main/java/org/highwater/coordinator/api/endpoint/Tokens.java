@@ -76,7 +76,7 @@ public final class Tokens {
   }
 
   Reply revoke(Call call) {
-    String id = call.path().get("id");
+    String id = call.pathParameter("id");
     if (!id.matches("t-\\p{XDigit}{12}")) {
       // Not repeated in the reply or the audit log, as it may be a secret given by mistake.
       throw Problem.malformed("id", "must be a token's id, such as t-0123456789ab");

@@ -34,7 +34,10 @@ final class EventStream {
   private final StreamMeters meters;
   private final AnswerState.Selection selection;
   private final AnswerExcerpt excerpt;
+
+  @SuppressWarnings("NullAway.Init")
   private Runnable onEnd;
+
   private long position;
 
   /** Whether a disk read, a full socket or a queued task will call {@link #resume}. */

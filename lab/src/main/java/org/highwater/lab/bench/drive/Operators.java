@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.drive;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.net.URI;
@@ -95,7 +97,7 @@ public final class Operators implements AutoCloseable {
   public void cancel(Submission submission) {
     if (submission.isAdmitted() && submission.lastEpoch() == Long.MAX_VALUE) {
       try {
-        submission.cancelled(client().cancel(submission.saved().id()));
+        submission.cancelled(client().cancel(requireNonNull(submission.saved()).id()));
       } catch (ProblemException | UnavailableException e) {
         failures.add("cancel: " + e.getMessage());
       }
@@ -134,7 +136,8 @@ public final class Operators implements AutoCloseable {
     Submission submission =
         new Submission(purpose, operator, query, replyMs, saved, status, problem);
     if (!submission.isAdmitted() && !submission.isRefused()) {
-      failures.add("submit: status " + status + ": " + problem.path("detail").asText());
+      failures.add(
+          "submit: status " + status + ": " + requireNonNull(problem).path("detail").asText());
     }
     submissions.add(submission);
     return submission;

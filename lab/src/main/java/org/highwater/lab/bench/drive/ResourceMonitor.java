@@ -1,6 +1,7 @@
 package org.highwater.lab.bench.drive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.File;
@@ -20,6 +21,7 @@ import org.highwater.client.Request;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a {@link ResourceUsage} in every epoch, after the deadline for answers so as not to disturb
@@ -88,7 +90,7 @@ public final class ResourceMonitor implements AutoCloseable {
             : metrics.getOrDefault("jvm_memory_committed_bytes", Double.NaN),
         metrics.getOrDefault("jvm_memory_used_bytes", Double.NaN),
         local
-            ? sizeOf(new File(process.dataDir()))
+            ? sizeOf(new File(requireNonNull(process.dataDir())))
             : metrics.getOrDefault("highwater_store_size_bytes", Double.NaN));
   }
 
@@ -112,7 +114,7 @@ public final class ResourceMonitor implements AutoCloseable {
   }
 
   /** Null if no coordinator replies. */
-  private ResourceUsage.Switches switches() {
+  private ResourceUsage.@Nullable Switches switches() {
     List<JsonNode> devices;
     try {
       devices = client.devices();

@@ -1,6 +1,7 @@
 package org.highwater.lab.bench.drive;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's use of resources, read once in an epoch. What could not be read is NaN.
@@ -13,7 +14,7 @@ public record ResourceUsage(
     long epoch,
     long atMs,
     List<Coordinator> coordinators,
-    Switches switches,
+    @Nullable Switches switches,
     double switchCpuMs,
     double switchPeakResidentBytes) {
 

@@ -3,6 +3,7 @@ package org.highwater.lab.bench.drive;
 import com.fasterxml.jackson.databind.JsonNode;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.query.Query;
+import org.jspecify.annotations.Nullable;
 
 /** One query that was offered to the cluster, and what became of it. */
 public final class Submission {
@@ -22,9 +23,9 @@ public final class Submission {
   private final int operator;
   private final Query query;
   private final double replyMs;
-  private final SavedQuery saved;
+  private final @Nullable SavedQuery saved;
   private final int status;
-  private final JsonNode problem;
+  private final @Nullable JsonNode problem;
   private volatile long lastEpoch = Long.MAX_VALUE;
 
   /**
@@ -36,9 +37,9 @@ public final class Submission {
       int operator,
       Query query,
       double replyMs,
-      SavedQuery saved,
+      @Nullable SavedQuery saved,
       int status,
-      JsonNode problem) {
+      @Nullable JsonNode problem) {
     this.purpose = purpose;
     this.operator = operator;
     this.query = query;
@@ -68,12 +69,12 @@ public final class Submission {
     return status == 422;
   }
 
-  public SavedQuery saved() {
+  public @Nullable SavedQuery saved() {
     return saved;
   }
 
   /** The problem document, unless it was admitted. */
-  public JsonNode problem() {
+  public @Nullable JsonNode problem() {
     return problem;
   }
 

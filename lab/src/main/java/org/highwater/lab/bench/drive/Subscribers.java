@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.drive;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +38,8 @@ public final class Subscribers implements AnswerListener {
 
   private static final class Follower {
     final List<Submission> queries = new ArrayList<>();
+
+    @SuppressWarnings("NullAway.Init")
     AnswerStream stream;
   }
 
@@ -92,15 +96,20 @@ public final class Subscribers implements AnswerListener {
     boolean carriesOn = !follower.queries.isEmpty();
     follower.queries.addAll(more);
     long firstEpoch =
-        follower.queries.stream().mapToLong(q -> q.saved().firstEpoch()).min().orElseThrow();
+        follower.queries.stream()
+            .mapToLong(q -> requireNonNull(q.saved()).firstEpoch())
+            .min()
+            .orElseThrow();
     String ids =
-        follower.queries.stream().map(q -> q.saved().id()).collect(Collectors.joining(","));
+        follower.queries.stream()
+            .map(q -> requireNonNull(q.saved()).id())
+            .collect(Collectors.joining(","));
     AnswerStream old = follower.stream;
     String position = null;
     if (old != null) {
       // A position is safe only if it lies before the newcomers' first answers.
       boolean newcomersAhead =
-          more.stream().allMatch(q -> q.saved().firstEpoch() >= WallClock.epoch());
+          more.stream().allMatch(q -> requireNonNull(q.saved()).firstEpoch() >= WallClock.epoch());
       position = carriesOn && newcomersAhead ? old.lastEventId() : null;
       CompletableFuture.delayedExecutor(OVERLAP_MS, TimeUnit.MILLISECONDS).execute(old::close);
     }

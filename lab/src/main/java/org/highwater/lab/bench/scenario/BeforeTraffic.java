@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.lab.bench.drive.Submission;
@@ -25,7 +27,7 @@ final class BeforeTraffic implements Scenario {
     long start = outcome.workload().startEpoch();
     long late =
         outcome.submitted(Submission.Purpose.MIX).stream()
-            .filter(one -> one.isAdmitted() && one.saved().firstEpoch() > start)
+            .filter(one -> one.isAdmitted() && requireNonNull(one.saved()).firstEpoch() > start)
             .count();
     List<Check> checks = new ArrayList<>(new Standard().criteria(outcome, figures));
     checks.add(

@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +18,7 @@ import org.highwater.lab.bench.score.Quantiles;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 
 /** Full links: the two example queries first, and then as much of the mix as fits beside them. */
 final class Dense implements Scenario {
@@ -23,8 +26,11 @@ final class Dense implements Scenario {
 
   private final double spreadersEpsilon;
   private final List<Submission> watches = new ArrayList<>();
+
+  @SuppressWarnings("NullAway.Init")
   private Submission tooTight;
-  private Submission offered;
+
+  private @Nullable Submission offered;
 
   /**
    * @param spreadersEpsilon for "over 2,000 destinations". At 0.25 it takes most of an uplink
@@ -48,7 +54,8 @@ final class Dense implements Scenario {
     watches.add(operators.submit(Purpose.WATCH, 0, Examples.HEAVY_PREFIXES));
     tooTight = operators.submit(Purpose.PROBE, 1, Examples.SUPERSPREADERS.withEpsilon(0.05));
     operators.cancel(tooTight);
-    JsonNode offer = tooTight.isRefused() ? tooTight.problem().at("/offer/with_epsilon") : null;
+    JsonNode offer =
+        tooTight.isRefused() ? requireNonNull(tooTight.problem()).at("/offer/with_epsilon") : null;
     if (offer != null && offer.has("query")) {
       offered = operators.submit(Purpose.PROBE, 1, QueryJson.parse(offer.get("query")));
       WallClock.epochs(offered.isAdmitted() ? 4 : 0);
@@ -70,7 +77,9 @@ final class Dense implements Scenario {
         new Check(
             "superspreaders at 0.05 refused with an offer",
             offered != null,
-            tooTight.isAdmitted() ? "admitted" : tooTight.problem().path("detail").asText()));
+            tooTight.isAdmitted()
+                ? "admitted"
+                : requireNonNull(tooTight.problem()).path("detail").asText()));
     if (offered != null) {
       String what = "the offer, epsilon " + offered.query().epsilon() + ", admitted and ok";
       checks.add(admittedAndOk(what, offered, outcome.dues()));
@@ -83,7 +92,7 @@ final class Dense implements Scenario {
 
   private static Check admittedAndOk(String what, Submission submission, List<ExpectedAnswer> all) {
     if (!submission.isAdmitted()) {
-      return new Check(what, false, submission.problem().path("detail").asText());
+      return new Check(what, false, requireNonNull(submission.problem()).path("detail").asText());
     }
     List<ExpectedAnswer> dues = all.stream().filter(due -> due.submission() == submission).toList();
     Quantiles achieved =

@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.score.Check;
@@ -23,7 +25,7 @@ final class Readmission {
     double leastShare = 1;
     for (Submission submission : again) {
       if (!submission.isAdmitted()) {
-        String budget = submission.problem().path("budget").asText();
+        String budget = requireNonNull(submission.problem()).path("budget").asText();
         double before = reserved(first, budget);
         leastShare = Math.min(leastShare, before > 0 ? reserved(again, budget) / before : 0);
       }
@@ -40,7 +42,9 @@ final class Readmission {
   private static double reserved(List<Submission> submissions, String budget) {
     return submissions.stream()
         .filter(Submission::isAdmitted)
-        .mapToDouble(submission -> submission.saved().json().path("cost").path(budget).asDouble())
+        .mapToDouble(
+            submission ->
+                requireNonNull(submission.saved()).json().path("cost").path(budget).asDouble())
         .sum();
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -86,7 +88,7 @@ final class SpreadAttack implements Scenario {
   private Check listedAtOnce(
       Event.Kind form, Attack attack, List<ExpectedAnswer> dues, long first) {
     String what = form + ": listed in its first epoch, in an ok answer";
-    if (!watches.get(form).isAdmitted()) {
+    if (!requireNonNull(watches.get(form)).isAdmitted()) {
       return new Check(what, false, "its query was not admitted");
     }
     if (dues.isEmpty() || dues.get(0).epoch() != first) {

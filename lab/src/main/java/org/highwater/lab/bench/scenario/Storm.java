@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.highwater.lab.bench.score.Check;
@@ -72,7 +74,8 @@ final class Storm implements Scenario {
               outcome.healthy(),
               dues.stream().map(due -> due.submission().query()).toList());
       for (int i = 0; i < dues.size(); i++) {
-        JsonNode envelope = dues.get(i).submission().saved().json().path("envelope");
+        JsonNode envelope =
+            requireNonNull(dues.get(i).submission().saved()).json().path("envelope");
         notOk++;
         if (demands.get(i).total() <= envelope.path("total").asDouble()
             && demands.get(i).busiestSwitch() <= envelope.path("busiest_switch").asDouble()) {

@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.score;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -117,7 +119,7 @@ public record Figures(
         outcome.dues().stream()
             .filter(ExpectedAnswer::isMissing)
             .limit(EXAMPLES)
-            .map(due -> due.submission().saved().id() + " epoch " + due.epoch())
+            .map(due -> requireNonNull(due.submission().saved()).id() + " epoch " + due.epoch())
             .toList(),
         series(outcome));
   }
@@ -184,7 +186,8 @@ public record Figures(
   }
 
   private static Message whyRefused(Submission refused) {
-    return new Message(refused.query().name() + ": ", refused.problem().path("detail").asText());
+    return new Message(
+        refused.query().name() + ": ", requireNonNull(refused.problem()).path("detail").asText());
   }
 
   private static List<Reason> commonest(Stream<Message> messages) {

@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.score;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ public final class Transcript {
     for (Submission submission : submissions) {
       if (submission.isAdmitted()) {
         long last = Math.min(lastEpoch, submission.lastEpoch());
-        for (long epoch = submission.saved().firstEpoch(); epoch <= last; epoch++) {
+        for (long epoch = requireNonNull(submission.saved()).firstEpoch(); epoch <= last; epoch++) {
           dues.add(due(submission, epoch));
         }
       }
@@ -57,14 +59,15 @@ public final class Transcript {
   }
 
   private ExpectedAnswer due(Submission submission, long epoch) {
-    String id = submission.saved().id();
+    String id = requireNonNull(submission.saved()).id();
     List<Answer> revisions = new ArrayList<>(1);
     long revisedAtMs = 0;
     for (Read read; (read = reads.get(new Name(id, epoch, revisions.size()))) != null; ) {
       revisions.add(read.answer());
       revisedAtMs = read.arrivedAtMs();
     }
-    long arrivedAtMs = revisions.isEmpty() ? 0 : reads.get(new Name(id, epoch, 0)).arrivedAtMs();
+    long arrivedAtMs =
+        revisions.isEmpty() ? 0 : requireNonNull(reads.get(new Name(id, epoch, 0))).arrivedAtMs();
     return new ExpectedAnswer(submission, epoch, revisions, arrivedAtMs, revisedAtMs);
   }
 }

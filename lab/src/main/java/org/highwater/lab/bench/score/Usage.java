@@ -1,5 +1,7 @@
 package org.highwater.lab.bench.score;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToDoubleFunction;
@@ -33,14 +35,18 @@ public record Usage(
     List<ResourceUsage> heard =
         span.stream().filter(reading -> reading.switches() != null).toList();
     int coordinators = span.isEmpty() ? 0 : span.get(0).coordinators().size();
-    int switches = heard.isEmpty() ? 0 : heard.get(0).switches().upstreamBytes().length;
+    int switches =
+        heard.isEmpty() ? 0 : requireNonNull(heard.get(0).switches()).upstreamBytes().length;
     double[] cpuMs =
         IntStream.range(0, coordinators)
             .mapToDouble(i -> perEpoch(span, reading -> reading.coordinators().get(i).cpuMs()))
             .toArray();
     double[] upstream =
         IntStream.range(0, switches)
-            .mapToDouble(id -> perEpoch(heard, reading -> reading.switches().upstreamBytes()[id]))
+            .mapToDouble(
+                id ->
+                    perEpoch(
+                        heard, reading -> requireNonNull(reading.switches()).upstreamBytes()[id]))
             .toArray();
     List<ResourceUsage.Switches> fleet =
         span.stream().map(ResourceUsage::switches).filter(Objects::nonNull).toList();

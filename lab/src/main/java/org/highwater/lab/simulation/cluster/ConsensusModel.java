@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -10,6 +12,7 @@ import java.util.function.Consumer;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A model of the replicated log, in place of Ratis: one order of commands, which grows only while a
@@ -38,8 +41,8 @@ public final class ConsensusModel {
   private final Observations seen;
   private final List<byte[]> entries = new ArrayList<>();
   private final Map<Host, Replica> replicas = new LinkedHashMap<>();
-  private Host leader;
-  private Host successor;
+  private @Nullable Host leader;
+  private @Nullable Host successor;
   private long electionEndsMs;
 
   ConsensusModel(
@@ -57,7 +60,7 @@ public final class ConsensusModel {
   }
 
   /** Null during an election. */
-  public Host leader() {
+  public @Nullable Host leader() {
     return leader;
   }
 
@@ -132,7 +135,7 @@ public final class ConsensusModel {
           if (replica.offered < entries.size() && follows(host)) {
             int size = entries.size();
             replica.offered = size;
-            long lagMs = transitMs(leader, host) + random.nextInt(20);
+            long lagMs = transitMs(requireNonNull(leader), host) + random.nextInt(20);
             host.after(lagMs, () -> replica.applyUpTo(entries, size));
           }
         });
@@ -145,7 +148,7 @@ public final class ConsensusModel {
     }
     Host asked = leader;
     timeline.after(
-        transitMs(from, asked) + roundToMajorityMs() + random.nextInt(2, 30),
+        transitMs(from, requireNonNull(asked)) + roundToMajorityMs() + random.nextInt(2, 30),
         () -> {
           if (leader == asked && canLead(asked)) {
             byte[] reply = commit(command);
@@ -165,7 +168,8 @@ public final class ConsensusModel {
 
   private long roundToMajorityMs() {
     return voters.stream()
-        .mapToLong(voter -> follows(voter) ? 2 * transitMs(leader, voter) : WATCH_MS)
+        .mapToLong(
+            voter -> follows(voter) ? 2 * transitMs(requireNonNull(leader), voter) : WATCH_MS)
         .sorted()
         .toArray()[voters.size() / 2];
   }

@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedMember;
 import org.highwater.state.message.Tick;
 import org.highwater.state.submit.AnswerProposer;
+import org.jspecify.annotations.Nullable;
 
 /** The real report path, state machine and proposals of one coordinator, on a simulated host. */
 public final class CoordinatorProcess {
@@ -33,8 +36,8 @@ public final class CoordinatorProcess {
   private final ConsensusModel consensus;
   private final Observations seen;
   private final SplittableRandom random;
-  private Replica replica;
-  private ReportNode node;
+  private @Nullable Replica replica;
+  private @Nullable ReportNode node;
 
   CoordinatorProcess(
       Host host,
@@ -87,7 +90,7 @@ public final class CoordinatorProcess {
     host.after(random.nextInt(50, 1_000), () -> consensus.join(host, fresh));
     host.loop(
         () -> {
-          node.tick();
+          requireNonNull(node).tick();
           return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0);
         });
     host.after(UPKEEP_MS, this::keepUp);
@@ -114,7 +117,7 @@ public final class CoordinatorProcess {
   }
 
   private long timeMs() {
-    return node.fleet().clusterTimeMs();
+    return requireNonNull(node).fleet().clusterTimeMs();
   }
 
   /** The switches whose home it is, as far as it knows. */

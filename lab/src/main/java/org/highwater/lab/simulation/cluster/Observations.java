@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
@@ -78,7 +80,9 @@ public final class Observations {
 
   void cancelled(PlannedQuery planned) {
     Asked before = queries.get(planned.number());
-    queries.put(planned.number(), new Asked(before.question(), planned, before.acknowledgedMs()));
+    queries.put(
+        planned.number(),
+        new Asked(requireNonNull(before).question(), planned, before.acknowledgedMs()));
   }
 
   byte[] commit(long index, byte[] command) {

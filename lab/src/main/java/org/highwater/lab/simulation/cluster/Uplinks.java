@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,6 +20,7 @@ import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Watches what switches send: how many bytes in any second, and when a report has arrived whole.
@@ -44,7 +47,7 @@ public final class Uplinks implements Network.Tap {
 
   private static final class Received {
     final BitSet sequences = new BitSet();
-    FrameHead sealed;
+    @Nullable FrameHead sealed;
     boolean whole;
   }
 
@@ -122,7 +125,8 @@ public final class Uplinks implements Network.Tap {
   @Override
   public void read(Host from, Host to, Connection socket, byte[] message) {
     if (isSwitch(from) && Messages.isFrame(message)) {
-      readFrame(from, to, incarnations.get(socket), Frame.fromSwitch(message).head());
+      readFrame(
+          from, to, requireNonNull(incarnations.get(socket)), Frame.fromSwitch(message).head());
     } else if (isSwitch(from)) {
       Upstream control = Messages.parseControl(message, Upstream.parser());
       if (control.hasStatus()) {
@@ -151,7 +155,7 @@ public final class Uplinks implements Network.Tap {
         && received.sealed != null
         && received.sequences.nextClearBit(0) > received.sealed.sequence()) {
       received.whole = true;
-      long planVersion = received.sealed.seal().planVersion();
+      long planVersion = requireNonNull(received.sealed.seal()).planVersion();
       arrivals.add(new Arrival(from, frame.epoch(), planVersion, timeline.nowMs()));
     }
   }

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /** A machine with one process, which can be paused, killed and started again, and its clocks. */
 public final class Host implements Clock, Executor {
@@ -15,8 +16,11 @@ public final class Host implements Clock, Executor {
   private final Timeline timeline;
   private final SplittableRandom random;
   private final List<Runnable> heldTasks = new ArrayList<>();
+
+  @SuppressWarnings("NullAway.Init")
   private Runnable program;
-  private Runnable heldLoop;
+
+  private @Nullable Runnable heldLoop;
   private boolean up;
   private boolean powered = true;
   private int pauses;

@@ -1,10 +1,13 @@
 package org.highwater.lab.simulation.world;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.link.Connection;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection, as TLS over TCP behaves: ordered, stalled by a cut until a backed-off
@@ -24,15 +27,18 @@ final class Socket implements Connection {
     RESET
   }
 
-  private record Segment(Kind kind, byte[] message, long arrivesMs) {}
+  private record Segment(Kind kind, byte @Nullable [] message, long arrivesMs) {}
 
   final Host host;
   private final Network network;
   private final Timeline timeline;
   private final Listener listener;
   private final Deque<Segment> outgoing = new ArrayDeque<>();
-  private Socket other;
+  private @Nullable Socket other;
+
+  @SuppressWarnings("NullAway.Init")
   private NetworkPath way;
+
   private boolean open;
   private boolean closed;
 
@@ -103,7 +109,7 @@ final class Socket implements Connection {
       outgoing.pollLast();
     }
     if (reset && other != null) {
-      timeline.tell(() -> host + " closes its connection with " + other.host);
+      timeline.tell(() -> host + " closes its connection with " + requireNonNull(other).host);
       transmit(Kind.RESET, null);
     }
   }
@@ -115,7 +121,7 @@ final class Socket implements Connection {
     host.execute(() -> listener.closed(this));
   }
 
-  private void transmit(Kind kind, byte[] message) {
+  private void transmit(Kind kind, byte @Nullable [] message) {
     if (closed && kind != Kind.RESET) {
       return;
     }
@@ -135,7 +141,7 @@ final class Socket implements Connection {
   private void deliver() {
     while (!outgoing.isEmpty() && outgoing.peek().arrivesMs() <= timeline.nowMs()) {
       boolean lost = way.lossPercent > 0 && network.random.nextInt(100) < way.lossPercent;
-      if (lost || way.cuts > 0 || !other.host.isPowered()) {
+      if (lost || way.cuts > 0 || !requireNonNull(other).host.isPowered()) {
         stall();
         return;
       }
@@ -172,16 +178,17 @@ final class Socket implements Connection {
       case WELCOME, FINISHED -> {
         if (segment.kind() == Kind.WELCOME) {
           transmit(Kind.FINISHED, null);
-          timeline.tell(() -> host + " connects to " + other.host);
+          timeline.tell(() -> host + " connects to " + requireNonNull(other).host);
         }
         open = true;
-        listener.opened(this, other.host.identity());
+        listener.opened(this, requireNonNull(other).host.identity());
       }
       case MESSAGE -> {
         byte[] message = segment.message();
         // The order of a map in a control message differs from one JVM to the next.
-        timeline.addToHash(Messages.isFrame(message) ? Arrays.hashCode(message) : message.length);
-        network.tap.read(other.host, host, this, message);
+        timeline.addToHash(
+            Messages.isFrame(requireNonNull(message)) ? Arrays.hashCode(message) : message.length);
+        network.tap.read(requireNonNull(other).host, host, this, message);
         listener.received(this, message);
       }
       case RESET -> sever();

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /** Virtual time: everything that happens is a task here, and they run one by one in order. */
 public final class Timeline {
@@ -21,7 +22,7 @@ public final class Timeline {
   }
 
   private final Queue<Due> queue = new PriorityQueue<>();
-  private final Consumer<String> narrator;
+  private final @Nullable Consumer<String> narrator;
   private long nowMs = START_MS;
   private long order;
   private long hash;
@@ -29,7 +30,7 @@ public final class Timeline {
   /**
    * @param narrator is told what happens; null for nobody
    */
-  public Timeline(Consumer<String> narrator) {
+  public Timeline(@Nullable Consumer<String> narrator) {
     this.narrator = narrator;
   }
 
