@@ -10,8 +10,13 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +46,9 @@ class ArchitectureTest {
 
   /** The packages that Protocol Buffers and JMH write. */
   private static final Pattern GENERATED = Pattern.compile(".*\\.(message|jmh_generated)");
+
+  private static final Pattern COMPILE_COMMAND =
+      Pattern.compile("CompileCommand=\\w+,(org\\.highwater\\.[^,\\s]+)");
 
   private static final JavaClasses PRODUCT =
       new ClassFileImporter()
@@ -123,6 +131,31 @@ class ArchitectureTest {
         .should()
         .haveNameMatching(".*(Util|Utils|Manager|Impl)|.*\\.(util|manager|impl)\\..*")
         .check(PRODUCT);
+  }
+
+  /**
+   * The JVM ignores a compile command that matches nothing, so a rename would silently cost speed.
+   */
+  @Test
+  void theJvmOptionsNameCodeThatExists() throws IOException {
+    List<String> methods =
+        PRODUCT.stream()
+            .flatMap(type -> type.getCodeUnits().stream())
+            .map(method -> method.getOwner().getName() + "::" + method.getName())
+            .toList();
+    for (String folder : List.of("deploy/jvm", "lab/jvm")) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("..", folder))) {
+        for (Path file : files) {
+          Matcher named = COMPILE_COMMAND.matcher(Files.readString(file));
+          while (named.find()) {
+            Pattern pattern = Pattern.compile(named.group(1).replace("*", ".*"));
+            assertThat(methods.stream().anyMatch(pattern.asMatchPredicate()))
+                .as("%s names %s", file, named.group(1))
+                .isTrue();
+          }
+        }
+      }
+    }
   }
 
   private static void mayNotUse(String user, List<String> others) {

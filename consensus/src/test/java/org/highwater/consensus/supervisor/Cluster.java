@@ -25,7 +25,7 @@ final class Cluster implements AutoCloseable {
   static final long PATIENCE_MS = 60_000;
 
   private static final AtomicInteger LAST_PORT =
-      new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 16_000));
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 9_000));
 
   final List<Node> nodes = new ArrayList<>();
   private final Path directory;

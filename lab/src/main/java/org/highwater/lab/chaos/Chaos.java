@@ -14,7 +14,7 @@ import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
-import org.highwater.lab.launch.SwitchTraffic.Input;
+import org.highwater.lab.switches.Input;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
 

@@ -1,5 +1,6 @@
 package org.highwater.lab.launch;
 
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -9,23 +10,73 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 
 /**
  * One lab's share of the machine: a block of ports and a subnet. The claim, a link to the lab's
- * directory, keeps other labs off a killed coordinator's ports. The ports lie below the ephemeral
- * range, which keeps outgoing connections off them.
+ * directory, keeps other labs off a killed coordinator's ports. The ports lie outside the ephemeral
+ * range, or an outgoing connection could take one while its coordinator is down.
  */
 record PortBlock(int number) {
   static final int PORTS = 100;
-  private static final int COUNT = 150;
-  private static final int FIRST_PORT = 17_000;
+
+  /** A block's number is part of its subnet's address, which leaves room for this many. */
+  private static final int MAX_BLOCKS = 150;
+
+  /** Lower ports are left to the machine's services and to tests that start no lab. */
+  private static final int LOWEST_PORT = 10_000;
+
+  /** Ports from here up are tried first, because fewer services use them. */
+  private static final int PREFERRED_PORT = 17_000;
+
+  /** Linux's default. A lab's network namespaces have it, whatever the machine's range is. */
+  private static final PortRange DEFAULT_EPHEMERAL = new PortRange(32_768, 60_999);
+
+  private static final List<Integer> FIRST_PORTS = firstPorts(ephemeralRange());
+  private static final int COUNT = FIRST_PORTS.size();
   private static final Duration ABANDONED_AFTER = Duration.ofHours(1);
   private static final Path CLAIMS =
       Path.of(
           System.getProperty("java.io.tmpdir"),
           "highwater-labs-" + System.getProperty("user.name"));
+
+  /** The ports from {@code first} to {@code last}, inclusive. */
+  record PortRange(int first, int last) {
+    boolean overlapsBlockAt(int firstPort) {
+      return firstPort <= last && firstPort + PORTS > first;
+    }
+  }
+
+  /**
+   * Returns the first port of each block. On a machine whose ephemeral range leaves no block free,
+   * the range is ignored, since a rare collision is better than no lab.
+   */
+  static List<Integer> firstPorts(PortRange ephemeral) {
+    List<Integer> outside =
+        IntStream.iterate(LOWEST_PORT, port -> port + PORTS <= 65_536, port -> port + PORTS)
+            .filter(port -> !ephemeral.overlapsBlockAt(port))
+            .filter(port -> !DEFAULT_EPHEMERAL.overlapsBlockAt(port))
+            .boxed()
+            .sorted(Comparator.comparing(port -> port < PREFERRED_PORT))
+            .limit(MAX_BLOCKS)
+            .toList();
+    return outside.isEmpty() ? firstPorts(DEFAULT_EPHEMERAL) : outside;
+  }
+
+  private static PortRange ephemeralRange() {
+    // The file has no size and must be read in one call, which a buffered reader does.
+    try (BufferedReader file =
+        Files.newBufferedReader(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))) {
+      String[] ends = file.readLine().trim().split("\\s+");
+      return new PortRange(Integer.parseInt(ends[0]), Integer.parseInt(ends[1]));
+    } catch (IOException notLinux) {
+      return DEFAULT_EPHEMERAL;
+    }
+  }
 
   static PortBlock claim(Path lab) throws IOException {
     Files.createDirectories(CLAIMS);
@@ -45,7 +96,7 @@ record PortBlock(int number) {
       }
       slot.release();
     }
-    throw new IOException("no free block of ports from " + FIRST_PORT + " up: see " + CLAIMS);
+    throw new IOException("no free block of ports: see " + CLAIMS);
   }
 
   static Optional<PortBlock> of(Path lab) {
@@ -59,7 +110,7 @@ record PortBlock(int number) {
   }
 
   int firstPort() {
-    return FIRST_PORT + number * PORTS;
+    return FIRST_PORTS.get(number);
   }
 
   void release() throws IOException {

@@ -6,21 +6,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.highwater.lab.switches.Input;
 import org.highwater.lab.switches.LabSwitch;
 import org.highwater.lab.switches.TraceFiles;
 import org.highwater.lab.traffic.Workload;
 
 /** What a lab's switches measure, which also says which switches there are. */
 public sealed interface SwitchTraffic {
-  /** How generated traffic reaches a switch. */
-  enum Input {
-    DIRECT,
-    /** Through pipes and sockets. */
-    LIVE,
-    /** The same, with records that are stamped wrongly or cannot be read. */
-    FLAWED_LIVE
-  }
-
   /** In rising order. */
   List<Integer> switchIds() throws IOException;
 

@@ -11,7 +11,6 @@ import java.util.Map;
 import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.process.SwitchProcess;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.lab.launch.SwitchTraffic.Input;
 import org.highwater.lab.live.LiveFeed;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;

@@ -44,10 +44,11 @@ class CounterAuditTest {
       Pattern.compile(
           String.join(
               "|",
-              "SumCounter\\.keyMasks|Totals\\.classesOfFilter|Sieve\\.seen",
+              "SumCounter\\.keyMasks|TrafficTotals\\.classesOfFilter",
               "(ByteSink|BlockBuilder)\\..*",
-              "(RecordBatch|Selection|Criteria|Gates|SumPicker|PairPicker|FlowTally)\\..*",
-              "SumTable\\.(staged|found|hashes)|SumCounter\\.v6Items|Sifter\\.listed",
+              "(RecordBatch|SampledBatch|SamplingRules|SamplingThresholds)\\..*",
+              "(ThresholdSampler|PairHashSampler|FlowCache)\\..*",
+              "SumTable\\.(staged|found|hashes)|SumCounter\\.v6Items|Evictor\\.listed",
               "SumPartition\\.(addresses|draws|v4Rows|v6Rows)"));
 
   private static final long MAX_BYTES_THAT_ARE_NOT_COUNTERS = 600_000;

@@ -104,7 +104,7 @@ class DeployIT {
 
   /** Below both the labs' and the ephemeral ones. */
   private static List<Integer> freePorts(int count) {
-    int first = 10_000 + (int) (ProcessHandle.current().pid() % 300) * 20;
+    int first = 6_000 + (int) (ProcessHandle.current().pid() % 190) * 20;
     return Stream.iterate(first, port -> port + 1).filter(DeployIT::isFree).limit(count).toList();
   }
 

@@ -1,0 +1,10 @@
+package org.highwater.lab.switches;
+
+/** How generated traffic reaches a switch. */
+public enum Input {
+  DIRECT,
+  /** Through pipes and sockets. */
+  LIVE,
+  /** The same, with records that are stamped wrongly or cannot be read. */
+  FLAWED_LIVE
+}
