@@ -66,7 +66,31 @@ public final class CpuCost {
    */
   private static final double GATE_STEP = 1.2;
 
+  /**
+   * A sum that would make more table updates than this in an epoch, at any switch, samples
+   * coarsely. They take about 1% of a core.
+   */
+  private static final double COARSE_FROM_UPDATES = 2e6;
+
   private CpuCost() {}
+
+  /**
+   * Decides whether a sum {@linkplain Envelope#samplesCoarsely samples coarsely}. Those that cost a
+   * fast link most of its processor hold few counters, so they can afford to.
+   */
+  public static Envelope chooseSampling(Query query, Envelope envelope, FilteredTraffic matching) {
+    if (query.measure().isDistinct()) {
+      return envelope;
+    }
+    double threshold = finalGate(query, envelope, matching);
+    for (int at = 0; at < matching.survey.switches(); at++) {
+      if (measuredRecords(matching.survey, at) > COARSE_FROM_UPDATES
+          && updates(query, matching, at, threshold) > COARSE_FROM_UPDATES) {
+        return envelope.withCoarseSampling(true);
+      }
+    }
+    return envelope;
+  }
 
   /** What switches do with no query at all. */
   static void addReading(SwitchLoads load, TrafficSnapshot survey) {
@@ -134,26 +158,41 @@ public final class CpuCost {
     double gate = distinct ? 1 : finalGate(query, envelope, matching);
     for (int at : load.costed) {
       double all = matching.draws[at] > 0 ? measuredRecords(survey, at) : 0;
-      double population = distinct ? survey.flows[at] : survey.records[at];
-      double records = all * Math.min(1, matching.draws[at] / Math.max(1, population));
-      double mass = Math.min(matching.mass[at], distinct ? records : Double.MAX_VALUE);
+      double records =
+          matchingRecords(matching, at, distinct ? survey.flows[at] : survey.records[at]);
       double selecting = filtered ? TRY_FILTER * all : 0;
       int helpers = survey.helpers[at];
       if (distinct) {
-        double serial = probability * (LOOK_UP_PAIR * records + REPORT_PAIR * mass);
+        double serial =
+            probability
+                * (LOOK_UP_PAIR * records + REPORT_PAIR * Math.min(matching.mass[at], records));
         book(load, at, helpers, selecting + hashing * records, serial);
         continue;
       }
-      double updates =
-          query.threshold().isShare()
-              ? updates(records, mass / gate, matching.mass[at] / matching.total)
-              : Math.min(records, GATE_STEP * mass / gate);
+      double updates = updates(query, matching, at, gate);
       if (plain) {
         book(load, at, helpers, GATE_RECORD * records + UPDATE_PLAIN * updates, 0);
       } else {
         book(load, at, helpers, selecting + OFFER_RECORD * records, UPDATE_TABLE * updates);
       }
     }
+  }
+
+  /**
+   * @param population what the filter's matches were drawn from: the switch's flows or records
+   */
+  private static double matchingRecords(FilteredTraffic matching, int at, double population) {
+    return measuredRecords(matching.survey, at)
+        * Math.min(1, matching.draws[at] / Math.max(1, population));
+  }
+
+  /** The table updates that a sum makes in an epoch, given its last sampling threshold. */
+  private static double updates(Query query, FilteredTraffic matching, int at, double threshold) {
+    double records = matchingRecords(matching, at, matching.survey.records[at]);
+    double passing = matching.mass[at] / threshold;
+    return query.threshold().isShare()
+        ? updates(records, passing, matching.mass[at] / matching.total)
+        : Math.min(records, GATE_STEP * passing);
   }
 
   /**

@@ -99,7 +99,10 @@ final class AdmissionCheck {
       shared = standing.promisedTo(measurement);
     }
     envelope =
-        given != null ? given : survey.sampledInputs.leaveRoom(query, matching, surveyedEnvelope());
+        given != null
+            ? given
+            : survey.sampledInputs.leaveRoom(
+                query, matching, CpuCost.chooseSampling(query, surveyedEnvelope(), matching));
     double growth = matching.growthWithin(envelope);
     alone = model.of(query, envelope, matching, growth, survey.growth, enrolled, places);
     added = shared == null ? alone : alone.copy().share(shared).add(shared, -1);

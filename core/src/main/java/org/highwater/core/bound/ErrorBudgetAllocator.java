@@ -23,6 +23,12 @@ public class ErrorBudgetAllocator {
   private static final double GATE_PART = 0.08;
 
   /**
+   * Takes that part's place for a sum that {@linkplain Envelope#samplesCoarsely samples coarsely}.
+   * Measured on full links: journal/packet-path.md.
+   */
+  private static final double COARSE_SAMPLING_PART = 0.25;
+
+  /**
    * Where no switch has more than one part in so many of the traffic, errors that cancel beat slack
    * everywhere. So the plan is for half the tilt, which halves their price and doubles the tail.
    */
@@ -54,6 +60,7 @@ public class ErrorBudgetAllocator {
   private final Envelope envelope;
   private final double logUnion;
   private final double tailPart;
+  private final double samplingPart;
   private final double creditPart;
 
   public ErrorBudgetAllocator(Query query, Envelope envelope) {
@@ -72,7 +79,8 @@ public class ErrorBudgetAllocator {
     tailPart = thin ? 2 * SumBound.TAIL_PART : SumBound.TAIL_PART;
     // The grid gives the central tilt's neighbour a quarter of its share of delta.
     double tail = thin ? tailPart * (1 + Math.log(4) / logUnion) : tailPart;
-    creditPart = 1 - SPARE_PART - GATE_PART - tail;
+    samplingPart = envelope.samplesCoarsely() ? COARSE_SAMPLING_PART : GATE_PART;
+    creditPart = 1 - SPARE_PART - samplingPart - tail;
   }
 
   /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
@@ -148,7 +156,7 @@ public class ErrorBudgetAllocator {
 
   /** Records lighter than this may be sampled up to it before they are counted. */
   public double gate(double thresholdAtLeast) {
-    return GATE_PART * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
+    return samplingPart * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
   }
 
   /** The quantum that this much credit buys for one random rounding of all keys. */

@@ -8,10 +8,17 @@ package org.highwater.core.plan;
  *     not show that, since they allow for the worst case. It decides cost only.
  * @param epsilonPart the fraction of a sum's epsilon that switches may spend on counting; the rest
  *     is left to routers' packet sampling
+ * @param samplesCoarsely whether a sum spends more of its error on sampling records, which saves a
+ *     fast link's processor and costs counters. Admission decides it once, for all switches.
  * @param reserved what that traffic was expected to cost a switch
  */
 public record Envelope(
-    double total, double busiestSwitch, double spread, double epsilonPart, Reservation reserved) {
+    double total,
+    double busiestSwitch,
+    double spread,
+    double epsilonPart,
+    boolean samplesCoarsely,
+    Reservation reserved) {
   /** For traffic whose usual shape is that of the two limits. Switches see every packet. */
   public Envelope(double total, double busiestSwitch) {
     this(
@@ -19,22 +26,34 @@ public record Envelope(
         busiestSwitch,
         busiestSwitch > 0 ? total / busiestSwitch : 1,
         1,
+        false,
         Reservation.UNKNOWN);
   }
 
   /** 0 leaves it as it is, as in a message that does not have the field. */
   public Envelope withSpread(double other) {
-    return new Envelope(total, busiestSwitch, other == 0 ? spread : other, epsilonPart, reserved);
+    return new Envelope(
+        total, busiestSwitch, other == 0 ? spread : other, epsilonPart, samplesCoarsely, reserved);
   }
 
   /** 0 stands for 1, as in a message that does not have the field. */
   public Envelope withEpsilonPart(double part) {
-    return new Envelope(total, busiestSwitch, spread, part == 0 ? 1 : part, reserved);
+    return new Envelope(
+        total, busiestSwitch, spread, part == 0 ? 1 : part, samplesCoarsely, reserved);
+  }
+
+  public Envelope withCoarseSampling(boolean coarse) {
+    return new Envelope(total, busiestSwitch, spread, epsilonPart, coarse, reserved);
   }
 
   public Envelope withReservation(long counters, long uplinkBytes) {
     return new Envelope(
-        total, busiestSwitch, spread, epsilonPart, new Reservation(counters, uplinkBytes));
+        total,
+        busiestSwitch,
+        spread,
+        epsilonPart,
+        samplesCoarsely,
+        new Reservation(counters, uplinkBytes));
   }
 
   /**
@@ -46,6 +65,7 @@ public record Envelope(
         Math.max(busiestSwitch, other.busiestSwitch),
         other.spread,
         epsilonPart,
+        samplesCoarsely,
         reserved.times(Math.max(1, other.total / Math.max(1, total))));
   }
 

@@ -12,7 +12,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BoundsTest {
   static Query distinct(double threshold, double epsilon, double delta) {
@@ -56,8 +56,8 @@ class BoundsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 1000})
-  void switchesThatSpendTheirWholeAllowanceStayWithinEpsilon(int spread) {
+  @CsvSource({"1, false", "1000, false", "1, true", "1000, true"})
+  void switchesThatSpendTheirWholeAllowanceStayWithinEpsilon(int spread, boolean coarse) {
     double mass = 1e12;
     for (double share : new double[] {0.00025, 0.01, 0.5}) {
       for (double epsilon : new double[] {0.01, 0.1, 0.3, 0.5, 0.95}) {
@@ -67,7 +67,8 @@ class BoundsTest {
             Query query =
                 new Query("", List.of(), Measure.BYTES, Filter.ALL, threshold, epsilon, delta);
             ErrorBudgetAllocator allowance =
-                new ErrorBudgetAllocator(query, new Envelope(mass, mass / spread));
+                new ErrorBudgetAllocator(
+                    query, new Envelope(mass, mass / spread).withCoarseSampling(coarse));
             double value = share * mass;
             double credit = allowance.credit(mass, mass, mass, 1);
             SumNoise noise =

@@ -10,6 +10,9 @@ import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.policy.Policy;
+import org.highwater.lab.policy.PolicyRun;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.wire.codec.Messages;
@@ -39,8 +42,9 @@ import org.openjdk.jmh.annotations.Warmup;
  * million packets. It keeps up with its link if that is under 5. Generating the packets is part of
  * the time, as it is in {@code lab bench}.
  *
- * <p>The switch runs in virtual time, as one of six with the same traffic, and with the first
- * queries of the standard mix. Each iteration prints the counters and the uplink that it needed.
+ * <p>The switch runs in virtual time, as one of eight with the same traffic, and with what
+ * admission takes of the standard mix. Each iteration prints the counters and the uplink that it
+ * needed.
  */
 @State(Scope.Thread)
 @BenchmarkMode(Mode.SingleShotTime)
@@ -48,10 +52,12 @@ import org.openjdk.jmh.annotations.Warmup;
 @Warmup(iterations = 2)
 @Measurement(iterations = 3)
 public class FullLinkBenchmark {
-  private static final int SWITCHES = 6;
-  private static final long FIRST_EPOCH = 360_000_000;
+  private static final int SWITCHES = 8;
+  private static final long FIRST_EPOCH = 1;
+  private static final double HEADROOM = 1.25;
 
-  @Param({"240"})
+  /** How many of the mix are offered to admission. */
+  @Param({"500"})
   public int queries;
 
   /** Threads beside the switch's own. */
@@ -64,11 +70,16 @@ public class FullLinkBenchmark {
 
   @Setup
   public void start() {
-    Workload workload =
-        Workload.of(Profile.DENSE, new SplittableRandom().nextInt(1 << 30))
-            .withSwitches(SWITCHES)
-            .withStartEpoch(FIRST_EPOCH);
-    coordinator = new Coordinator(StandaloneSwitch.planOf(workload, queries));
+    Workload workload = Workload.of(Profile.DENSE, new SplittableRandom().nextInt(1 << 30));
+    PolicyRun network = new PolicyRun(workload, Policy.OURS, HEADROOM);
+    network.run();
+    StandardMix.queries(workload, queries).forEach(network::submit);
+    System.out.printf("%d queries admitted%n", network.plan().queries().size());
+    start(workload, network.plan());
+  }
+
+  void start(Workload workload, Plan plan) {
+    coordinator = new Coordinator(plan);
     node =
         new Switch(
             0,

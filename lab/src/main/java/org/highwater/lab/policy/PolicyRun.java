@@ -138,7 +138,7 @@ public final class PolicyRun {
     return merge(catalog().plan(), epoch - 1, enrolled.minus(failed)).claims();
   }
 
-  Plan plan() {
+  public Plan plan() {
     return catalog().plan();
   }
 

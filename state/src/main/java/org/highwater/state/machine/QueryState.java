@@ -190,6 +190,7 @@ public final class QueryState {
             Planner.measurementFor(query, submit.getLossyFilter(), number, plan),
             new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch())
                 .withSpread(submit.getEnvelopeSpread())
+                .withCoarseSampling(submit.getSamplesCoarsely())
                 .withEpsilonPart(submit.getEpsilonPart())
                 .withReservation(submit.getReservedCounters(), submit.getReservedUplinkBytes()),
             Math.max(listsFromEpoch, validFromEpoch),

@@ -41,6 +41,7 @@ public final class AdmissionCodec {
                 .setEnvelopeBusiestSwitch(verdict.envelope().busiestSwitch())
                 .setEpsilonPart(verdict.envelope().epsilonPart())
                 .setEnvelopeSpread(verdict.envelope().spread())
+                .setSamplesCoarsely(verdict.envelope().samplesCoarsely())
                 .setReservedCounters(verdict.envelope().reserved().counters())
                 .setReservedUplinkBytes(verdict.envelope().reserved().uplinkBytes())
                 .setAssessedPlanVersion(verdict.claim().planVersion())

@@ -117,6 +117,7 @@ public final class PlanCodec {
         .setEpsilonPart(
             planned.envelope().leavesRoomForSampling() ? planned.envelope().epsilonPart() : 0)
         .setEnvelopeSpread(planned.envelope().spread())
+        .setSamplesCoarsely(planned.envelope().samplesCoarsely())
         .setReservedCounters(planned.envelope().reserved().counters())
         .setReservedUplinkBytes(planned.envelope().reserved().uplinkBytes())
         .addAllKey(map(query.key(), PlanCodec::encodePart))
@@ -189,6 +190,7 @@ public final class PlanCodec {
             entry.getLossyFilter()),
         new Envelope(entry.getEnvelopeTotal(), entry.getEnvelopeBusiestSwitch())
             .withSpread(entry.getEnvelopeSpread())
+            .withCoarseSampling(entry.getSamplesCoarsely())
             .withEpsilonPart(entry.getEpsilonPart())
             .withReservation(entry.getReservedCounters(), entry.getReservedUplinkBytes()),
         entry.getFirstEpoch(),
