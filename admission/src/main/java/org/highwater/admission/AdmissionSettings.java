@@ -43,9 +43,7 @@ public record AdmissionSettings(
   public long reportsWithinDeadline(List<Member> members) {
     int coordinators = Math.max(1, members.size());
     int failures = Placement.failuresTolerated(members);
-    return Math.min(
-        (long) (headroom * timeBudget.mergeCapacity(coordinators, mergeThreads, failures)),
-        timeBudget.capacityOfOneMerge(coordinators, mergeThreads, failures));
+    return timeBudget.bookedCapacity(coordinators, mergeThreads, failures, headroom);
   }
 
   public static AdmissionSettings withHeadroom(double headroom) {

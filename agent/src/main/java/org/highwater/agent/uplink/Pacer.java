@@ -44,7 +44,18 @@ public final class Pacer {
   }
 
   boolean takeForReports(int wireBytes, long nowMs) {
-    return take(wireBytes, LIMIT - CONTROL_RESERVE - withheld(nowMs), nowMs);
+    return take(wireBytes, reportLimit(nowMs), nowMs);
+  }
+
+  /** The longest message of reports that could be taken now. */
+  int roomForReports(long nowMs) {
+    slide(nowMs);
+    int room = Math.max(0, reportLimit(nowMs) - inWindow);
+    return room - (wireBytes(room) - room);
+  }
+
+  private int reportLimit(long nowMs) {
+    return LIMIT - CONTROL_RESERVE - withheld(nowMs);
   }
 
   /** Keeps room for bytes that are stuck in a socket, and may leave at any time until then. */
@@ -69,14 +80,18 @@ public final class Pacer {
     take(wireBytes, Integer.MAX_VALUE, nowMs);
   }
 
-  private boolean take(int bytes, int limit, long nowMs) {
-    lastTaken = 0;
+  private void slide(long nowMs) {
     long now = Math.floorDiv(nowMs, SLICE_MS);
     for (slice = Math.max(slice, now - SLICES); slice < now; ) {
       int at = Math.floorMod(++slice, SLICES);
       inWindow -= slices[at];
       slices[at] = 0;
     }
+  }
+
+  private boolean take(int bytes, int limit, long nowMs) {
+    lastTaken = 0;
+    slide(nowMs);
     if (inWindow + bytes > limit) {
       return false;
     }

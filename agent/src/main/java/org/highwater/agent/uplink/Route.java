@@ -1,6 +1,5 @@
 package org.highwater.agent.uplink;
 
-import org.highwater.core.plan.Budgets;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +48,7 @@ final class Route {
 
   /** Whether it has been probed, and may yet answer in time. */
   boolean isAnswering(long withinMs, long nowMs) {
-    return serving && probedMs != NOT_PROBED && nowMs - probedMs < withinMs;
+    return (serving || !heard) && probedMs != NOT_PROBED && nowMs - probedMs < withinMs;
   }
 
   /** A standby speaks once a second. */
@@ -58,11 +57,11 @@ final class Route {
   }
 
   /**
-   * Bytes that are stuck in a silent home's socket must not leave later, on top of the resends. A
-   * few are made room for, which saves the fleet a handshake each whenever a coordinator stumbles.
+   * Bytes that are stuck in a silent home's socket must not leave later, on top of the resends. The
+   * pacer keeps room for them only if that costs less than the handshake of a new connection.
    */
   void abandon(int stuckBytes, Pacer pacer, long nowMs) {
-    if (stuckBytes > Budgets.UNACKNOWLEDGED_BYTES / 2) {
+    if (stuckBytes > Pacer.HANDSHAKE_BYTES) {
       hangUp();
       // Or the next dial would pass for a standby, and no other would be sought.
       failures++;

@@ -8,24 +8,51 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.message.Downstream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends buffered frames to whichever route is the home, timely ones first and as the pacer allows,
- * and follows them until they are acknowledged.
+ * and follows them until they are acknowledged. Progress and statistics messages go ahead of the
+ * frames, so that a full uplink does not starve them.
  */
 final class Sender {
   /** A backlog rests after a close until the seal is made, but no longer than this. */
   private static final int WAIT_FOR_SEAL_MS = 700;
 
-  private record InFlight(SendBuffer.Held held, int index, int wireBytes, long number) {}
+  /** A shorter fragment would spend over 2.5% of its bytes on headers. */
+  private static final int MIN_FRAGMENT_BYTES = 4_000;
+
+  /** A frame that the home has not acknowledged. */
+  private static final class InFlight {
+    final SendBuffer.Held held;
+    final int index;
+    final byte[] frame;
+    int sentBytes;
+    int wireBytes;
+    long number;
+
+    InFlight(SendBuffer.Held held, int index) {
+      this.held = held;
+      this.index = index;
+      frame = held.frames.get(index);
+    }
+  }
 
   private final Clock clock;
   private final Pacer pacer;
   private final SendBuffer buffer;
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
 
-  /** A frame that a full socket has not taken. More behind it would all leave at once, unpaced. */
+  private final Deque<byte[]> controlMessages = new ArrayDeque<>();
+
+  /** The frame of which only some fragments have been sent. */
+  private @Nullable InFlight unfinished;
+
+  /**
+   * A message that a full socket has not taken. More behind it would all leave at once, unpaced.
+   */
   private int waitingBytes;
 
   private long lateCredit;
@@ -44,12 +71,19 @@ final class Sender {
     sealedEpoch = sealed ? epoch : sealedEpoch;
   }
 
+  /** Returns false if too many bytes of such messages are waiting already. */
+  boolean enqueueControl(byte[] message) {
+    int queuedBytes = controlMessages.stream().mapToInt(each -> each.length).sum();
+    return queuedBytes < Budgets.UNACKNOWLEDGED_BYTES / 2 && controlMessages.add(message);
+  }
+
   long timelyBytes() {
-    return buffer.unsentBytes(firstTimelyEpoch());
+    int restBytes = unfinished == null ? 0 : unfinished.frame.length - unfinished.sentBytes;
+    return buffer.unsentBytes(firstTimelyEpoch()) + restBytes;
   }
 
   long lateBytes() {
-    return buffer.unsentBytes(Long.MIN_VALUE) - timelyBytes();
+    return buffer.unsentBytes(Long.MIN_VALUE) - buffer.unsentBytes(firstTimelyEpoch());
   }
 
   /** What it still needs credit for. */
@@ -73,6 +107,7 @@ final class Sender {
   /** Starts again with a new home, from its answer to a probe. */
   void restart(Downstream probeAnswer) {
     inFlight.clear();
+    unfinished = null;
     bytesInFlight = 0;
     buffer.restart(probeAnswer);
   }
@@ -87,29 +122,76 @@ final class Sender {
       pacer.takeAnyway(waitingBytes, now);
       waitingBytes = 0;
     }
-    long firstTimely = firstTimelyEpoch();
-    boolean nearClose = isNearClose(clock.unixMs());
-    for (SendBuffer.Held held;
-        (held = buffer.next(firstTimely, nearClose || lateCredit <= 0)) != null; ) {
-      int index = held.nextUnsent();
-      byte[] frame = held.frames.get(index);
-      int wireBytes = Pacer.wireBytes(frame.length);
-      // The home acknowledges at once from a third of the window on, and less only in its turn.
-      boolean windowFull =
-          2 * bytesInFlight > Budgets.UNACKNOWLEDGED_BYTES
-              && bytesInFlight + wireBytes > Budgets.UNACKNOWLEDGED_BYTES;
-      if (windowFull || waitingBytes > 0 || !pacer.takeForReports(wireBytes, now)) {
+    while (!controlMessages.isEmpty()) {
+      if (!tryToWrite(home, controlMessages.element(), now)) {
         return true;
       }
-      write(home, frame);
-      waitingBytes = requireNonNull(home.connection).isBackedUp() ? wireBytes : 0;
-      waitingSinceMs = inFlight.isEmpty() ? now : waitingSinceMs;
-      held.sent.set(index);
-      lateCredit -= held.epoch < firstTimely ? frame.length : 0;
-      bytesInFlight += wireBytes;
-      inFlight.add(new InFlight(held, index, wireBytes, ++home.framesSent));
+      controlMessages.remove();
     }
-    return false;
+    return sendFrames(home, now);
+  }
+
+  private boolean sendFrames(Route home, long now) {
+    long firstTimely = firstTimelyEpoch();
+    boolean nearClose = isNearClose(clock.unixMs());
+    while (true) {
+      InFlight next = unfinished;
+      if (next == null) {
+        SendBuffer.Held held = buffer.next(firstTimely, nearClose || lateCredit <= 0);
+        if (held == null) {
+          return false;
+        }
+        next = new InFlight(held, held.nextUnsent());
+      }
+      int before = next.sentBytes;
+      if ((before == 0 && isWindowFull(next.frame)) || !sendWhatFits(home, next, now)) {
+        return true;
+      }
+      next.held.sent.set(next.index);
+      lateCredit -= next.held.epoch < firstTimely ? next.sentBytes - before : 0;
+      unfinished = next.sentBytes < next.frame.length ? next : null;
+      if (unfinished == null) {
+        waitingSinceMs = inFlight.isEmpty() ? now : waitingSinceMs;
+        next.number = ++home.framesSent;
+        inFlight.add(next);
+      }
+    }
+  }
+
+  /** The home acknowledges at once from a third of the window on, and less only in its turn. */
+  private boolean isWindowFull(byte[] frame) {
+    return 2 * bytesInFlight > Budgets.UNACKNOWLEDGED_BYTES
+        && bytesInFlight + Pacer.wireBytes(frame.length) > Budgets.UNACKNOWLEDGED_BYTES;
+  }
+
+  /** Sends the whole frame if the pacer has room for it, and otherwise a fragment, or nothing. */
+  private boolean sendWhatFits(Route home, InFlight next, long now) {
+    int restBytes = next.frame.length - next.sentBytes;
+    int bytes = Math.min(restBytes, pacer.roomForReports(now) - FrameFragments.MAX_HEADER_BYTES);
+    if (waitingBytes > 0 || bytes < Math.min(restBytes, MIN_FRAGMENT_BYTES)) {
+      return false;
+    }
+    byte[] message =
+        bytes == next.frame.length
+            ? next.frame
+            : FrameFragments.cut(next.frame, next.sentBytes, bytes);
+    if (!tryToWrite(home, message, now)) {
+      return false;
+    }
+    next.sentBytes += bytes;
+    next.wireBytes += Pacer.wireBytes(message.length);
+    bytesInFlight += Pacer.wireBytes(message.length);
+    return true;
+  }
+
+  private boolean tryToWrite(Route home, byte[] message, long now) {
+    int wireBytes = Pacer.wireBytes(message.length);
+    if (waitingBytes > 0 || !pacer.takeForReports(wireBytes, now)) {
+      return false;
+    }
+    write(home, message);
+    waitingBytes = requireNonNull(home.connection).isBackedUp() ? wireBytes : 0;
+    return true;
   }
 
   /**
@@ -128,10 +210,10 @@ final class Sender {
   }
 
   void hear(Route home, Downstream news, long now) {
-    while (!inFlight.isEmpty() && inFlight.peek().number() <= news.getAcknowledged()) {
+    while (!inFlight.isEmpty() && inFlight.peek().number <= news.getAcknowledged()) {
       InFlight done = inFlight.poll();
-      done.held().acknowledged.set(done.index());
-      bytesInFlight -= done.wireBytes();
+      done.held.acknowledged.set(done.index);
+      bytesInFlight -= done.wireBytes;
       waitingSinceMs = now;
     }
     if (news.getBackfillCredit() > 0) {

@@ -86,14 +86,12 @@ public final class Uplink implements Connection.Listener {
     return sender.lateBytes();
   }
 
-  /** Sends a message that may be lost, if there is a home and room. */
+  /** Sends a message that may be lost, ahead of the frames. False if there is no home or room. */
   public boolean offer(Upstream message) {
-    byte[] bytes = Messages.control(message);
-    if (home == null || !pacer.takeForReports(Pacer.wireBytes(bytes.length), clock.monotonicMs())) {
-      return false;
-    }
-    sender.write(home, bytes);
-    return true;
+    boolean queued =
+        home != null && home.serving && sender.enqueueControl(Messages.control(message));
+    sendFrames(clock.monotonicMs());
+    return queued;
   }
 
   /** Does what is due, and returns the most milliseconds until it should be called again. */
@@ -168,7 +166,7 @@ public final class Uplink implements Connection.Listener {
   private void onProbeAnswer(Route route, Downstream news, long now) {
     long probedMs = route.probedMs;
     route.probedMs = Route.NOT_PROBED;
-    if (!route.serving || route == home) {
+    if (!route.serving || route == home || isAwaitingBetterAnswer(route, now)) {
       return;
     }
     // Had the home made progress since the probe left, it would be due later than that.
@@ -181,6 +179,18 @@ public final class Uplink implements Connection.Listener {
     } else if (isPreferred(route, now) && sender.isAllHeldBy(news)) {
       moveTo(route, news, now);
     }
+  }
+
+  /** A coordinator further down the switch's order holds fewer of its frames, or none. */
+  private boolean isAwaitingBetterAnswer(Route answered, long now) {
+    for (Route route : routes) {
+      if (route != home
+          && routes.prefers(route, answered)
+          && route.isAnswering(budget.suspicionMs(), now)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void moveTo(Route route, Downstream probeAnswer, long now) {

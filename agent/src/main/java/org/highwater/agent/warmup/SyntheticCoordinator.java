@@ -14,6 +14,7 @@ import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.codec.VolumeList;
+import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Progress;
@@ -45,6 +46,7 @@ final class SyntheticCoordinator implements Connection, Connection.Dialer {
   private long toldPackets;
   private final Map<Long, Long> toldSums = new TreeMap<>();
   private long messages;
+  private final FrameFragments fragments = new FrameFragments();
   private long frames;
 
   SyntheticCoordinator() throws GeneralSecurityException {}
@@ -64,9 +66,10 @@ final class SyntheticCoordinator implements Connection, Connection.Dialer {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
-    if (Messages.isFrame(message)) {
+    byte[] whole = fragments.reassemble(message);
+    if (whole != null && Messages.isFrame(whole)) {
       frames++;
-    } else {
+    } else if (whole != null) {
       Upstream upstream = Messages.parseControl(message, Upstream.parser());
       if (upstream.hasProgress()) {
         add(upstream.getProgress());

@@ -8,6 +8,7 @@ import java.util.List;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
@@ -91,12 +92,43 @@ class SenderTest implements Connection {
     assertThat(events.snapshot()).doesNotContainKey("epochs_dropped_from_send_buffer");
   }
 
+  /** Whole frames of this size fill five sixths of a window, which is less than the plan. */
+  @Test
+  void aFullUplinkCarriesMoreThanItsBudgetEvenInTheLargestFrames() {
+    long startMs = Epochs.startMs(8);
+    for (nowMs = startMs; nowMs < startMs + 10 * Epochs.LENGTH_MS; nowMs += 10) {
+      if (sender.timelyBytes() < Budgets.CLOSING_BYTES) {
+        for (int frame = 0; frame < 8; frame++) {
+          sender.enqueue(Epochs.at(nowMs), new byte[39_000], false);
+        }
+      }
+      sendAndAcknowledge();
+    }
+
+    assertThat(39_000 * home.framesSent / 10)
+        .isGreaterThan(Budgets.REPORT_BYTES_PER_EPOCH * 108L / 100);
+  }
+
+  @Test
+  void aControlMessageGoesAheadOfWaitingFrames() {
+    nowMs = Epochs.closeMs(8);
+    enqueue(8, 60);
+    sendAndAcknowledge();
+    sender.enqueueControl(new byte[20_000]);
+    sentEpochs.clear();
+
+    nowMs += TimeBudget.UPLINK_WINDOW_MS;
+    sendAndAcknowledge();
+
+    assertThat(sentEpochs).startsWith((byte) 0).contains((byte) 8);
+  }
+
   /** Until the pacer's window is used up. */
   private void sendAndAcknowledge() {
     do {
       sender.hear(home, Downstream.newBuilder().setAcknowledged(home.framesSent).build(), nowMs);
       sender.sendTo(home, nowMs);
-    } while (sender.bytesInFlight() > 0);
+    } while (sender.waitingSinceMs() != Long.MAX_VALUE);
   }
 
   private void enqueue(int epoch, int frames) {

@@ -64,21 +64,44 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
     if (cover.isEmpty()) {
       return NONE;
     }
-    List<Long> asking = new ArrayList<>();
+    List<Long> requests = new ArrayList<>();
     if (!congested) {
-      asking(names, states, LinkState::getUnfit).sorted(mostLikelyFirst).forEach(asking::add);
-      asking(names, states, LinkState::getHeldDown).sorted(mostLikelyFirst).forEach(asking::add);
+      stating(names, states, LinkState::getLogBehind)
+          .sorted(mostLikelyFirst)
+          .forEach(requests::add);
+      stating(names, states, LinkState::getHeldDown).sorted(mostLikelyFirst).forEach(requests::add);
+      // All or none: where several are short of processors, taking turns would only move switches.
+      requests.add(stating(names, states, LinkState::getStarved).reduce(0L, (a, b) -> a | b));
     }
     long out = cover.get();
-    for (long one : asking) {
-      out |= Long.bitCount(out) < tolerated ? one : 0;
+    for (long request : requests) {
+      out |= Long.bitCount(out | request) <= tolerated ? request : 0;
     }
     return new MembershipView(namesIn(names, ~out), namesIn(names, cover.get()), congested);
   }
 
-  private static Stream<Long> asking(
-      List<String> names, Collection<LinkState> states, Predicate<LinkState> asks) {
-    return states.stream().filter(asks).map(state -> bitOf(names, state.getName()));
+  /**
+   * Those that this view leaves out, and a majority of the voters' views too. Switches are told
+   * only of these. A coordinator that is being cut off sees its links go late one by one, and for a
+   * moment blames a healthy peer, whose switches must not move to it.
+   */
+  List<Member> excludedByMajority(List<Member> all, Collection<LinkState> states) {
+    List<String> names = all.stream().map(Member::name).toList();
+    List<Member> excluded = new ArrayList<>();
+    for (Member member : all) {
+      long agreeing =
+          stating(names, states, state -> state.getExcludedList().contains(member.name()))
+              .reduce(0L, (a, b) -> a | b);
+      if (!contains(member.name()) && leavesMajority(all, ~agreeing)) {
+        excluded.add(member);
+      }
+    }
+    return excluded;
+  }
+
+  private static Stream<Long> stating(
+      List<String> names, Collection<LinkState> states, Predicate<LinkState> statement) {
+    return states.stream().filter(statement).map(state -> bitOf(names, state.getName()));
   }
 
   private static boolean leavesMajority(List<Member> all, long out) {

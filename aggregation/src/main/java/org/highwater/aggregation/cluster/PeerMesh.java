@@ -188,7 +188,7 @@ public final class PeerMesh implements Connection.Listener {
     boolean behindOthers = !inTouch && isAnyPeerInTouch(now);
     behindSinceMs = behindOthers ? Math.min(behindSinceMs, now) : Long.MAX_VALUE;
     boolean behind = behindOthers && now - behindSinceMs > budget.suspicionMs();
-    links.setInTouch(inTouch).setUnfit(behind || now < starvedUntilMs);
+    links.setInTouch(inTouch).setLogBehind(behind).setStarved(now < starvedUntilMs);
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
   }
@@ -299,14 +299,16 @@ public final class PeerMesh implements Connection.Listener {
           next.congested() ? ", congested" : "",
           ownLinks.getLateList());
     }
-    if (!next.members().equals(view.members())) {
-      excludedAddresses =
-          catalog.members().stream()
-              .filter(member -> !next.contains(member.name()))
-              .map(Member::switchAddress)
-              .toList();
-    }
     view = next;
+    List<String> out =
+        catalog.members().stream().map(Member::name).filter(each -> !next.contains(each)).toList();
+    ownLinks = ownLinks.toBuilder().addAllExcluded(out).build();
+    states.set(0, ownLinks);
+    List<String> agreed =
+        view.excludedByMajority(catalog.members(), states).stream()
+            .map(Member::switchAddress)
+            .toList();
+    excludedAddresses = agreed.equals(excludedAddresses) ? excludedAddresses : agreed;
   }
 
   private long linksRecentlyLate(List<LinkState> states) {
@@ -361,7 +363,9 @@ public final class PeerMesh implements Connection.Listener {
     return view.blamed().contains(name) || (starved && !view.congested() && !view.contains(name));
   }
 
-  /** Where switches reach those that are out of the view. A new object means a change. */
+  /**
+   * Where switches reach those that a majority leaves out of the view. A new object means a change.
+   */
   public List<String> excludedAddresses() {
     return excludedAddresses;
   }

@@ -182,10 +182,11 @@ public final class Ingest implements Connection.Listener {
     receivedBytes.increment(message.length);
     session.heardMs = clock.monotonicMs();
     try {
-      if (Messages.isFrame(message)) {
-        takeFrame(session, message);
-      } else {
-        takeControl(session, Messages.parseControl(message, Upstream.parser()));
+      byte[] whole = session.fragments.reassemble(message);
+      if (whole != null && Messages.isFrame(whole)) {
+        takeFrame(session, whole);
+      } else if (whole != null) {
+        takeControl(session, Messages.parseControl(whole, Upstream.parser()));
       }
     } catch (BadFrameException e) {
       refusals(metrics, "bad_frame").increment();

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.ingest;
 
 import java.util.List;
+import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
@@ -34,6 +35,7 @@ final class SwitchSession {
   /** Of its late backlog, what it has not been given credit for. */
   long lateBytes;
 
+  final FrameFragments fragments = new FrameFragments();
   long framesReceived;
   int unacknowledgedBytes;
 

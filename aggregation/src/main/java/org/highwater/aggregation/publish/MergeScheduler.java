@@ -11,8 +11,8 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.core.answer.DeviceSet;
@@ -94,7 +94,7 @@ public final class MergeScheduler {
   private final MergeDispatcher merges;
   private final ReportLocations holdings;
   private final EpochWatermark watermark;
-  private final Supplier<BitSet> expected;
+  private final IntFunction<BitSet> keepingUp;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
   private final Counter failures;
@@ -102,7 +102,8 @@ public final class MergeScheduler {
   private final NavigableMap<Long, EpochState> epochs = new TreeMap<>();
 
   /**
-   * @param expected a new set of the switches that are alive and keeping up
+   * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
+   *     ms
    * @param random secret
    */
   public MergeScheduler(
@@ -112,7 +113,7 @@ public final class MergeScheduler {
       MergeDispatcher merges,
       ReportLocations holdings,
       EpochWatermark watermark,
-      Supplier<BitSet> expected,
+      IntFunction<BitSet> keepingUp,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
@@ -121,7 +122,7 @@ public final class MergeScheduler {
     this.merges = merges;
     this.holdings = holdings;
     this.watermark = watermark;
-    this.expected = expected;
+    this.keepingUp = keepingUp;
     this.random = random;
     this.metrics = metrics;
     failures =
@@ -219,7 +220,7 @@ public final class MergeScheduler {
     // Just after an outage nobody has been heard from, which does not mean that nobody is there.
     BitSet awaited = catalog.enrolled().toBitSet();
     if (steadyMs >= RECONNECT_MS) {
-      awaited.and(expected.get());
+      awaited.and(keepingUp.apply(TimeBudget.EXPECTED_MS));
     }
     awaited.andNot(holdings.excused(epoch));
     awaited.andNot(available);
@@ -229,7 +230,19 @@ public final class MergeScheduler {
     if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
       return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
     }
-    return Math.min(steadyMs, sinceCloseMs(epoch)) >= budget.cutoffMs() ? Trigger.CUTOFF : null;
+    boolean due = Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs(epoch, catalog, awaited);
+    return due ? Trigger.CUTOFF : null;
+  }
+
+  private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
+    int coordinators = catalog.members().size();
+    int working = mesh.view().members().size();
+    // This node holds its share of the fleet's frames, with the spare copies.
+    long bytes = holdings.bytesHeldHere(epoch) * coordinators / mesh.holders();
+    long bytesPerCore = bytes / ((long) working * host.workers().threads());
+    return awaited.intersects(keepingUp.apply(TimeBudget.PAUSE_TOLERANCE_MS))
+        ? budget.extendedCutoffMs(bytesPerCore, coordinators - working < mesh.holders() - 1)
+        : budget.cutoffMs(bytesPerCore);
   }
 
   private List<PlannedQuery> revisable(long epoch, List<PlannedQuery> active, BitSet available) {

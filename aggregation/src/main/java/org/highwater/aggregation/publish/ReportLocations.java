@@ -85,6 +85,12 @@ public final class ReportLocations {
     return whole;
   }
 
+  /** Of the epoch's frames at this coordinator, spare copies included. */
+  long bytesHeldHere(long epoch) {
+    EpochReports held = store.epochs().get(epoch);
+    return held == null ? 0 : held.bytes();
+  }
+
   /** The switches that are known never to contribute to the epoch. */
   BitSet excused(long epoch) {
     BitSet excused = new BitSet();

@@ -19,14 +19,13 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.StatsMessage;
 import org.jspecify.annotations.Nullable;
 
 /** The whole fleet, pieced together from what each coordinator says of its own switches. */
 final class FleetRegistry implements Fleet {
-  /** A switch is still waited for this long after its home last named it: it may be moving. */
-  private static final int EXPECT_MS = 1_400;
 
   private static final int CONNECTED_MS = 1_500;
   private static final int ASK_EVERY_MS = 500;
@@ -56,7 +55,7 @@ final class FleetRegistry implements Fleet {
     if (heartbeat.getHasSwitches()) {
       homes.put(coordinator, new Homes(bits(heartbeat.getSwitches()), now));
       named.add(new Named(bits(heartbeat.getKeepingUp()), now));
-      while (now - named.peek().heardMs() > EXPECT_MS) {
+      while (now - named.peek().heardMs() > TimeBudget.EXPECTED_MS) {
         named.poll();
       }
     }
@@ -94,10 +93,16 @@ final class FleetRegistry implements Fleet {
     return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
   }
 
-  BitSet expected() {
-    BitSet expected = new BitSet();
-    named.forEach(each -> expected.or(each.switches()));
-    return expected;
+  /**
+   * A new set of the switches that some coordinator has named as keeping up, in the last so long.
+   */
+  BitSet keepingUpWithin(int ms) {
+    long sinceMs = clock.monotonicMs() - ms;
+    BitSet switches = new BitSet();
+    named.stream()
+        .filter(each -> each.heardMs() >= sinceMs)
+        .forEach(each -> switches.or(each.switches()));
+    return switches;
   }
 
   void refresh(Catalog catalog, PeerMesh mesh) {

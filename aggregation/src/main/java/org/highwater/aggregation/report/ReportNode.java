@@ -113,7 +113,7 @@ public final class ReportNode {
             merges,
             holdings,
             watermark,
-            roster::expected,
+            roster::keepingUpWithin,
             on.random().split(),
             metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
@@ -144,6 +144,7 @@ public final class ReportNode {
       if (inTouch) {
         ingest.vouchForPlan();
       }
+      List<String> viewBefore = mesh.view().members();
       mesh.tick(
           watermark.firstOpenEpoch(),
           watermark.isClosing(mesh.clusterTimeMs()),
@@ -152,7 +153,7 @@ public final class ReportNode {
       if (mesh.isBlamed()) {
         log.yieldLead();
       }
-      sendHeartbeatIfDue(now);
+      sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
       decoder.tick(catalog.plan());
       merges.tick();
       scheduler.tick(catalog);
@@ -181,12 +182,12 @@ public final class ReportNode {
     }
   }
 
-  /** News of whole switches goes out at once, since a merge may be waiting for it. */
-  private void sendHeartbeatIfDue(long now) {
+  /** News of whole switches or of the view goes out at once, since merges and moves wait for it. */
+  private void sendHeartbeatIfDue(long now, boolean viewChanged) {
     List<Holding> changes = holdings.takeChanges(currentEpoch());
     changes.forEach(holding -> holdings.onHolding(name, holding));
     boolean due = now - heartbeatMs >= TimeBudget.HEARTBEAT_MS;
-    if (!due && changes.isEmpty()) {
+    if (!due && !viewChanged && changes.isEmpty()) {
       return;
     }
     PeerHeartbeat.Builder heartbeat = PeerHeartbeat.newBuilder().addAllHoldings(changes);

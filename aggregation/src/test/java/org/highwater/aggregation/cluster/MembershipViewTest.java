@@ -58,7 +58,32 @@ class MembershipViewTest {
 
     assertThat(view("abc", resting)).isEqualTo("bc");
     assertThat(view("abc", resting, late("b", "c"))).isEqualTo("ab");
-    assertThat(view("abc", resting, late("b", "").setUnfit(true))).isEqualTo("ac");
+    assertThat(view("abc", resting, late("b", "").setLogBehind(true))).isEqualTo("ac");
+  }
+
+  @Example
+  void aHealthyCoordinatorThatLacksAProcessorDoesNotMakeWayForAFlappingOne() {
+    assertThat(view("abc", late("b", "").setStarved(true))).isEqualTo("ac");
+    assertThat(view("abc", late("b", "").setStarved(true), late("c", "").setHeldDown(true)))
+        .isEqualTo("ab");
+    assertThat(view("abc", late("b", "").setStarved(true), late("c", "").setStarved(true)))
+        .isEqualTo("abc");
+  }
+
+  @Example
+  void switchesAreToldOnlyOfExclusionsThatAMajorityShares() {
+    MembershipView withoutB = new MembershipView(List.of("a", "c"), List.of("b"), false);
+    LinkState beingCutOff = late("c", "b").addExcluded("b").build();
+
+    assertThat(
+            withoutB.excludedByMajority(
+                members("abc"), List.of(beingCutOff, late("a", "").build())))
+        .isEmpty();
+    assertThat(
+            withoutB.excludedByMajority(
+                members("abc"), List.of(beingCutOff, late("a", "b").addExcluded("b").build())))
+        .extracting(Member::name)
+        .containsExactly("b");
   }
 
   @Example
@@ -74,7 +99,10 @@ class MembershipViewTest {
     List<LinkState> states = new ArrayList<>();
     for (String name : all.split("")) {
       LinkState.Builder state = late(name, "");
-      state.setUnfit(random.nextInt(6) == 0).setHeldDown(random.nextInt(6) == 0);
+      state
+          .setStarved(random.nextInt(6) == 0)
+          .setLogBehind(random.nextInt(6) == 0)
+          .setHeldDown(random.nextInt(6) == 0);
       for (String peer : all.replace(name, "").split("")) {
         int trouble = random.nextInt(4 * all.length());
         state.addAllSilent(trouble < 1 ? List.of(peer) : List.of());

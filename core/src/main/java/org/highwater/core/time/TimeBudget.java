@@ -43,6 +43,9 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** A coordinator that was excluded stays out for this long, and switches avoid it as long. */
   public static final int HOLD_DOWN_MS = 5_000;
 
+  /** A switch is waited for this long after a coordinator last named it, since it may be moving. */
+  public static final int EXPECTED_MS = 1_400;
+
   /** The upper end of the log's random election timeout; the lower end is half of it. */
   public static final int ELECTION_TIMEOUT_MS = 300;
 
@@ -69,6 +72,12 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   private static final double SCAN_NANOS = 22;
 
+  /**
+   * One core's time for a byte of frames, from a merge's request to its last proposal, when the
+   * coordinators also take in a storm on shared virtual processors: see journal/cutoff.md.
+   */
+  private static final double LOADED_MERGE_NANOS_PER_BYTE = 30;
+
   /** How long a coordinator may hear nothing from a peer before that link is late. */
   public int suspicionMs() {
     return PAUSE_TOLERANCE_MS + HEARTBEAT_MS + roundTripMs;
@@ -77,13 +86,50 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** From the close until a switch has delivered everything, even if it had to change homes. */
   public int deliveryMs() {
     int failoverMs = suspicionMs() + 3 * roundTripMs / 2;
-    return CLOCK_ERROR_MS + SEAL_MS + UPLINK_WINDOW_MS + failoverMs + roundTripMs / 2;
+    return deliveryWithoutFailoverMs() + failoverMs;
+  }
+
+  int deliveryWithoutFailoverMs() {
+    return CLOCK_ERROR_MS + SEAL_MS + UPLINK_WINDOW_MS + roundTripMs / 2;
   }
 
   /** From the close. Over long round trips it gives up contributors, to keep the deadline. */
   public int cutoffMs() {
     int afterCutoffMs = 2 * messagesMs() + suspicionMs() + MIN_WORK_MS + commitMs();
     return Math.min(deliveryMs(), Epochs.DEADLINE_MS - afterCutoffMs);
+  }
+
+  /**
+   * The cutoff of one epoch. If a single merge of it would miss the deadline from the usual cutoff,
+   * it comes earlier, but never before a healthy switch that kept its home has reported.
+   *
+   * @param bytesPerCore the epoch's frames, divided over the cores of the view
+   */
+  public int cutoffMs(long bytesPerCore) {
+    return Math.min(cutoffMs(), Math.max(deliveryWithoutFailoverMs(), lastStartMs(bytesPerCore)));
+  }
+
+  /**
+   * How long an epoch may wait for switches that are still sending. The usual cutoff keeps time for
+   * two merges at the full capacity. A smaller epoch needs less, and a view that has lost all the
+   * coordinators that it can spare needs only one. That time goes to switches whose uplinks are
+   * full, and that have to send frames again after a failover.
+   */
+  public int extendedCutoffMs(long bytesPerCore, boolean anotherFailureTolerated) {
+    int recoveryMs = Math.max(electionMs(), suspicionMs() + loadedMergeMs(bytesPerCore));
+    // The deadline matters more than the last switches, so this allows for twice the work.
+    int latestMs = lastStartMs(2 * bytesPerCore) - (anotherFailureTolerated ? recoveryMs : 0);
+    int withoutSecondMergeMs = cutoffMs() + suspicionMs() + messagesMs();
+    return Math.max(cutoffMs(bytesPerCore), Math.min(latestMs, withoutSecondMergeMs));
+  }
+
+  /** From the close: a merge that starts later misses the deadline, even if nothing fails. */
+  int lastStartMs(long bytesPerCore) {
+    return Epochs.DEADLINE_MS - commitMs() - loadedMergeMs(bytesPerCore);
+  }
+
+  int loadedMergeMs(long bytesPerCore) {
+    return messagesMs() + (int) (bytesPerCore * LOADED_MERGE_NANOS_PER_BYTE / 1e6);
   }
 
   /** From the close: scans that end later than this make the answers miss the deadline. */
@@ -138,7 +184,26 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return reports;
   }
 
-  /** The same if all failures come before the cutoff, so that there is no second merge. */
+  /**
+   * The most reports an epoch that admission may reserve. Reservations are for {@code headroom}
+   * times today's traffic. Today's traffic survives the worst order of failures, and all that is
+   * reserved survives those that come before the cutoff.
+   */
+  public long bookedCapacity(int coordinators, int cores, int failures, double headroom) {
+    return Math.min(
+        (long) (headroom * mergeCapacity(coordinators, cores, failures)),
+        capacityOfOneMerge(coordinators, cores, failures));
+  }
+
+  /** The longest wait if all failures come before the cutoff, so that there is no second merge. */
+  double waitAfterEarlyFailuresMs(long reports, int coordinators, int cores, int failures) {
+    double spareShare = (double) failures / coordinators;
+    return cutoffMs() + mergeMs(reports, coordinators - failures, cores, spareShare) + commitMs();
+  }
+
+  /**
+   * The most reports an epoch for which {@link #waitAfterEarlyFailuresMs} is within the deadline.
+   */
   public long capacityOfOneMerge(int coordinators, int cores, int failures) {
     double nanos = SCAN_NANOS + DECODE_NANOS * failures / coordinators;
     return (long) ((lastScanMs() - cutoffMs()) * 1e6 * (coordinators - failures) * cores / nanos);

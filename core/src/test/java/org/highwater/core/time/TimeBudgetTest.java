@@ -52,6 +52,52 @@ class TimeBudgetTest {
         .isLessThan(budget.lastScanMs());
   }
 
+  /** Admission books up to this, and the tuner thins a storm to the same figure. */
+  @Property
+  void theBookedCapacityKeepsTheDeadlineThroughFailuresBeforeTheCutoff(
+      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs,
+      @ForAll @IntRange(max = 2) int failures,
+      @ForAll @IntRange(min = 1, max = 16) int cores,
+      @ForAll @IntRange(min = 1, max = 8) int headroom) {
+    TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
+    int coordinators = 2 * failures + 1;
+
+    long booked = budget.bookedCapacity(coordinators, cores, failures, headroom);
+
+    assertThat(budget.waitAfterEarlyFailuresMs(booked, coordinators, cores, failures))
+        .isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+    assertThat(budget.worstWaitMs(booked / headroom, coordinators, cores, failures))
+        .as("the traffic without its headroom survives the worst order")
+        .isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+  }
+
+  @Property
+  void anEpochsOwnCutoffLeavesTimeForItsMerges(
+      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs,
+      @ForAll @IntRange(max = 100_000_000) int bytesPerCore) {
+    TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
+    int cutoffMs = budget.cutoffMs(bytesPerCore);
+    int lastStartMs = budget.lastStartMs(bytesPerCore);
+
+    assertThat(cutoffMs).isLessThanOrEqualTo(budget.cutoffMs());
+    assertThat(cutoffMs)
+        .as("one merge fits, unless not even a switch that kept its home would be in it")
+        .isLessThanOrEqualTo(Math.max(lastStartMs, budget.deliveryWithoutFailoverMs()))
+        .isGreaterThanOrEqualTo(Math.min(budget.cutoffMs(), budget.deliveryWithoutFailoverMs()));
+    assertThat(budget.extendedCutoffMs(bytesPerCore, false))
+        .isBetween(cutoffMs, Math.max(cutoffMs, lastStartMs));
+    int secondMergeMs = budget.suspicionMs() + budget.loadedMergeMs(bytesPerCore);
+    assertThat(budget.extendedCutoffMs(bytesPerCore, true))
+        .as("while another failure is tolerated, a second merge fits after an extension")
+        .isBetween(cutoffMs, Math.max(cutoffMs, lastStartMs - secondMergeMs));
+  }
+
+  @Example
+  void aFullUplinkCanSendAWholeWindowAgainOnceNoFailureIsLeftToTolerate() {
+    assertThat(TimeBudget.DEFAULT.extendedCutoffMs(1_000_000, false))
+        .isGreaterThanOrEqualTo(TimeBudget.SEAL_MS + 2 * TimeBudget.UPLINK_WINDOW_MS);
+  }
+
   @Example
   void whatASwitchLeavesForAfterTheCloseFitsOneWindowOfItsUplink() {
     assertThat(Budgets.CLOSING_BYTES).isLessThan(Budgets.UPLINK_BYTES_PER_SECOND);

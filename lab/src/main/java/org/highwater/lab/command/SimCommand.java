@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.highwater.lab.simulation.Simulation;
 import org.highwater.lab.simulation.Sweep;
+import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.FaultKind;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,7 +34,13 @@ final class SimCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description = "Draw faults only from these, such as NO_MAJORITY (default: all).")
-  List<FaultKind> kinds = FaultKind.ALL;
+  List<FaultKind> chosenKinds = List.of();
+
+  @Option(
+      names = "--scenario",
+      paramLabel = "NAME",
+      description = "The load: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+  Scenario scenario = Scenario.STANDARD;
 
   @Option(names = "--trace", description = "Tell what happens in the first seed's run, and stop.")
   boolean trace;
@@ -51,16 +58,17 @@ final class SimCommand implements Callable<Integer> {
           spec.commandLine(), "give --seeds as in 7 or 1-1000, and at least one thread");
     }
     long first = Long.parseLong(ends[0]);
+    List<FaultKind> kinds = chosenKinds.isEmpty() ? FaultKind.of(scenario) : chosenKinds;
     // Each simulated coordinator would log every peer that it loses.
     System.setProperty("org.slf4j.simpleLogger.log.org.highwater.aggregation", "warn");
     if (trace) {
-      Simulation.Result result = Simulation.run(first, kinds, System.out::println);
+      Simulation.Result result = Simulation.run(first, scenario, kinds, System.out::println);
       System.out.printf("trace hash %016x%n", result.traceHash());
       System.out.println(result.violations().isEmpty() ? "passed" : Sweep.describe(result));
       return result.violations().isEmpty() ? 0 : 1;
     }
     long last = Long.parseLong(ends[ends.length - 1]);
-    Sweep sweep = Sweep.run(first, last, kinds, threads, System.out::println);
+    Sweep sweep = Sweep.run(first, last, scenario, kinds, threads, System.out::println);
     System.out.println(sweep);
     return sweep.failures().isEmpty() ? 0 : 1;
   }

@@ -17,6 +17,7 @@ import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.StatsMessage;
@@ -129,6 +130,7 @@ public class FullLinkBenchmark {
     private @Nullable Tuning due;
     private long spokeMs;
     private long frames;
+    private final FrameFragments fragments = new FrameFragments();
 
     Coordinator(Plan plan) {
       this.plan = plan;
@@ -144,8 +146,9 @@ public class FullLinkBenchmark {
 
     @Override
     public void send(byte[] message) {
-      if (Messages.isFrame(message)) {
-        frames++;
+      byte[] whole = fragments.reassemble(message);
+      if (whole == null || Messages.isFrame(whole)) {
+        frames += whole == null ? 0 : 1;
         return;
       }
       Upstream upstream = Messages.parseControl(message, Upstream.parser());

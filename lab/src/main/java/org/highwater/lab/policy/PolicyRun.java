@@ -133,6 +133,15 @@ public final class PolicyRun {
     switches.forEach(VirtualSwitch::holdUp);
   }
 
+  /** One epoch that the switches measure with full send buffers, and without any tuning. */
+  EpochResult runInOutage(Workload traffic) {
+    holdUp();
+    fleet.coordinatorsDown = true;
+    EpochResult result = run(traffic);
+    fleet.coordinatorsDown = false;
+    return result;
+  }
+
   /** The last epoch's answers, had these switches failed at its close. */
   List<Claim> without(DeviceSet failed) {
     return merge(catalog().plan(), epoch - 1, enrolled.minus(failed)).claims();

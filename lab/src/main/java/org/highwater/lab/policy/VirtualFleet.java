@@ -21,6 +21,9 @@ final class VirtualFleet {
   final List<VirtualSwitch> switches = new ArrayList<>();
   final Tuner tuner = new Tuner();
 
+  /** While set, the switches hear no tuning. */
+  boolean coordinatorsDown;
+
   private final Policy policy;
   private final int oneIn;
 
@@ -43,7 +46,7 @@ final class VirtualFleet {
     Tuning sent = tuner.tuning(Epochs.startMs(epoch));
     for (int ms = VirtualSwitch.STEP_MS; ms <= Epochs.LENGTH_MS; ms += VirtualSwitch.STEP_MS) {
       int elapsedMs = ms;
-      Tuning tuning = policy.heard(heard);
+      Tuning tuning = coordinatorsDown ? null : policy.heard(heard);
       atEverySwitch(each -> each.step(elapsedMs, tuning));
       for (VirtualSwitch each : switches) {
         for (int copy = 0; each.progress != null && copy < oneIn; copy++) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.FaultKind;
@@ -33,6 +34,7 @@ public final class Simulation {
    */
   public record Result(
       long seed,
+      Scenario scenario,
       List<FaultKind> kinds,
       long traceHash,
       long virtualMs,
@@ -46,10 +48,11 @@ public final class Simulation {
    * @param kinds those that the faults are drawn from
    * @param narrator is told what happens, a line at a time; null for nobody
    */
-  public static Result run(long seed, List<FaultKind> kinds, @Nullable Consumer<String> narrator) {
+  public static Result run(
+      long seed, Scenario scenario, List<FaultKind> kinds, @Nullable Consumer<String> narrator) {
     SplittableRandom random = new SplittableRandom(seed);
     Timeline timeline = new Timeline(narrator);
-    SimulatedCluster cluster = new SimulatedCluster(timeline, random.split());
+    SimulatedCluster cluster = new SimulatedCluster(scenario, timeline, random.split());
     Faults faults = new Faults(cluster, kinds, random.split());
     Operator operator = new Operator(cluster, random.split());
     operator.workUntil(faults.endMs());
@@ -58,7 +61,7 @@ public final class Simulation {
     List<String> violations = new ArrayList<>();
     try {
       timeline.runUntil(faults.endMs() + CALM_MS);
-      check(new Evidence(cluster, faults), checks, violations);
+      check(scenario, new Evidence(cluster, faults), checks, violations);
     } catch (RuntimeException e) {
       violations.add(
           "Threw: at "
@@ -69,11 +72,13 @@ public final class Simulation {
               + Arrays.stream(e.getStackTrace()).limit(4).toList());
     }
     long virtualMs = timeline.nowMs() - Timeline.START_MS;
-    return new Result(seed, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
+    return new Result(
+        seed, scenario, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
   }
 
-  private static void check(Evidence evidence, Map<String, Long> checks, List<String> violations) {
-    for (Invariant invariant : Invariant.all()) {
+  private static void check(
+      Scenario scenario, Evidence evidence, Map<String, Long> checks, List<String> violations) {
+    for (Invariant invariant : Invariant.of(scenario)) {
       String name = invariant.getClass().getSimpleName();
       Findings findings = new Findings();
       invariant.check(evidence, findings);

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.FaultKind;
 
 /** Many seeds, each on a thread of its own, and what they add up to. */
@@ -23,13 +24,18 @@ public final class Sweep {
 
   /** Runs the seeds from first to last, and shows each failure as it is found. */
   public static Sweep run(
-      long first, long last, List<FaultKind> kinds, int threads, Consumer<String> onFailure) {
+      long first,
+      long last,
+      Scenario scenario,
+      List<FaultKind> kinds,
+      int threads,
+      Consumer<String> onFailure) {
     Sweep sweep = new Sweep();
     AtomicLong next = new AtomicLong(first);
     Runnable work =
         () -> {
           for (long seed; (seed = next.getAndIncrement()) <= last; ) {
-            sweep.add(Simulation.run(seed, kinds, null), onFailure);
+            sweep.add(Simulation.run(seed, scenario, kinds, null), onFailure);
           }
         };
     CompletableFuture.allOf(
@@ -43,15 +49,15 @@ public final class Sweep {
   /** A failed run, with how to see it again. */
   public static String describe(Simulation.Result result) {
     String kinds =
-        result.kinds().equals(FaultKind.ALL)
+        result.kinds().equals(FaultKind.of(result.scenario()))
             ? ""
             : result.kinds().stream()
                 .map(Enum::name)
                 .collect(Collectors.joining(",", " --kinds ", ""));
     StringBuilder text =
         new StringBuilder(
-            "seed %d failed; replay it with: highwater lab sim --seeds %1$d%2$s --trace"
-                .formatted(result.seed(), kinds));
+            "seed %d failed; replay it with: highwater lab sim --seeds %1$d --scenario %2$s%3$s --trace"
+                .formatted(result.seed(), result.scenario(), kinds));
     result.violations().forEach(violation -> text.append("\n  ").append(violation));
     result.faults().forEach(fault -> text.append("\n    ").append(fault));
     return text.toString();

@@ -9,6 +9,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -52,7 +53,7 @@ class SavedAtTheLastMomentTest {
 
   private void runUntilAQueryIsSaved(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    cluster = new SimulatedCluster(timeline, random.split());
+    cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());
     new Operator(cluster, random.split()).aimAt(List.of(Timeline.START_MS + 11_000));
     while (cluster.seen.queries.isEmpty()) {
       timeline.runUntil(timeline.nowMs() + 1);

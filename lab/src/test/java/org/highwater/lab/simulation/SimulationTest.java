@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
+  private static final int THREADS = Math.min(12, Runtime.getRuntime().availableProcessors());
   private static final int SEEDS = 1_000;
   private static final int SEEDS_PER_CORE = 125;
+  private static final List<FaultKind> KINDS = FaultKind.of(Scenario.STANDARD);
 
   @Test
   void everyPromiseHoldsThroughSeededFaults() {
@@ -18,10 +21,10 @@ class SimulationTest {
     boolean ci = Boolean.parseBoolean(System.getenv("CI"));
     int seeds = ci ? SEEDS : Math.min(SEEDS, SEEDS_PER_CORE * cores);
 
-    Sweep sweep = Sweep.run(1, seeds, FaultKind.ALL, Math.min(12, cores), failure -> {});
+    Sweep sweep = Sweep.run(1, seeds, Scenario.STANDARD, KINDS, THREADS, failure -> {});
 
     assertThat(sweep.failures()).isEmpty();
-    assertThat(sweep.faults()).containsOnlyKeys(FaultKind.values());
+    assertThat(sweep.faults()).containsOnlyKeys(KINDS);
     assertThat(sweep.checks())
         .hasSameSizeAs(Invariant.all())
         .allSatisfy((name, checks) -> assertThat(checks).as(name).isGreaterThan(seeds));
@@ -30,10 +33,25 @@ class SimulationTest {
   /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */
   @Test
   void newQueriesReachTheSwitchesAroundOutages() {
-    int threads = Math.min(12, Runtime.getRuntime().availableProcessors());
+
     List<FaultKind> outages = List.of(FaultKind.KILL_ALL_COORDINATORS, FaultKind.NO_MAJORITY);
 
-    assertThat(Sweep.run(1, 50, outages, threads, failure -> {}).failures()).isEmpty();
+    assertThat(Sweep.run(1, 50, Scenario.STANDARD, outages, THREADS, failure -> {}).failures())
+        .isEmpty();
+  }
+
+  /** The fault campaign's failures of contributors: a storm, a full uplink and a failover. */
+  @Test
+  void switchesWithFullUplinksStayInRevisionZeroThroughAFailover() {
+    List<FaultKind> failovers =
+        List.of(
+            FaultKind.CUT_FROM_PEERS,
+            FaultKind.FLAP,
+            FaultKind.LOSSY_COORDINATOR,
+            FaultKind.KILL_COORDINATOR);
+    assertThat(
+            Sweep.run(1, 24, Scenario.FULL_UPLINKS, failovers, THREADS, failure -> {}).failures())
+        .isEmpty();
   }
 
   @Test
@@ -41,14 +59,15 @@ class SimulationTest {
     for (long seed = 1; seed <= 5; seed++) {
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
-      long hash = Simulation.run(seed, FaultKind.ALL, first::add).traceHash();
+      long hash = Simulation.run(seed, Scenario.STANDARD, KINDS, first::add).traceHash();
 
-      assertThat(Simulation.run(seed, FaultKind.ALL, second::add).traceHash()).isEqualTo(hash);
+      assertThat(Simulation.run(seed, Scenario.STANDARD, KINDS, second::add).traceHash())
+          .isEqualTo(hash);
       assertThat(second).isNotEmpty().isEqualTo(first);
-      assertThat(Simulation.run(seed, FaultKind.ALL, null).traceHash())
+      assertThat(Simulation.run(seed, Scenario.STANDARD, KINDS, null).traceHash())
           .as("untold")
           .isEqualTo(hash);
-      assertThat(Simulation.run(-seed, FaultKind.ALL, null).traceHash())
+      assertThat(Simulation.run(-seed, Scenario.STANDARD, KINDS, null).traceHash())
           .as("another seed")
           .isNotEqualTo(hash);
     }

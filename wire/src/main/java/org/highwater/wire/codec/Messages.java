@@ -12,6 +12,9 @@ public final class Messages {
   /** A frame of reports. */
   public static final byte FRAME = 2;
 
+  /** Part of a frame, from a switch. */
+  public static final byte FRAGMENT = 3;
+
   /** The most that a switch may send at once. */
   public static final int MAX_UPSTREAM_BYTES = 65_536;
 

@@ -23,13 +23,6 @@ public final class NetworkVolumeEstimate {
   /** The guess is rounded up, and may be this much too high. */
   private static final double GUESS_ERROR = 1.2;
 
-  /**
-   * Until then traffic that nobody has reckoned with earns by this switch's part of the last
-   * epoch's whole. Even if that has grown tenfold, it adds up to no more than the epoch's error
-   * budget.
-   */
-  private static final int UNHEARD_MS = 500;
-
   /** Progress has gone round the coordinators and come back within this. */
   private static final int ROUND_TRIP_MS = 250;
 
@@ -79,6 +72,10 @@ public final class NetworkVolumeEstimate {
   private long bytesBefore;
 
   private long packetsBefore;
+
+  /** The network's bytes in the last epoch for which coordinators answered, however long ago. */
+  private long lastHeardBytes;
+
   private byte[] codesBefore = {};
   private boolean presuming;
 
@@ -123,6 +120,7 @@ public final class NetworkVolumeEstimate {
     codesBefore = known;
     bytesBefore = Math.max(presuming ? bytesBefore : 0, bytesAtLeast);
     packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
+    lastHeardBytes = heardBack ? bytesAtLeast : Math.max(lastHeardBytes, bytesAtLeast);
     recordsBefore = own.records;
     presuming = false;
     transfer.open();
@@ -268,8 +266,11 @@ public final class NetworkVolumeEstimate {
     // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
     double forecastCovers = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
     double beyondForecast = (matched - forecastCovers) * switches;
-    if (elapsedMs < UNHEARD_MS && bytesBefore > 0) {
-      beyondForecast = Math.min(beyondForecast, matched * bytesBefore / Math.max(1, own.bytes));
+    if (!heardBack && lastHeardBytes > 0) {
+      // Until coordinators answer, which in an outage is never, the network is taken to have this
+      // switch's mix of traffic. With less, a switch that has just become busy would overrun its
+      // reservations, and degrade queries that are inside their envelopes.
+      beyondForecast = Math.min(beyondForecast, matched * lastHeardBytes / Math.max(1, own.bytes));
     }
     double guess = value(guessCodes[slot]);
     double least = Double.POSITIVE_INFINITY;

@@ -26,6 +26,9 @@ public final class ConsensusModel {
   private static final int ELECTION_TIMEOUT_MS = 300;
 
   /** With the next constant, the range of the elections that were measured on the real log. */
+  /** Raft deposes no leader, and fails no election, for a pause within its shortest timeout. */
+  private static final int UNNOTICED_PAUSE_MS = ELECTION_TIMEOUT_MS / 2;
+
   private static final int SHORTEST_ELECTION_MS = 250;
 
   private static final int LONGEST_ELECTION_MS = 800;
@@ -69,7 +72,7 @@ public final class ConsensusModel {
   }
 
   private void watch() {
-    if (leader != null && !canLead(leader)) {
+    if (leader != null && !canLead(leader, UNNOTICED_PAUSE_MS)) {
       leader = null;
       electionEndsMs = Long.MAX_VALUE;
       timeline.tell(() -> "the log has no leader");
@@ -85,7 +88,9 @@ public final class ConsensusModel {
   /** The leader stops at once, and a voter that it reaches leads after a round of votes. */
   void handOver(Host from) {
     List<Host> successors =
-        voters.stream().filter(each -> each != from && talk(from, each) && canLead(each)).toList();
+        voters.stream()
+            .filter(each -> each != from && talk(from, each) && canLead(each, 0))
+            .toList();
     if (leader == from && !successors.isEmpty()) {
       leader = null;
       successor = successors.get(random.nextInt(successors.size()));
@@ -97,7 +102,8 @@ public final class ConsensusModel {
   }
 
   private void elect() {
-    List<Host> candidates = voters.stream().filter(this::canLead).toList();
+    List<Host> candidates =
+        voters.stream().filter(each -> canLead(each, UNNOTICED_PAUSE_MS)).toList();
     if (candidates.isEmpty()) {
       electionEndsMs = Long.MAX_VALUE;
     } else if (electionEndsMs == Long.MAX_VALUE) {
@@ -112,11 +118,16 @@ public final class ConsensusModel {
     }
   }
 
-  private boolean canLead(Host host) {
+  /**
+   * @param pauseMs a pause shorter than this is no obstacle
+   */
+  private boolean canLead(Host host, int pauseMs) {
     int votes = 0;
     for (Host voter : voters) {
       int delayMs = network.way(host, voter).delayMs + network.way(voter, host).delayMs;
-      votes += talk(host, voter) && delayMs < ELECTION_TIMEOUT_MS ? 1 : 0;
+      boolean reached =
+          host.ranWithin(pauseMs) && voter.ranWithin(pauseMs) && network.connects(host, voter);
+      votes += reached && delayMs < ELECTION_TIMEOUT_MS ? 1 : 0;
     }
     return votes > voters.size() / 2;
   }
@@ -150,7 +161,7 @@ public final class ConsensusModel {
     timeline.after(
         transitMs(from, requireNonNull(asked)) + roundToMajorityMs() + random.nextInt(2, 30),
         () -> {
-          if (leader == asked && canLead(asked)) {
+          if (leader == asked && canLead(asked, 0)) {
             byte[] reply = commit(command);
             if (follows(from) && random.nextInt(LOST_REPLIES_ONE_IN) > 0) {
               from.after(transitMs(asked, from), () -> onReply.accept(reply));
@@ -175,6 +186,6 @@ public final class ConsensusModel {
   }
 
   private long transitMs(Host from, Host to) {
-    return from == to ? 0 : network.transitMs(network.way(from, to));
+    return from == to ? 0 : network.transitMs(network.way(from, to)) + network.queueMs(from, to);
   }
 }

@@ -35,7 +35,7 @@ public final class Operator {
 
   public void workUntil(long endMs) {
     Timeline timeline = cluster.timeline;
-    for (Question standing : List.of(Question.SOURCES, Question.UDP_PORTS, Question.PAIRS)) {
+    for (Question standing : List.of(Question.SOURCES, Question.UDP_PORTS, distinctCount())) {
       timeline.after(1_500, () -> submit(standing, false));
     }
     for (long atMs = timeline.nowMs() + 2_000; atMs < endMs; atMs += random.nextInt(12_000)) {
@@ -53,20 +53,31 @@ public final class Operator {
       long number = cancellable.remove(random.nextInt(cancellable.size()));
       request(Command.newBuilder().setCancel(number), cluster.seen::cancelled);
     } else {
-      submit(Question.values()[random.nextInt(Question.values().length)], true);
+      List<Question> all =
+          List.of(
+              Question.SOURCES,
+              Question.TOP_SOURCES,
+              Question.UDP_PORTS,
+              Question.TCP_PORTS,
+              distinctCount());
+      submit(all.get(random.nextInt(all.size())), true);
     }
   }
 
+  private Question distinctCount() {
+    return cluster.scenario == Scenario.STANDARD ? Question.PAIRS : Question.VICTIMS;
+  }
+
   private void submit(Question question, boolean temporary) {
-    double envelope = question.envelope(cluster.traffic);
+
     ByteString json = ByteString.copyFromUtf8(question.json());
     Submit.Builder submit =
         Submit.newBuilder()
             .setQueryJson(json)
             .setLossyFilter(Planner.wantsLossyFilter(QueryJson.parse(json.toByteArray())))
             .setAssessedPlanVersion(Timeline.START_MS)
-            .setEnvelopeTotal(envelope)
-            .setEnvelopeBusiestSwitch(envelope);
+            .setEnvelopeTotal(question.envelope(cluster.traffic.mostRecords()))
+            .setEnvelopeBusiestSwitch(question.envelope(cluster.traffic.mostRecordsAtOneSwitch()));
     request(
         Command.newBuilder().setSubmit(submit),
         planned -> {

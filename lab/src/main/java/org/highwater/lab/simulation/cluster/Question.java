@@ -1,9 +1,9 @@
 package org.highwater.lab.simulation.cluster;
 
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.highwater.core.answer.Answer;
 
 /**
@@ -23,10 +23,14 @@ public enum Question {
   /** So low a threshold needs every pair. */
   PAIRS(
       "'key':['src_ip'],'measure':{'distinct':['dst_ip']},'threshold':{'absolute':10},"
-          + "'epsilon':0.25");
+          + "'epsilon':0.25"),
+
+  /** It needs every pair too, but few keys come near its threshold, so a merge sends little. */
+  VICTIMS(
+      "'key':['dst_ip'],'measure':{'distinct':['src_ip']},'threshold':{'absolute':25},'epsilon':0.1");
 
   /** Exact values over some switches in one epoch, and the sum that a share is taken of. */
-  public record Truth(Map<Long, Long> values, long total) {}
+  public record Truth(Long2LongMap values, long total) {}
 
   private final String fields;
 
@@ -39,25 +43,32 @@ public enum Question {
     return ("{" + fields + ",'delta':1e-12}").replace('\'', '"');
   }
 
-  /** Twice the most that the traffic can hold. */
-  double envelope(Traffic traffic) {
+  /** Twice the most that so many records can hold. */
+  double envelope(int records) {
     int perRecord =
         switch (this) {
-          case PAIRS -> 1;
+          case PAIRS, VICTIMS -> 1;
           case UDP_PORTS -> 15;
           default -> 12_000;
         };
-    return 2.0 * perRecord * traffic.mostRecords();
+    return 2.0 * perRecord * records;
   }
 
   public Truth count(List<Traffic.Flow> flows) {
-    Map<Long, Long> values = new HashMap<>();
+    Long2LongOpenHashMap values = new Long2LongOpenHashMap();
     long total = 0;
-    if (this == PAIRS) {
-      long[] pairs = flows.stream().mapToLong(f -> f.source() << 32 | f.destination()).toArray();
+    if (this == PAIRS || this == VICTIMS) {
+      long[] pairs =
+          flows.stream()
+              .mapToLong(
+                  f ->
+                      this == PAIRS
+                          ? f.source() << 32 | f.destination()
+                          : f.destination() << 32 | f.source())
+              .toArray();
       Arrays.sort(pairs);
       for (int i = 0; i < pairs.length; i++) {
-        values.merge(pairs[i] >>> 32, i > 0 && pairs[i] == pairs[i - 1] ? 0L : 1L, Long::sum);
+        values.addTo(pairs[i] >>> 32, i > 0 && pairs[i] == pairs[i - 1] ? 0 : 1);
       }
       return new Truth(values, 0);
     }
@@ -65,7 +76,7 @@ public enum Question {
     for (Traffic.Flow flow : flows) {
       if (!byPort || flow.udp() == (this == UDP_PORTS)) {
         long amount = this == UDP_PORTS ? flow.packets() : flow.bytes();
-        values.merge(byPort ? flow.port() : flow.source(), amount, Long::sum);
+        values.addTo(byPort ? flow.port() : flow.source(), amount);
         total += amount;
       }
     }

@@ -19,6 +19,7 @@ import org.highwater.wire.tls.Identity;
 public final class SimulatedCluster {
   static final String TOKEN_SHA256 = "ab".repeat(32);
 
+  public final Scenario scenario;
   public final Timeline timeline;
   public final Network network;
   public final ConsensusModel consensus;
@@ -29,12 +30,14 @@ public final class SimulatedCluster {
   /** By id. */
   public final List<Host> switches = new ArrayList<>();
 
-  public SimulatedCluster(Timeline timeline, SplittableRandom random) {
+  public SimulatedCluster(Scenario scenario, Timeline timeline, SplittableRandom random) {
+    this.scenario = scenario;
     this.timeline = timeline;
     seen = new Observations(timeline);
     network = new Network(timeline, random.split(), random.nextBoolean() ? 2 : 20, seen.uplinks);
     traffic =
         new Traffic(
+            scenario,
             random.nextLong(),
             random.nextInt(3, 10),
             random.nextInt(12) == 0,
@@ -59,6 +62,21 @@ public final class SimulatedCluster {
       timeline.after(random.nextInt(1_500), host::start);
     }
     form(random.nextLong());
+    if (scenario == Scenario.FULL_LINKS) {
+      narrowLinks(random.nextDouble(0.7, 2));
+    }
+  }
+
+  /**
+   * @param capacity in multiples of the reports that one coordinator's own switches send
+   */
+  private void narrowLinks(double capacity) {
+    int switchesAtOneHome = (switches.size() + coordinators.size() - 1) / coordinators.size();
+    long bytesPerSecond = (long) (capacity * switchesAtOneHome * Traffic.BUSY_BYTES_PER_SECOND);
+    for (Host host : coordinatorHosts()) {
+      host.outbound.setBytesPerSecond(bytesPerSecond);
+      host.inbound.setBytesPerSecond(bytesPerSecond);
+    }
   }
 
   public List<Host> coordinatorHosts() {

@@ -21,6 +21,9 @@ public final class Traffic {
   /** With {@link Question#PAIRS}, enough to fill the uplink after any delay. */
   private static final int BUSY_RECORDS = 45_000;
 
+  /** What a busy switch was measured to send with {@link Question#VICTIMS}. */
+  static final int BUSY_BYTES_PER_SECOND = 70_000;
+
   /** In a storm every second switch is busy. It covers the time of a run's first fault. */
   private static final long STORM_EPOCH = Epochs.at(Timeline.START_MS) + 2;
 
@@ -30,12 +33,14 @@ public final class Traffic {
   public record Flow(
       long timeMs, long source, long destination, int port, boolean udp, int packets, int bytes) {}
 
+  private final Scenario scenario;
   private final long seed;
   private final int switches;
   private final boolean hasBusySwitch;
   private final boolean hasStorm;
 
-  Traffic(long seed, int switches, boolean hasBusySwitch, boolean hasStorm) {
+  Traffic(Scenario scenario, long seed, int switches, boolean hasBusySwitch, boolean hasStorm) {
+    this.scenario = scenario;
     this.hasStorm = hasStorm;
     this.seed = seed;
     this.switches = switches;
@@ -53,19 +58,33 @@ public final class Traffic {
 
   private boolean isBusy(int device, long epoch) {
     boolean stormy = hasStorm && epoch >= STORM_EPOCH && epoch < STORM_EPOCH + STORM_EPOCHS;
-    return (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
+    return switch (scenario) {
+      case STANDARD -> (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
+      case FULL_UPLINKS, TENFOLD_STORM -> device < 2;
+      case FULL_LINKS -> true;
+    };
   }
 
-  /** No epoch has more over all switches. */
+  /** Whether the busy switches have more than twice their usual traffic, as the envelope allows. */
+  public boolean isBeyondEnvelope(long epoch) {
+    return scenario.stormFactor > 1 && epoch >= STORM_EPOCH && (epoch - STORM_EPOCH) % 6 < 4;
+  }
+
+  /** No epoch that is inside the envelope has more over all switches. */
   int mostRecords() {
     return switches * QUIET_RECORDS
         + BUSY_RECORDS * (int) IntStream.range(0, switches).filter(this::isBusy).count();
   }
 
+  int mostRecordsAtOneSwitch() {
+    return scenario == Scenario.STANDARD ? mostRecords() : BUSY_RECORDS;
+  }
+
   /** In time order. The first and last fall on the epoch's first and last millisecond. */
   public List<Flow> flows(int device, long epoch) {
     SplittableRandom random = new SplittableRandom(Hashing.mix(seed + device, epoch));
-    int count = isBusy(device, epoch) ? BUSY_RECORDS : random.nextInt(QUIET_RECORDS);
+    int busyRecords = BUSY_RECORDS * (isBeyondEnvelope(epoch) ? scenario.stormFactor : 1);
+    int count = isBusy(device, epoch) ? busyRecords : random.nextInt(QUIET_RECORDS);
     List<Flow> flows = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       int packets = 1 + skewed(random, 50);

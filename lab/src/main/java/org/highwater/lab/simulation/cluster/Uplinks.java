@@ -16,6 +16,7 @@ import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
+import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Upstream;
@@ -91,6 +92,7 @@ public final class Uplinks implements Network.Tap {
   private final Timeline timeline;
   private final Map<Host, Use> uses = new HashMap<>();
   private final Map<Connection, Long> incarnations = new HashMap<>();
+  private final Map<Connection, FrameFragments> fragments = new HashMap<>();
   private final Map<Run, Received> runs = new HashMap<>();
 
   Uplinks(Timeline timeline) {
@@ -123,11 +125,15 @@ public final class Uplinks implements Network.Tap {
   }
 
   @Override
-  public void read(Host from, Host to, Connection socket, byte[] message) {
-    if (isSwitch(from) && Messages.isFrame(message)) {
+  public void read(Host from, Host to, Connection socket, byte[] part) {
+    byte[] message =
+        isSwitch(from)
+            ? fragments.computeIfAbsent(socket, unused -> new FrameFragments()).reassemble(part)
+            : null;
+    if (message != null && Messages.isFrame(message)) {
       readFrame(
           from, to, requireNonNull(incarnations.get(socket)), Frame.fromSwitch(message).head());
-    } else if (isSwitch(from)) {
+    } else if (message != null) {
       Upstream control = Messages.parseControl(message, Upstream.parser());
       if (control.hasStatus()) {
         incarnations.put(socket, control.getStatus().getIncarnation());

@@ -1,6 +1,8 @@
 package org.highwater.lab.simulation.fault;
 
+import java.util.EnumSet;
 import java.util.List;
+import org.highwater.lab.simulation.cluster.Scenario;
 
 /** What can go wrong. */
 public enum FaultKind {
@@ -48,9 +50,20 @@ public enum FaultKind {
   /** All processes keep pausing for up to 120 ms, as on one busy machine. It must cost nothing. */
   BUSY_MACHINE(true),
   /** All coordinators are killed, and come back with workers that are slow for a while. */
-  KILL_ALL_AND_START_COLD(false);
+  KILL_ALL_AND_START_COLD(false),
+  /** Its link carries only 200 to 2,000 kbit/s. */
+  NARROW_LINK(true),
+  /** Its switches' frames arrive, but nothing that it sends to any switch does. */
+  LOST_ACKNOWLEDGEMENTS(true),
+  LOSSY_SWITCH(true),
+  STARVE_SWITCH(true);
 
-  public static final List<FaultKind> ALL = List.of(values());
+  /** The kinds that a scenario draws from, unless others are asked for. */
+  public static List<FaultKind> of(Scenario scenario) {
+    // Adding a kind to the standard scenario would make each of its seeds a different run.
+    FaultKind last = scenario == Scenario.STANDARD ? KILL_ALL_AND_START_COLD : STARVE_SWITCH;
+    return List.copyOf(EnumSet.range(KILL_COORDINATOR, last));
+  }
 
   private final boolean single;
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.highwater.lab.simulation.cluster.CoordinatorProcess;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Link;
 import org.highwater.lab.simulation.world.NetworkPath;
 
 /** Causes one fault now, and arranges for its end. */
@@ -106,18 +107,23 @@ final class Injection {
       }
       case SKEW_COORDINATOR -> skew(coordinator);
       case SKEW_SWITCH -> skew(device);
-      case LOSSY_COORDINATOR -> {
-        int percent = random.nextInt(5, 31);
-        forWays(one, everyone, way -> change(by -> way.lossPercent += by, percent));
-        forWays(everyone, one, way -> change(by -> way.lossPercent += by, percent));
-        yield impairing(one);
+      case LOSSY_COORDINATOR -> loseSegments(one);
+      case LOSSY_SWITCH -> loseSegments(List.of(device));
+      case NARROW_LINK -> narrowLink(coordinator);
+      case LOST_ACKNOWLEDGEMENTS -> {
+        cut(one, cluster.switches, lastingMs);
+        yield fault(1, List.of());
+      }
+      case STARVE_SWITCH -> {
+        keepPausing(device, 600, 40, () -> true);
+        yield impairing(List.of(device));
       }
       case STARVE_COORDINATOR -> {
         keepPausing(coordinator, 600, 40, () -> true);
         yield impairing(one);
       }
       case BUSY_MACHINE -> {
-        // The model of the log would depose its leader at any pause, which Raft does not.
+        // The model of the log would drop the commands of a paused leader, which Raft only delays.
         everyone.forEach(
             host -> keepPausing(host, 120, 900, () -> host != cluster.consensus.leader()));
         yield impairing(List.of());
@@ -195,6 +201,22 @@ final class Injection {
     int delayMs = random.nextInt(50, 700);
     forWays(List.of(host), everyone, way -> change(by -> way.delayMs += by, delayMs));
     forWays(everyone, List.of(host), way -> change(by -> way.delayMs += by, delayMs));
+    return impairing(List.of(host));
+  }
+
+  private Fault loseSegments(List<Host> hosts) {
+    int percent = random.nextInt(5, 31);
+    forWays(hosts, everyone, way -> change(by -> way.lossPercent += by, percent));
+    forWays(everyone, hosts, way -> change(by -> way.lossPercent += by, percent));
+    return impairing(hosts);
+  }
+
+  private Fault narrowLink(Host host) {
+    long bytesPerSecond = random.nextInt(200, 2_000) * 1_000L / 8;
+    for (Link link : List.of(host.inbound, host.outbound)) {
+      long takenAway = Math.max(0, link.bytesPerSecond() - bytesPerSecond);
+      change(by -> link.setBytesPerSecond(link.bytesPerSecond() - by), (int) takenAway);
+    }
     return impairing(List.of(host));
   }
 

@@ -1,10 +1,9 @@
 package org.highwater.lab.simulation.invariant;
 
-import java.util.Comparator;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.highwater.core.answer.Answer;
 import org.highwater.lab.oracle.AnswerForm;
 import org.highwater.lab.simulation.cluster.Question;
@@ -18,16 +17,23 @@ final class Accurate implements Invariant {
           List<String> flaws =
               AnswerForm.faults(expected.asked().planned().query(), answer, run.cluster.enrolled());
           findings.require(flaws.isEmpty(), () -> expected + ": " + flaws);
-          Map<Long, Long> unlisted = new HashMap<>(run.truth(expected, answer).values());
+          Long2LongMap values = run.truth(expected, answer).values();
+          LongSet listedKeys = new LongOpenHashSet();
           for (Answer.ListedKey listed : answer.keys()) {
-            long value = Objects.requireNonNullElse(unlisted.remove(Question.keyOf(listed)), 0L);
+            long key = Question.keyOf(listed);
+            long value = listedKeys.add(key) ? values.get(key) : 0;
             findings.require(
                 listed.lower() <= value
                     && value <= listed.upper()
                     && value >= (1 - answer.epsilon()) * answer.threshold(),
                 () -> expected + " lists " + listed + ", which is truly " + value);
           }
-          long largest = unlisted.values().stream().max(Comparator.naturalOrder()).orElse(0L);
+          long largest =
+              values.long2LongEntrySet().stream()
+                  .filter(entry -> !listedKeys.contains(entry.getLongKey()))
+                  .mapToLong(Long2LongMap.Entry::getLongValue)
+                  .max()
+                  .orElse(0);
           findings.require(
               largest <= (1 + answer.epsilon()) * answer.threshold(),
               () -> expected + " leaves out a key of " + largest + ", over " + answer.threshold());

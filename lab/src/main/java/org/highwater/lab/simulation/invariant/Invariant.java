@@ -1,10 +1,22 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
+import java.util.Set;
+import org.highwater.lab.simulation.cluster.Scenario;
 
 /** One promise of the contract, checked against a finished run. */
 public interface Invariant {
   void check(Evidence run, Findings findings);
+
+  /** Links that cannot carry the reports may cost contributors, and nothing else. */
+  static List<Invariant> of(Scenario scenario) {
+    Set<Class<?>> ofContributors =
+        Set.of(HealthySwitchesContribute.class, LateReportsRevised.class, LateNotLost.class);
+    return all().stream()
+        .filter(
+            each -> scenario != Scenario.FULL_LINKS || !ofContributors.contains(each.getClass()))
+        .toList();
+  }
 
   static List<Invariant> all() {
     return List.of(

@@ -7,11 +7,20 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with one process, which can be paused, killed and started again, and its clocks. */
 public final class Host implements Clock, Executor {
+  /**
+   * What it sends, and what it receives. Both have the default link rate until a fault narrows
+   * them.
+   */
+  public final Link outbound = new Link(TimeBudget.DEFAULT.linkBitsPerSecond() / 8);
+
+  public final Link inbound = new Link(outbound.bytesPerSecond());
+
   private final Identity identity;
   private final Timeline timeline;
   private final SplittableRandom random;
@@ -24,6 +33,7 @@ public final class Host implements Clock, Executor {
   private boolean up;
   private boolean powered = true;
   private int pauses;
+  private long pausedAtMs;
   private int life;
   private long clockErrorMs;
   private long monotonicOriginMs;
@@ -72,7 +82,7 @@ public final class Host implements Clock, Executor {
   public void pause(long forMs) {
     int pausedIn = life;
     if (up) {
-      pauses++;
+      pausedAtMs = pauses++ == 0 ? timeline.nowMs() : pausedAtMs;
       timeline.after(
           forMs,
           () -> {
@@ -100,6 +110,11 @@ public final class Host implements Clock, Executor {
 
   public boolean isRunning() {
     return up && pauses == 0;
+  }
+
+  /** Whether it is running, or has been paused for less than so long. */
+  public boolean ranWithin(int ms) {
+    return isRunning() || (up && timeline.nowMs() - pausedAtMs < ms);
   }
 
   boolean isUp() {

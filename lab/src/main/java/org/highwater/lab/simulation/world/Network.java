@@ -58,6 +58,12 @@ public final class Network {
     return 1 + random.nextInt(latencyMs) + way.delayMs;
   }
 
+  /** How long a small message would wait in the queues of the two hosts' links. */
+  public int queueMs(Host from, Host to) {
+    long nowMs = timeline.nowMs();
+    return from == to ? 0 : Math.max(from.outbound.queueMs(nowMs), to.inbound.queueMs(nowMs));
+  }
+
   /** Until the host's process ends. */
   public void listen(String address, Host host, Connection.Listener listener) {
     ports.put(address, new Port(host, host.life(), listener));

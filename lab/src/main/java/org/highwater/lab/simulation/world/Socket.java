@@ -11,13 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection, as TLS over TCP behaves: ordered, stalled by a cut until a backed-off
- * retry gets through, and losing its tail when it is closed.
+ * retry gets through, and losing its tail when it is closed. Its bytes pass the {@link Link}s of
+ * both hosts.
  */
 final class Socket implements Connection {
   /** Linux's least retransmission timeout. */
   private static final int FIRST_RETRY_MS = 200;
 
   private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
+
+  /** The most of one connection that waits in a link's queue, in milliseconds of that link. */
+  private static final int WINDOW_MS = 20;
 
   private enum Kind {
     HELLO,
@@ -33,7 +37,15 @@ final class Socket implements Connection {
   private final Network network;
   private final Timeline timeline;
   private final Listener listener;
+
+  /** Those that have yet to pass the links, and how many bytes of the first have been queued. */
+  private final Deque<Segment> unsent = new ArrayDeque<>();
+
+  private int queuedBytes;
+
+  /** Those that have passed the links, and are on their way. */
   private final Deque<Segment> outgoing = new ArrayDeque<>();
+
   private @Nullable Socket other;
 
   @SuppressWarnings("NullAway.Init")
@@ -104,6 +116,8 @@ final class Socket implements Connection {
 
   void abandon(boolean reset) {
     closed = true;
+    unsent.clear();
+    queuedBytes = 0;
     int kept = retryMs == 0 ? network.random.nextInt(outgoing.size() + 1) : 0;
     while (outgoing.size() > kept) {
       outgoing.pollLast();
@@ -125,6 +139,38 @@ final class Socket implements Connection {
     if (closed && kind != Kind.RESET) {
       return;
     }
+    unsent.add(new Segment(kind, message, 0));
+    if (queuedBytes == 0) {
+      passLinks();
+    }
+  }
+
+  /** Queues one window at a time, and goes on when it has left. */
+  private void passLinks() {
+    while (!unsent.isEmpty()) {
+      Segment first = unsent.peek();
+      int leftBytes = (first.message() == null ? 0 : first.message().length) - queuedBytes;
+      if (leftBytes == 0) {
+        unsent.poll();
+        queuedBytes = 0;
+        propagate(first.kind(), first.message());
+        continue;
+      }
+      Link out = host.outbound;
+      Link in = requireNonNull(other).host.inbound;
+      long windowBytes = Math.min(out.bytesPerSecond(), in.bytesPerSecond()) * WINDOW_MS / 1_000;
+      int bytes = (int) Math.min(leftBytes, windowBytes);
+      long nowMs = timeline.nowMs();
+      long leavesMs = Math.max(out.enqueue(bytes, nowMs), in.enqueue(bytes, nowMs));
+      queuedBytes += bytes;
+      if (leavesMs > nowMs) {
+        timeline.at(leavesMs, this::passLinks);
+        return;
+      }
+    }
+  }
+
+  private void propagate(Kind kind, byte[] message) {
     long arrivesMs = timeline.nowMs() + network.transitMs(way);
     arrivesMs =
         outgoing.isEmpty() ? arrivesMs : Math.max(arrivesMs, outgoing.getLast().arrivesMs());
