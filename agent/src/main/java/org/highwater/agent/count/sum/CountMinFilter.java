@@ -33,8 +33,14 @@ final class CountMinFilter extends CacheLinePadding {
   private static final int MAX_BITS = 16;
   private static final int MAX_CELLS = 1 << 19;
 
+  /** Cells that use this part of their room are clogged. In steady traffic they use 0.5 to 0.75. */
+  private static final double CLOGGED_PART = 0.85;
+
+  /** Cells fill evenly, so a few tell how full all are. */
+  private static final int SAMPLED_CELLS = 32;
+
   /** Its fields. */
-  private static final int OWN_COUNTERS = 3;
+  private static final int OWN_COUNTERS = 4;
 
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
@@ -50,7 +56,10 @@ final class CountMinFilter extends CacheLinePadding {
 
   private long maxUndercount;
 
-  /** All that has been absorbed, as rounded up. */
+  /** The mean cell when the cells were last found clogged; 0 if they never were. */
+  private long baseline;
+
+  /** All that has been absorbed since then, as rounded up. */
   private float absorbed;
 
   /** A moving mean of the counts absorbed. */
@@ -75,7 +84,7 @@ final class CountMinFilter extends CacheLinePadding {
   boolean raiseMaxUndercount(long allowed, long light, int entries, int mostCounters) {
     long mean = (long) Math.min(allowed / MIN_COUNTS, cells == 0 ? light / entries : usualCount);
     usualCount = mean;
-    double wanted = SPARSENESS * ((double) absorbed + light) / allowed;
+    double wanted = cellsWanted(allowed, light, entries);
     boolean sized = wanted <= cells && cells - Long.SIZE <= wanted * GROWTH * GROWTH;
     boolean fine = shift == 0 || mean >= 1L << shift || bits >= MAX_BITS;
     boolean overflows = allowed >> shift >= 1L << bits;
@@ -93,6 +102,30 @@ final class CountMinFilter extends CacheLinePadding {
     }
     maxUndercount = Math.max(maxUndercount, allowed >> shift << shift);
     return true;
+  }
+
+  /**
+   * New cells are as full as those that they replace, so more cells help only with the room that is
+   * left above them. That matters once the maximum undercount has run ahead of the light traffic,
+   * as after a heavy key's burst: the few cells of that time are then full to the top.
+   */
+  private double cellsWanted(long allowed, long light, int entries) {
+    long meanCell = meanCell();
+    if (meanCell - baseline > CLOGGED_PART * (allowed - baseline)) {
+      baseline = meanCell;
+      absorbed = 0;
+    }
+    double room = Math.max(1, allowed - baseline);
+    return SPARSENESS * (absorbed / room + Math.min(entries, light / room));
+  }
+
+  private long meanCell() {
+    int sampled = Math.min(cells, SAMPLED_CELLS);
+    long units = 0;
+    for (int cell = 0; cell < sampled; cell++) {
+      units += read(cell * cells / sampled);
+    }
+    return (long) Math.scalb((double) units / Math.max(1, sampled), shift);
   }
 
   /** Rounded up. */

@@ -114,12 +114,6 @@ final class ErrorBudget {
     return ErrorBudgetAllocator.floorFor(earned(slot), network.variancePrice(slot));
   }
 
-  /** The local threshold that eviction may buy with the budget that grows with the traffic. */
-  double undercountEarnedByTraffic(int slot) {
-    return ErrorBudgetAllocator.slackFor(
-        ErrorBudgetAllocator.SWEEP_PART * network.errorBudgetEarnedByTraffic(slot));
-  }
-
   long matched(int slot) {
     return totals.matched(slots[slot]);
   }

@@ -169,14 +169,12 @@ final class Evictor {
     if (errorBudget.isDegraded(slot)) {
       return allowed;
     }
-    // Cells that fill while the count-min filter is small stay full when it grows. So the maximum
-    // undercount rises in proportion to the traffic, and the filter has its final size early.
-    double paced =
-        Math.min(
-            errorBudget.undercountEarnedByTraffic(slot),
-            (double) errorBudget.matched(slot) / MIN_UNDERCOUNTS);
+    // Cells that fill while the count-min filter is small stay full when it grows, so maximum
+    // undercount waits for traffic.
     double counted = slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
-    return Math.max(maxUndercount, (long) (counted * Math.min(allowed, paced)));
+    return Math.max(
+        maxUndercount,
+        (long) (counted * Math.min(allowed, errorBudget.matched(slot) / MIN_UNDERCOUNTS)));
   }
 
   private void clearOut(int[] held) {

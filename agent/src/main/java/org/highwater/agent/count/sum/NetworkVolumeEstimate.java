@@ -252,15 +252,6 @@ public final class NetworkVolumeEstimate {
 
   /** The error that this switch may add to the measurement, for its strictest query. */
   double earnedErrorBudget(int slot) {
-    return earnedErrorBudget(slot, switches);
-  }
-
-  /** The same without the even share of an absolute threshold's, which needs no traffic. */
-  double errorBudgetEarnedByTraffic(int slot) {
-    return earnedErrorBudget(slot, Integer.MAX_VALUE);
-  }
-
-  private double earnedErrorBudget(int slot, int sharingEvenly) {
     SumSlot sum = compiled.sums[slot];
     double matched = own.matched(sum);
     // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
@@ -281,7 +272,7 @@ public final class NetworkVolumeEstimate {
       if (matched > allocator.envelope().total()) {
         expected = Math.max(expected, matched / FLOODED_PART);
       }
-      double earned = allocator.credit(matched, own.whole(sum), expected, sharingEvenly);
+      double earned = allocator.credit(matched, own.whole(sum), expected, switches);
       if (allocator.takesLoans() && !allocator.standsAlone(switches)) {
         double part = matched / Math.max(allocator.envelope().total(), expected);
         earned *= allocator.isAbsolute() ? transfer.factorFor(part) : transfer.factor();

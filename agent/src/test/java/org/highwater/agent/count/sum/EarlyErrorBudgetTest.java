@@ -21,25 +21,36 @@ import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.InputQuality;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Part of an absolute threshold's error budget is there before any traffic. A count-min filter that
- * took it at once filled while it was small, and then let no key out of the table for a second.
+ * An error budget can be there before the light traffic that it is for: an absolute threshold's has
+ * an even share, and a heavy key earns it too. A count-min filter then fills while it is small. It
+ * used to stay full, and to let no key out of the table for a second.
  */
-class AbsoluteThresholdCountersTest {
+class EarlyErrorBudgetTest {
   private static final int SWITCHES = 2;
   private static final int RECORDS = 10_000_000;
   private static final int BYTES = 1_000;
 
   @ParameterizedTest
-  @ValueSource(ints = {0, Epochs.LENGTH_MS / 2})
-  void lightKeysTakeFewCountersWheneverTheirTrafficBegins(int startMs) {
-    Plan plan = plan();
+  @CsvSource({
+    "ABSOLUTE, 1e8, 0, 0",
+    "ABSOLUTE, 1e8, 2500, 0",
+    "ABSOLUTE, 1e8, 0, 0.05",
+    "TOTAL, 0.005, 0, 0.05",
+    "TOTAL, 0.005, 0, 0.5"
+  })
+  void lightKeysTakeFewCounters(
+      Threshold.Basis basis, double threshold, int startMs, double heavyPart) {
+    Plan plan = plan(new Threshold(basis, threshold));
     SplittableRandom random = new SplittableRandom(1);
     Meter meter = new Meter((epoch, frame, isLast) -> {}, random.split(), false);
     meter.open(1, plan, new PlanCompiler().compile(plan, 1));
     RecordBatch batch = new RecordBatch();
+    long heavyBytes = (long) (heavyPart * RECORDS * BYTES);
+    batch.add(0, 0, 1, 0, 1, Header.of(false, 1, 2, 17, 0), 1, heavyBytes);
+    meter.measure(batch, 0, batch.size);
     for (long sent = 0; sent < RECORDS; sent += batch.size) {
       meter.observe(startMs + (int) ((Epochs.LENGTH_MS - startMs) * sent / RECORDS), 0);
       for (batch.size = 0; !batch.isFull(); ) {
@@ -54,10 +65,9 @@ class AbsoluteThresholdCountersTest {
     assertThat(meter.reportBytes()).isLessThan(10_000);
   }
 
-  private static Plan plan() {
+  private static Plan plan(Threshold threshold) {
     double own = (double) RECORDS * BYTES;
     List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
-    Threshold threshold = Threshold.absolute(own / 100);
     Query query = new Query("", key, Measure.BYTES, Filter.ALL, threshold, 0.1, 1e-6);
     Measurement measurement = new Measurement(0, Filter.ALL, key, Measure.BYTES, false);
     Envelope envelope = new Envelope(1.25 * SWITCHES * own, 1.25 * own);
