@@ -158,6 +158,11 @@ public final class MergeWarmUp {
           public int level(int slot) {
             return 0;
           }
+
+          @Override
+          public boolean isUplinkShort() {
+            return random.nextInt(8) == 0;
+          }
         };
     PairPacker packer = new PairPacker();
     RecordBatch record = new RecordBatch();

@@ -1,5 +1,6 @@
 package org.highwater.wire.frame;
 
+import java.util.Arrays;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
@@ -10,12 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Huffman coding of bytes, by zlib: a raw DEFLATE stream without matches, after its length. */
 final class Huffman {
+  /**
+   * A shorter stream shares the next one's code, as a table of its own would cost more than it
+   * saves. From 40 to 150 gives the same size on the lab's traffic, and fewer tables decode faster.
+   */
+  private static final int MIN_SYMBOLS = 150;
+
   private @Nullable Deflater deflater;
   private @Nullable Inflater inflater;
   private byte[] buffer = {};
 
-  /** Each part gets a code of its own. */
-  void encode(ByteSink sink, ByteSink first, ByteSink second) {
+  /** Appends the length, and the symbols of all streams. */
+  void encode(ByteSink sink, ByteSink[] streams) {
     if (deflater == null) {
       deflater = new Deflater(Deflater.BEST_SPEED, true);
       deflater.setStrategy(Deflater.HUFFMAN_ONLY);
@@ -23,41 +30,40 @@ final class Huffman {
       deflater.deflate(new byte[16]);
     }
     // What does not shrink is stored as it is, after a few bytes.
-    reserve(first.size() + second.size() + 64);
+    int most = Arrays.stream(streams).mapToInt(stream -> stream.size() + 32).sum();
+    buffer = buffer.length < most ? new byte[2 * most] : buffer;
     deflater.reset();
-    deflater.setInput(first.array(), 0, first.size());
-    int length = deflater.deflate(buffer, 0, buffer.length, Deflater.SYNC_FLUSH);
-    deflater.setInput(second.array(), 0, second.size());
-    deflater.finish();
-    length += deflater.deflate(buffer, length, buffer.length - length);
+    int length = 0;
+    for (int i = 0; i < streams.length; i++) {
+      deflater.setInput(streams[i].array(), 0, streams[i].size());
+      boolean isLast = i == streams.length - 1;
+      if (isLast) {
+        deflater.finish();
+      }
+      boolean endsCode = !isLast && streams[i].size() >= MIN_SYMBOLS;
+      int flush = endsCode ? Deflater.SYNC_FLUSH : Deflater.NO_FLUSH;
+      length += deflater.deflate(buffer, length, buffer.length - length, flush);
+    }
     if (!deflater.finished()) {
       throw new IllegalStateException("the symbols grew by more than DEFLATE allows");
     }
     sink.varint(length).append(buffer, 0, length);
   }
 
-  /** The first {@code count} bytes of the result, which is valid until the next call. */
-  byte[] decode(ByteSource source, int count) {
+  /** Fills the first {@code count} symbols. */
+  void decode(ByteSource source, int count, byte[] symbols) {
     if (inflater == null) {
       inflater = new Inflater(true);
     }
     int length = source.varintUpTo(source.remaining());
-    reserve(count);
     inflater.reset();
     inflater.setInput(source.array(), source.skip(length), length);
     try {
-      if (inflater.inflate(buffer, 0, count) < count) {
+      if (inflater.inflate(symbols, 0, count) < count) {
         throw new BadFrameException("fewer symbols than stated");
       }
     } catch (DataFormatException e) {
       throw new BadFrameException("bad symbols: " + e.getMessage());
-    }
-    return buffer;
-  }
-
-  private void reserve(int count) {
-    if (buffer.length < count) {
-      buffer = new byte[2 * count];
     }
   }
 }

@@ -6,24 +6,37 @@ import org.highwater.wire.codec.BitSink;
 import org.highwater.wire.codec.BitSource;
 
 /**
- * The layout in which a switch sends sampled pairs. Distinct counts share few keys and few pair
- * shapes, so one record is often sampled by several, with the same coupon. A pack holds the pairs
- * of all measurements in one sorted list, and has each key and each coupon once:
+ * The layout in which a switch sends sampled pairs: those of all measurements in one list, sorted
+ * by key. It can be read without the plan. {@link PairPacker} writes it, and {@link PairUnpacker}
+ * turns it into the {@link Block}s that coordinators read.
+ *
+ * <p>Each key is written once, as its difference from the key before. One record is often sampled
+ * by several measurements with the same key and coupon, so a key's coupons are put into
+ * <em>groups</em> by the measurements that they belong to, and each coupon is written once too.
+ * What can be predicted goes into the {@link SymbolStream}s, which are entropy coded. What is
+ * random goes into plain bits.
  *
  * <pre>
  * varint  measurements; for each, varint its id less the last one's, varint level × 2, plus 1 if exact
- * varint  keys     varint  reports     varint  length of the symbols
- * symbols, Huffman coded as a raw DEFLATE stream:
- *         for each key, how many leading bits it shares with the one before, or NEW_KIND
- *         for each report, its measurement's place modulo PLACES, × 3, plus what comes next
- * bits    for each key, its kind if new, and its bits after the first that differs;
- *         for each of its coupons, falling, what is left of each report's place, and then the coupon,
- *         as a value below the last coupon and below each of those measurements' cuts
+ * varint  reports       5 varints: the symbols in each stream
+ * byte    1 if the symbols are arithmetic coded, 0 if Huffman coded;  varint length;  the symbols
+ * bits    the places in that list of the up to 31 commonest measurements, which are named by rank;
+ *         for each key, its own bits, and for each of its groups: the places of any measurements
+ *         without a rank, the low bits of its size, and its coupons
+ * zeros   as many as it takes for the pack to have a bit for each report
  * </pre>
  *
- * A key's <em>kind</em> is a byte: its length, whether it is IPv6, and whether its coupons are
- * exact. So a pack can be read without the plan. {@link PairPacker} writes it, and {@link
- * PairUnpacker} turns it into the {@link Block}s that coordinators read.
+ * A key has a <em>kind</em>, which is a byte: its length, whether it is IPv6, and whether its
+ * coupons are exact. Its symbol says how it is written:
+ *
+ * <ul>
+ *   <li>{@link #WHOLE_KEY}: the kind and the key are in the bits.
+ *   <li>For a key of up to 4 bytes, the length in bits of the gap from the last key. The gap
+ *       follows without its leading 1, as in Elias's gamma code.
+ *   <li>For a longer key, {@link #NONE_SHARED} plus the leading bits that it shares with the last
+ *       key. The next bit differs, and the rest of that byte follows. Of the later bytes, only
+ *       those follow that differ from the last key's, as a mask for every 8 says.
+ * </ul>
  */
 final class PairPack {
   static final int MAX_REPORTS = 4_096;
@@ -32,32 +45,60 @@ final class PairPack {
   static final int EXACT = 0x40;
   static final int LENGTH = 0x3f;
 
+  static final int WHOLE_KEY = 0;
+  static final int MAX_SHORT_KEY_BYTES = 4;
+  static final int NONE_SHARED = Byte.SIZE * MAX_SHORT_KEY_BYTES + 1;
+
   /** Stands for this many shared bits or more, and implies nothing of the next. */
-  static final int MAX_SHARED = 254;
+  static final int MAX_SHARED = 255 - NONE_SHARED;
 
-  static final int NEW_KIND = 255;
+  /** A measurement's symbol is its rank, and then these bits, which say what comes next. */
+  static final int FLAG_BITS = 3;
 
-  static final int PLACES = 85;
-  static final int SAME_COUPON = 0;
-  static final int NEW_COUPON = 1;
-  static final int NEW_KEY = 2;
-  static final int WHAT_NEXT = 3;
+  /** The group has another measurement. The other two flags are then clear. */
+  static final int MORE_MEASUREMENTS = 4;
+
+  /** The group has more than one coupon. */
+  static final int MANY_COUPONS = 2;
+
+  /** The key has another group. */
+  static final int MORE_GROUPS = 1;
+
+  /** The rank of a measurement that is named by its place. */
+  static final int UNRANKED = 255 >>> FLAG_BITS;
 
   private PairPack() {}
 
-  /** Its hash at the precision of the limit, and then as many more bits as the coupon keeps. */
-  static void writeCoupon(BitSink bits, PairSampling sampling, long coupon, long limit) {
+  /**
+   * Writes the highest of so many coupons that lie at random below the limit. That is its hash at
+   * the precision of the limit, and then as many more bits as the coupon keeps. The hash's distance
+   * from the limit is in a Golomb code (Golomb 1966), which saves about log₂(k!) bits on k coupons.
+   */
+  static void writeCoupon(BitSink bits, PairSampling sampling, long coupon, long limit, int left) {
     int finer = sampling.exponent(limit - 1) - sampling.exponent(coupon);
-    bits.below(sampling.significand(coupon) >>> finer, sampling.significand(limit - 1) + 1);
+    long value = sampling.significand(coupon) >>> finer;
+    long end = sampling.significand(limit - 1) + 1;
+    long start = medianOfHighest(end, left);
+    for (; value < start; start = medianOfHighest(end, left)) {
+      bits.bits(1, 1);
+      end = start;
+    }
+    bits.bits(0, start > 0 ? 1 : 0);
+    bits.below(value - start, end - start);
     bits.bits(sampling.significand(coupon), finer);
   }
 
-  static long readCoupon(BitSource bits, PairSampling sampling, long limit) {
+  static long readCoupon(BitSource bits, PairSampling sampling, long limit, int left) {
     if (limit <= 0 || limit > sampling.cut(0)) {
       throw new BadFrameException("no coupon is below " + limit);
     }
     int exponent = sampling.exponent(limit - 1);
-    long significand = bits.below(sampling.significand(limit - 1) + 1);
+    long end = sampling.significand(limit - 1) + 1;
+    long start = medianOfHighest(end, left);
+    for (; start > 0 && bits.bits(1) == 1; start = medianOfHighest(end, left)) {
+      end = start;
+    }
+    long significand = start + bits.below(end - start);
     while (exponent > 0 && significand >>> sampling.mantissaBits() == 0) {
       int missing = Long.numberOfLeadingZeros(significand) - (63 - sampling.mantissaBits());
       int count = Math.min(exponent, missing);
@@ -67,8 +108,13 @@ final class PairPack {
     return sampling.coupon(exponent, significand);
   }
 
-  /** How many values a place divided by {@link #PLACES} can have. */
-  static int rounds(int measurements) {
-    return (measurements + PLACES - 1) / PLACES;
+  /** About the median of the highest of so many values below the end; 0 for a single value. */
+  private static long medianOfHighest(long end, int values) {
+    return values == 1 ? 0 : end - Math.max(1, end / ((3 * values + 1) / 2));
+  }
+
+  /** The bytes from this one on that one mask covers. The last mask covers the last 8. */
+  static int maskedBytes(int from, int length) {
+    return (length - from - 1) % Byte.SIZE + 1;
   }
 }

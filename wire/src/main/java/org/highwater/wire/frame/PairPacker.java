@@ -4,7 +4,6 @@ import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.wire.codec.BitSink;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
@@ -38,15 +37,11 @@ public final class PairPacker {
   /** A run is of IPv6 keys once more than this part of the pairs that wait have one. */
   private static final double V6_PART = 0.42;
 
-  private static final int NO_PLACE = -1;
   private static final char WRITTEN = Character.MAX_VALUE;
 
   private static final int INDEX_BITS = 12;
   private static final int DIGIT_BYTES = 6;
   private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
-
-  /** Its native tables are large, and the switches of one thread pack in turn. */
-  private static final ThreadLocal<Huffman> HUFFMAN = ThreadLocal.withInitial(Huffman::new);
 
   /** The distinct counts that pairs belong to, by slot. Ids rise with the slot. */
   public interface Slots {
@@ -58,14 +53,17 @@ public final class PairPacker {
 
     /** No pair that waits has a coupon above this level's cut. */
     int level(int slot);
+
+    /** Whether to use arithmetic coding, which saves 4% and takes twice as long to decode. */
+    default boolean isUplinkShort() {
+      return false;
+    }
   }
 
   /** For each pair, the bytes that it sorts by: its kind, its key, and its coupon inverted. */
   private final ByteSink strings = new ByteSink();
 
-  private final ByteSink keySymbols = new ByteSink();
-  private final ByteSink reportSymbols = new ByteSink();
-  private final BitSink bits = new BitSink();
+  private final PairPackWriter pack = new PairPackWriter();
   private final RadixSort sorter = new RadixSort();
   private char[] starts = {};
   private char[] slotOf = {};
@@ -78,12 +76,9 @@ public final class PairPacker {
   /** For IPv4 and IPv6: the string of the last pair that a run took. */
   private final byte[][] sweptTo = {{}, {}};
 
-  /** The pack that is begun: its list of measurements, and each slot's place in that. */
-  private final ByteSink head = new ByteSink();
-
-  private int[] places = {};
-  private int rounds;
+  /** Of the pack that is begun: its pairs, and their strings' bytes. */
   private int written;
+
   private int writtenBytes;
   private int[] writtenBySlot = {};
 
@@ -181,18 +176,14 @@ public final class PairPacker {
    *
    * @param reports by slot, to which each pair written adds one
    */
-  public void writeTo(ByteSink pack, Slots slots, int[] reports) {
+  public void writeTo(ByteSink sink, Slots slots, int[] reports) {
     if (written == 0) {
       sortAll(slots);
       encode(slots, 0, 0, size, CAPACITY, FULL_BYTES);
       dropWritten();
     }
     Arrays.setAll(reports, slot -> reports[slot] + writtenBySlot[slot]);
-    pack.append(head).varint(keySymbols.size()).varint(written);
-    HUFFMAN.get().encode(pack, keySymbols, reportSymbols);
-    bits.moveTo(pack);
-    keySymbols.clear();
-    reportSymbols.clear();
+    pack.finish(sink, written, slots.isUplinkShort());
     written = 0;
     writtenBytes = 0;
   }
@@ -204,13 +195,12 @@ public final class PairPacker {
     }
     sort(0, size, 0);
     if (written == 0) {
-      places = new int[slots.count()];
       writtenBySlot = new int[slots.count()];
-      Arrays.fill(places, NO_PLACE);
+      int[] waitingBySlot = new int[slots.count()];
       for (int pair = 0; pair < size; pair++) {
-        places[slotOf[pair]] = 0;
+        waitingBySlot[slotOf[pair]]++;
       }
-      rounds = PairPack.rounds(writeMeasurements(slots));
+      pack.begin(slots, waitingBySlot);
     }
   }
 
@@ -228,7 +218,7 @@ public final class PairPacker {
       if (bytes + length > mostBytes) {
         break;
       }
-      if (places[slotOf[pair]] != NO_PLACE) {
+      if (pack.hasPlaceFor(slotOf[pair])) {
         run[count++] = (char) pair;
         bytes += length;
         writtenBytes += length;
@@ -292,77 +282,33 @@ public final class PairPacker {
     }
   }
 
-  /** Turns each used slot's mark into its place, and returns how many there are. */
-  private int writeMeasurements(Slots slots) {
-    head.clear();
-    head.varint(Arrays.stream(places).filter(place -> place != NO_PLACE).count());
-    int used = 0;
-    long lastId = 0;
-    for (int slot = 0; slot < places.length; slot++) {
-      if (places[slot] != NO_PLACE) {
-        int exact = slots.sampling(slot) == PairSampling.EXACT ? 1 : 0;
-        head.varint(slots.id(slot) - lastId).varint(2L * slots.level(slot) + exact);
-        lastId = slots.id(slot);
-        places[slot] = used++;
-      }
-    }
-    return used;
-  }
-
   /** Writes one key of the run with all its reports, and returns where the next begins. */
   private int writeKey(int from, int end, Slots slots) {
     int start = starts[run[from]];
-    writeKeyBits(start, from == 0 ? -1 : starts[run[from - 1]]);
-    long limit = Long.MAX_VALUE;
-    for (int i = from; ; i++) {
-      int slot = slotOf[run[i]];
-      long coupon = coupon(starts[run[i]]);
-      int next = PairPack.NEW_KEY;
+    pack.beginKey(strings.array(), start, from == 0 ? -1 : starts[run[from - 1]]);
+    int next = from;
+    long coupon = coupon(start);
+    for (long last = coupon; coupon <= last; ) {
+      pack.addReport(slotOf[run[next++]], coupon);
+      if (next == end || !haveSameKey(start, starts[run[next]])) {
+        break;
+      }
       // Where a sweep begins anew, the same key can follow with a higher coupon.
-      if (i + 1 < end
-          && firstDifference(start, starts[run[i + 1]]) < 0
-          && coupon(starts[run[i + 1]]) <= coupon) {
-        next = coupon(starts[run[i + 1]]) == coupon ? PairPack.SAME_COUPON : PairPack.NEW_COUPON;
-      }
-      reportSymbols.oneByte(places[slot] % PairPack.PLACES * PairPack.WHAT_NEXT + next);
-      bits.below(places[slot] / PairPack.PLACES, rounds);
-      limit = Math.min(limit, slots.sampling(slot).cut(slots.level(slot)));
-      if (next != PairPack.SAME_COUPON) {
-        PairPack.writeCoupon(bits, slots.sampling(slot), coupon, limit);
-        limit = coupon;
-      }
-      if (next == PairPack.NEW_KEY) {
-        return i + 1;
-      }
+      last = coupon;
+      coupon = coupon(starts[run[next]]);
     }
+    pack.endKey(slots);
+    return next;
   }
 
-  private void writeKeyBits(int start, int lastStart) {
-    byte[] bytes = strings.array();
-    int differs = lastStart < 0 ? 0 : firstDifference(start, lastStart);
-    int bit = 0;
-    if (differs <= 0) {
-      keySymbols.oneByte(PairPack.NEW_KIND);
-    } else {
-      int changed = (bytes[start + differs] ^ bytes[lastStart + differs]) & 0xff;
-      int shared = 8 * (differs - 1) + Integer.numberOfLeadingZeros(changed) - 24;
-      keySymbols.oneByte(Math.min(shared, PairPack.MAX_SHARED));
-      bit = 8 + Math.min(shared + 1, PairPack.MAX_SHARED);
-    }
-    for (int end = 8 + 8 * (bytes[start] & PairPack.LENGTH); bit < end; bit = (bit | 7) + 1) {
-      bits.bits(bytes[start + bit / 8], 8 - bit % 8);
-    }
-  }
-
-  /** The first byte of kind and key in which two pairs differ; negative if there is none. */
-  private int firstDifference(int start, int otherStart) {
+  private boolean haveSameKey(int start, int otherStart) {
     byte[] bytes = strings.array();
     for (int at = 0; at <= (bytes[start] & PairPack.LENGTH); at++) {
       if (bytes[start + at] != bytes[otherStart + at]) {
-        return at;
+        return false;
       }
     }
-    return -1;
+    return true;
   }
 
   private long coupon(int start) {

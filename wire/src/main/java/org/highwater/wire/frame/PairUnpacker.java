@@ -13,7 +13,20 @@ final class PairUnpacker {
   private static final ThreadLocal<PairUnpacker> OF_THREAD =
       ThreadLocal.withInitial(PairUnpacker::new);
 
+  private static final SymbolStream[] STREAMS = SymbolStream.values();
+
+  /** A key has at most 8 masks and its own symbol, and a report at most 2 symbols. */
+  private static final int MAX_SYMBOLS = 11 * PairPack.MAX_REPORTS;
+
   private final Huffman huffman = new Huffman();
+  private final ArithmeticCoder arithmetic = new ArithmeticCoder();
+  private final byte[] symbols = new byte[MAX_SYMBOLS];
+
+  /** By stream: where its next symbol is, and where it ends. */
+  private final int[] next = new int[STREAMS.length];
+
+  private final int[] ends = new int[STREAMS.length];
+  private final int[] placesByRank = new int[PairPack.UNRANKED];
   private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
   private final ByteSink scratch = new ByteSink();
   private final BlockBuilder[] blocks = new BlockBuilder[PairPack.MAX_REPORTS];
@@ -21,12 +34,15 @@ final class PairUnpacker {
   private final int[] levels = new int[PairPack.MAX_REPORTS];
   private final long[] cuts = new long[PairPack.MAX_REPORTS];
   private final int[] couponBytes = new int[PairPack.MAX_REPORTS];
-  private final int[] sameCoupon = new int[PairPack.MAX_REPORTS];
+
+  /** The places of the measurements of the group that is being read. */
+  private final int[] group = new int[PairPack.MAX_REPORTS];
 
   /** The last key, from its highest bit on. */
   private final long[] key = new long[PairPack.LENGTH / Long.BYTES + 1];
 
   private int measurements;
+  private int reportsLeft;
 
   /** Of the last key; -1 before the first. */
   private int kind;
@@ -47,15 +63,22 @@ final class PairUnpacker {
   }
 
   private ByteSink[] read(ByteSource pack) {
+    int bytes = pack.remaining();
     readMeasurements(pack);
-    int keyCount = pack.varintUpTo(PairPack.MAX_REPORTS);
-    int end = keyCount + pack.varintUpTo(PairPack.MAX_REPORTS);
-    byte[] symbols = huffman.decode(pack, end);
+    // This bounds the work and the memory that a hostile switch gets for a byte.
+    reportsLeft = pack.varintUpTo(Math.min(PairPack.MAX_REPORTS, Byte.SIZE * bytes));
+    readSymbols(pack);
     BitSource bits = new BitSource(pack);
+    Arrays.fill(placesByRank, measurements);
+    for (int rank = 0; rank < Math.min(measurements, PairPack.UNRANKED); rank++) {
+      placesByRank[rank] = (int) bits.below(measurements);
+    }
     kind = -1;
-    for (int i = 0, report = keyCount; i < keyCount; i++) {
-      readKey(symbols[i] & 0xff, bits);
-      report = readReports(symbols, report, end, bits);
+    while (reportsLeft > 0) {
+      readKey(bits);
+      for (boolean more = true; more; ) {
+        more = readGroup(bits);
+      }
     }
     for (ByteSink section : sections) {
       section.clear();
@@ -87,51 +110,118 @@ final class PairUnpacker {
     }
   }
 
-  private void readKey(int shared, BitSource bits) {
-    int bit = shared;
-    if (shared == PairPack.NEW_KIND) {
-      kind = (int) bits.bits(8);
-      bit = 0;
-    } else if (kind < 0 || shared >= 8 * (kind & PairPack.LENGTH)) {
-      throw new BadFrameException("a key shares bits that the one before does not have");
-    } else if (shared < PairPack.MAX_SHARED) {
-      key[bit >> 6] ^= Long.MIN_VALUE >>> bit++;
+  private void readSymbols(ByteSource pack) {
+    int[] sizes = new int[STREAMS.length];
+    int all = 0;
+    for (int stream = 0; stream < sizes.length; stream++) {
+      sizes[stream] = pack.varintUpTo(MAX_SYMBOLS / PairPack.MAX_REPORTS * reportsLeft - all);
+      next[stream] = all;
+      all += sizes[stream];
+      ends[stream] = all;
     }
-    for (int end = 8 * (kind & PairPack.LENGTH); bit < end; bit = (bit | 63) + 1) {
-      int stop = Math.min(end, (bit | 63) + 1);
-      key[bit >> 6] = (key[bit >> 6] & ~(-1L >>> bit)) | bits.bits(stop - bit) << -stop;
+    if (pack.varintUpTo(1) == 1) {
+      arithmetic.decode(pack, sizes, symbols);
+    } else {
+      huffman.decode(pack, all, symbols);
     }
   }
 
-  /** Reads the reports of the last key, and returns the next one's first symbol. */
-  private int readReports(byte[] symbols, int first, int end, BitSource bits) {
+  private int symbol(SymbolStream stream) {
+    if (next[stream.ordinal()] == ends[stream.ordinal()]) {
+      throw new BadFrameException("fewer symbols than its reports need");
+    }
+    return symbols[next[stream.ordinal()]++] & 0xff;
+  }
+
+  private void readKey(BitSource bits) {
+    int symbol = symbol(SymbolStream.KEYS);
+    int length = kind & PairPack.LENGTH;
+    if (symbol == PairPack.WHOLE_KEY) {
+      kind = (int) bits.bits(Byte.SIZE);
+      Arrays.fill(key, 0);
+      readKeyBits(bits, 0, Byte.SIZE * (kind & PairPack.LENGTH));
+    } else if (kind < 0) {
+      throw new BadFrameException("the first key is not written whole");
+    } else if (length > PairPack.MAX_SHORT_KEY_BYTES) {
+      readLongKey(bits, symbol - PairPack.NONE_SHARED, length);
+    } else if (symbol <= Byte.SIZE * length) {
+      key[0] += (1L << symbol - 1 | bits.bits(symbol - 1)) << -Byte.SIZE * length;
+    } else {
+      throw new BadFrameException("a gap between keys is longer than they are");
+    }
+  }
+
+  private void readLongKey(BitSource bits, int shared, int length) {
+    if (shared < 0 || shared >= Byte.SIZE * length) {
+      throw new BadFrameException("a key shares bits that the one before does not have");
+    }
+    int bit = shared;
+    if (shared < PairPack.MAX_SHARED) {
+      key[bit >> 6] ^= Long.MIN_VALUE >>> bit++;
+    }
+    int at = shared / Byte.SIZE + 1;
+    readKeyBits(bits, bit, Byte.SIZE * at);
+    while (at < length) {
+      int end = at + PairPack.maskedBytes(at, length);
+      int mask = symbol(end == length ? SymbolStream.LAST_MASKS : SymbolStream.EARLY_MASKS);
+      mask &= (1 << end - at) - 1;
+      for (long fresh = bits.bits(Byte.SIZE * Integer.bitCount(mask)); mask != 0; fresh >>>= 8) {
+        int differing = end - 1 - Integer.numberOfTrailingZeros(mask);
+        int shift = Byte.SIZE * (7 - (differing & 7));
+        key[differing >> 3] ^= (key[differing >> 3] ^ fresh << shift) & 0xffL << shift;
+        mask &= mask - 1;
+      }
+      at = end;
+    }
+  }
+
+  /** Replaces bits {@code [from, to)} of the key. */
+  private void readKeyBits(BitSource bits, int from, int to) {
+    for (int bit = from; bit < to; bit = (bit | 63) + 1) {
+      int stop = Math.min(to, (bit | 63) + 1);
+      long replaced = -1L >>> bit & -1L << -stop;
+      key[bit >> 6] = key[bit >> 6] & ~replaced | bits.bits(stop - bit) << -stop;
+    }
+  }
+
+  /** Reads one group of the last key, and returns whether the key has another. */
+  private boolean readGroup(BitSource bits) {
+    long limit = Long.MAX_VALUE;
+    int members = 0;
+    int symbol;
+    do {
+      symbol = symbol(SymbolStream.MEASUREMENTS);
+      int rank = symbol >>> PairPack.FLAG_BITS;
+      boolean byPlace = rank == PairPack.UNRANKED && measurements > 0;
+      int place = byPlace ? (int) bits.below(measurements) : placesByRank[rank % PairPack.UNRANKED];
+      if (place >= measurements || members == reportsLeft) {
+        throw new BadFrameException("a report of no measurement, or more reports than stated");
+      }
+      group[members++] = place;
+      limit = Math.min(limit, cuts[place]);
+    } while ((symbol & PairPack.MORE_MEASUREMENTS) != 0);
+    int coupons = (symbol & PairPack.MANY_COUPONS) == 0 ? 1 : readGroupSize(bits);
+    reportsLeft -= members * coupons;
+    if (reportsLeft < 0) {
+      throw new BadFrameException("more reports than stated");
+    }
     boolean v6 = (kind & PairPack.V6) != 0;
     PairSampling sampling = PairSampling.of((kind & PairPack.EXACT) != 0);
-    int rounds = PairPack.rounds(measurements);
-    long limit = Long.MAX_VALUE;
-    int waiting = 0;
-    for (int at = first; at < end; at++) {
-      int symbol = symbols[at] & 0xff;
-      int place = symbol / PairPack.WHAT_NEXT;
-      place += rounds == 1 ? 0 : PairPack.PLACES * (int) bits.below(rounds);
-      if (place >= measurements) {
-        throw new BadFrameException("a report of no measurement");
+    for (; coupons > 0; coupons--) {
+      limit = PairPack.readCoupon(bits, sampling, limit, coupons);
+      for (int member = 0; member < members; member++) {
+        int place = group[member];
+        blocks[place].startPair(v6, key, kind & PairPack.LENGTH).fixed(limit, couponBytes[place]);
       }
-      sameCoupon[waiting++] = place;
-      limit = Math.min(limit, cuts[place]);
-      if (symbol % PairPack.WHAT_NEXT == PairPack.SAME_COUPON) {
-        continue;
-      }
-      long coupon = PairPack.readCoupon(bits, sampling, limit);
-      for (; waiting > 0; waiting--) {
-        place = sameCoupon[waiting - 1];
-        blocks[place].startPair(v6, key, kind & PairPack.LENGTH).fixed(coupon, couponBytes[place]);
-      }
-      if (symbol % PairPack.WHAT_NEXT == PairPack.NEW_KEY) {
-        return at + 1;
-      }
-      limit = coupon;
     }
-    throw new BadFrameException("fewer reports than its keys need");
+    return (symbol & PairPack.MORE_GROUPS) != 0;
+  }
+
+  private int readGroupSize(BitSource bits) {
+    int length = symbol(SymbolStream.GROUP_SIZES);
+    if (length == 0 || length > Integer.numberOfTrailingZeros(PairPack.MAX_REPORTS)) {
+      throw new BadFrameException("no group has a size of " + length + " bits");
+    }
+    return 1 + (1 << length - 1 | (int) bits.bits(length - 1));
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.wire.frame;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,8 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PairPackTest {
   private static final List<KeyLayout> KEYS =
@@ -35,7 +38,11 @@ class PairPackTest {
           .map(KeyLayout::new)
           .toList();
 
-  private record Slots(int count) implements PairPacker.Slots {
+  private record Slots(int count, boolean isUplinkShort) implements PairPacker.Slots {
+    Slots(int count) {
+      this(count, false);
+    }
+
     @Override
     public long id(int slot) {
       return 7L * slot + 3;
@@ -52,13 +59,15 @@ class PairPackTest {
     }
   }
 
-  @Test
-  void everyPairComesOutAsItWentIn() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyPairComesOutAsItWentIn(boolean arithmetic) {
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<String> sent = new ArrayList<>();
       List<String> read = new ArrayList<>();
-      for (byte[] message : frames(random, new Slots(1 + random.nextInt(400)), sent)) {
+      Slots slots = new Slots(1 + random.nextInt(400), arithmetic);
+      for (byte[] message : frames(random, slots, sent)) {
         assertThat(message.length).isLessThanOrEqualTo(Messages.MAX_UPSTREAM_BYTES);
         read(Frame.fromSwitch(message), read);
       }
@@ -107,10 +116,42 @@ class PairPackTest {
     return packs.size();
   }
 
+  /** Of 1,000 coupons below a cut, each has about 8.5 bits less to tell than one alone. */
   @Test
-  void aDamagedPackIsRefusedOrReadAndSpoilsNoOther() {
+  void theCouponsOfOneKeyAreCodedAsASet() {
     SplittableRandom random = new SplittableRandom(1);
-    byte[] honest = frames(random, new Slots(100), new ArrayList<>()).get(0);
+    long[] hashes = random.longs(1_000).toArray();
+    assertThat(Byte.SIZE * packOfOneKey(hashes, false).length).isBetween(7_000, 8_200);
+  }
+
+  /** Otherwise a few bytes could make a coordinator write thousands of reports. */
+  @Test
+  void aPackHasABitForEachReport() {
+    byte[] pack = packOfOneKey(new long[PairPacker.CAPACITY], true);
+    assertThat(pack).hasSize(PairPacker.CAPACITY / Byte.SIZE).endsWith(0, 0);
+    assertThat(PairUnpacker.unpack(new ByteSource(pack))).anyMatch(blocks -> blocks.size() > 0);
+    assertThatThrownBy(() -> PairUnpacker.unpack(new ByteSource(Arrays.copyOf(pack, 511))))
+        .isInstanceOf(BadFrameException.class);
+  }
+
+  private static byte[] packOfOneKey(long[] hashes, boolean arithmetic) {
+    Slots slots = new Slots(1, arithmetic);
+    PairPacker packer = new PairPacker();
+    RecordBatch batch = new RecordBatch();
+    batch.add(0, 0, 1, 0, 0, Header.of(false, 0, 0, 0, 0), 1, 1);
+    for (long hash : hashes) {
+      packer.add(0, KEYS.get(0), batch, 0, slots.sampling(0), slots.sampling(0).coupon(hash));
+    }
+    ByteSink pack = new ByteSink();
+    packer.writeTo(pack, slots, new int[1]);
+    return pack.toArray();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedPackIsRefusedOrReadAndSpoilsNoOther(boolean arithmetic) {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] honest = frames(random, new Slots(100, arithmetic), new ArrayList<>()).get(0);
     byte[] unpacked = Frame.unpacked(honest);
     for (int trial = 0; trial < 2_000; trial++) {
       byte[] damaged = Arrays.copyOf(honest, honest.length - (trial % 9 == 0 ? trial / 9 : 0));

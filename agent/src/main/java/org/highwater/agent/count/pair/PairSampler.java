@@ -37,6 +37,15 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   /** This near the close, packs leave whole: runs would double what is left to send after it. */
   private static final int CLOSING_MS = 500;
 
+  /** Runs save 6% of the bytes for four times the sorting, so only a busy uplink gets them. */
+  private static final double RUNS_FROM_PART = 0.5;
+
+  /**
+   * Arithmetic coding costs the coordinators' time, so it is left to an uplink that may fill. On
+   * {@code kestrel} only the busiest switches pass this part, and only in a surge.
+   */
+  private static final double ARITHMETIC_FROM_PART = 0.7;
+
   /** Above every coupon of a lossy filter. */
   private static final long NO_COUPON = 1L << 31;
 
@@ -200,16 +209,23 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     }
   }
 
-  /** Runs save 3% of the bytes for four times the sorting, so only a busy uplink gets them. */
   private void makeRoom() {
-    boolean busy =
-        2 * reporter.epochBytes() > (long) Budgets.REPORT_BYTES_PER_MS * reporter.elapsedMs();
-    if (!busy || reporter.remainingMs() <= CLOSING_MS) {
+    if (!usesUplinkBeyond(RUNS_FROM_PART) || reporter.remainingMs() <= CLOSING_MS) {
       flush();
     } else if (waiting.writeRun(this)) {
       packOne();
       throttle.enforce(this);
     }
+  }
+
+  @Override
+  public boolean isUplinkShort() {
+    return usesUplinkBeyond(ARITHMETIC_FROM_PART);
+  }
+
+  /** Whether the epoch's reports so far take more than this part of what could have been sent. */
+  private boolean usesUplinkBeyond(double part) {
+    return reporter.epochBytes() > part * Budgets.REPORT_BYTES_PER_MS * reporter.elapsedMs();
   }
 
   private void pack() {
