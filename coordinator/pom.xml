@@ -48,10 +48,6 @@
       <artifactId>jackson-dataformat-yaml</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.bucket4j</groupId>
-      <artifactId>bucket4j_jdk17-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>org.highwater</groupId>
       <artifactId>highwater-identity</artifactId>
       <scope>test</scope>

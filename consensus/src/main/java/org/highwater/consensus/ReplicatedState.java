@@ -18,8 +18,8 @@ public interface ReplicatedState {
   void loadFrom(Path directory) throws IOException;
 
   /**
-   * An operator is founding a new history on this state, and the old one may have gone further.
-   * Called on the founder alone, before the first snapshot.
+   * An operator is beginning a new history on this state, and the old one may have gone further.
+   * Called on that one node alone, before the first snapshot.
    */
   default void beginHistory(long unixMs) {}
 }

@@ -120,7 +120,7 @@ public final class Coordinator implements AutoCloseable {
 
     Store store = owned(openStore());
     ClusterState ledger = new ClusterState(store, metrics);
-    RatisLog log = owned(RatisLog.start(logSettings(ledger), ledger, metrics));
+    RatisLog log = owned(RatisLog.start(logSettings(ledger), ledger, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(ledger, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     Admission admission = owned(Admission.start(config.admission(), fleet, ledger::catalog));

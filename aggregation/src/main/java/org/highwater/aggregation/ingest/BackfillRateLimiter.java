@@ -2,6 +2,7 @@ package org.highwater.aggregation.ingest;
 
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.link.RateLimiter;
 
 /**
  * A token bucket for frames that can no longer be on time. After an outage the whole fleet has a
@@ -9,24 +10,18 @@ import org.highwater.core.time.TimeBudget;
  * feed itself.
  */
 final class BackfillRateLimiter {
-  private final long bytesPerMs;
-  private long tokens;
-  private long refilledMs;
+  private final RateLimiter limiter;
 
-  BackfillRateLimiter(TimeBudget budget, long nowMs) {
-    bytesPerMs = budget.backfillBytesPerMs();
-    refilledMs = nowMs;
+  BackfillRateLimiter(TimeBudget budget) {
+    long bytesPerMs = budget.backfillBytesPerMs();
+    long burst =
+        Math.max(Budgets.UNACKNOWLEDGED_BYTES, TimeBudget.SWITCH_HEARTBEAT_MS * bytesPerMs);
+    limiter = new RateLimiter(1_000 * bytesPerMs, burst);
   }
 
   /** How many of the late bytes that a switch has waiting it may send now. */
   int grant(long waitingBytes, long nowMs) {
-    long burst =
-        Math.max(Budgets.UNACKNOWLEDGED_BYTES, TimeBudget.SWITCH_HEARTBEAT_MS * bytesPerMs);
-    tokens = Math.min(burst, tokens + (nowMs - refilledMs) * bytesPerMs);
-    refilledMs = nowMs;
     int wanted = (int) Math.max(0, Math.min(waitingBytes, Budgets.UNACKNOWLEDGED_BYTES));
-    int granted = wanted <= tokens ? wanted : 0;
-    tokens -= granted;
-    return granted;
+    return limiter.tryTake(wanted, nowMs) ? wanted : 0;
   }
 }

@@ -46,7 +46,7 @@ final class DownstreamSender {
       Tuner tuner,
       TimeBudget budget,
       long nowMs) {
-    backfill = new BackfillRateLimiter(budget, nowMs);
+    backfill = new BackfillRateLimiter(budget);
     this.mesh = mesh;
     this.store = store;
     this.watermark = watermark;

@@ -10,6 +10,7 @@ import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
+import org.highwater.wire.link.RateLimiter;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.ListChunk;
 
@@ -37,8 +38,8 @@ final class PrefixListSender {
   }
 
   private Map<Long, PrefixList> contents = Map.of();
-  private long allowedBytes;
-  private long refilledMs;
+  private final RateLimiter limiter =
+      new RateLimiter(1_000L * ListLimits.COORDINATOR_BYTES_PER_MS, BURST_BYTES, 1);
 
   void set(Plan plan) {
     contents =
@@ -54,11 +55,7 @@ final class PrefixListSender {
     if (wanted.isEmpty() || (wanted != sent.answered && now - sent.lastMs > RESEND_MS)) {
       sent.ends.clear();
     }
-    long elapsedMs = Math.min(1_000, Math.abs(now - refilledMs));
-    allowedBytes =
-        Math.min(BURST_BYTES, allowedBytes + elapsedMs * ListLimits.COORDINATOR_BYTES_PER_MS);
-    refilledMs = now;
-    int room = allowedBytes > 0 ? ListLimits.CHUNK_BYTES : 0;
+    int room = limiter.waitMs(now) == 0 ? ListLimits.CHUNK_BYTES : 0;
     for (ListChunk request : wanted) {
       PrefixList list = contents.get(request.getId());
       if (list == null || request.getOffset() < 0) {
@@ -79,7 +76,7 @@ final class PrefixListSender {
         sent.lastMs = now;
         sent.answered = wanted;
         room -= length;
-        allowedBytes -= length;
+        limiter.charge(length, now);
       }
     }
   }

@@ -13,8 +13,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -27,22 +25,33 @@ import org.apache.ratis.util.LifeCycle;
 import org.highwater.consensus.transport.MessageKind;
 
 /**
- * The leader's stream of entries to one follower. Unlike Ratis's own appenders it announces a
- * commit at once, and believes a follower that says it has less than it once acknowledged.
+ * Replicates a leader's log to one follower, on a thread of its own. Requests are pipelined within
+ * a window. After a mismatch it probes backwards, in doubling strides, for the last entry in
+ * common.
+ *
+ * <p>Unlike Ratis's own appenders, it announces a commit at once, and it believes a follower that
+ * says that it has fewer entries than it once acknowledged. journal/log-transport.md compares the
+ * two.
  */
 final class Appender extends LogAppenderBase {
+  // These limits were chosen by hand, not measured. The window holds a storm's answers for an
+  // epoch.
   private static final int BATCH_BYTES = 512 << 10;
   private static final int WINDOW_BYTES = 8 << 20;
   private static final int WINDOW_REQUESTS = 256;
-  private static final int WINDOW_CHUNKS = 4;
+
+  /** An empty request after this long finds a follower that has restarted with fewer entries. */
   private static final int IDLE_MS = 200;
+
   private static final int RETRY_MS = 25;
-  private static final int REPLY_SECONDS = 20;
+
+  /** A dead link is found sooner by its silence. This is for a follower whose disk has stalled. */
+  private static final int REPLY_TIMEOUT_SECONDS = 20;
 
   private record Sent(long first, long last, int bytes, CompletableFuture<byte[]> reply) {}
 
-  private final RaftNode node;
-  private final HeartbeatSender pulse;
+  private final RatisServer server;
+  private final HeartbeatSender heartbeats;
   private final Semaphore wake = new Semaphore(0);
   private final Deque<Sent> unanswered = new ArrayDeque<>();
   private int unansweredBytes;
@@ -55,10 +64,16 @@ final class Appender extends LogAppenderBase {
 
   private long stride = 1;
 
-  Appender(RaftNode node, RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+  Appender(
+      RatisServer server,
+      VotePolicy votes,
+      FollowerTracker followers,
+      RaftServer.Division division,
+      LeaderState leader,
+      FollowerInfo follower) {
     super(division, leader, follower);
-    this.node = node;
-    this.pulse = new HeartbeatSender(node, this);
+    this.server = server;
+    this.heartbeats = new HeartbeatSender(server, votes, followers, this);
     this.next = division.getRaftLog().getNextIndex();
   }
 
@@ -66,8 +81,8 @@ final class Appender extends LogAppenderBase {
   public void run() throws InterruptedException {
     // Ratis wants this of a new member. Whether it needs a snapshot is for the probe to find.
     getFollower().setAttemptedToInstallSnapshot();
-    try (pulse) {
-      pulse.start();
+    try (heartbeats) {
+      heartbeats.start();
       for (boolean idle = true; isRunning(); ) {
         try {
           wake.drainPermits();
@@ -79,7 +94,7 @@ final class Appender extends LogAppenderBase {
           if (e instanceof RaftLogIOException
               && isRunning()
               && next >= getRaftLog().getStartIndex()) {
-            node.fail(e);
+            server.fail(e);
           }
           LOG.debug("{}: {}", this, e.toString());
           probeFrom(unanswered.isEmpty() ? next : unanswered.peek().first());
@@ -109,7 +124,7 @@ final class Appender extends LogAppenderBase {
     }
     AppendEntriesRequestProto request =
         getLeaderState().newAppendEntriesRequestProto(getFollower(), entries, previous, 0);
-    node.promiseThrough(request.getLeaderCommit());
+    server.announceThrough(request.getLeaderCommit());
     byte[] body = request.toByteArray();
     CompletableFuture<byte[]> reply = call(MessageKind.APPEND, body);
     unanswered.add(new Sent(next, next + entries.size() - 1, body.length, reply));
@@ -172,23 +187,15 @@ final class Appender extends LogAppenderBase {
 
   private void sendSnapshot(SnapshotInfo snapshot)
       throws IOException, ExecutionException, InterruptedException {
-    Deque<CompletableFuture<byte[]>> chunks = new ArrayDeque<>();
-    for (InstallSnapshotRequestProto chunk :
-        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
-      if (!isRunning() || chunk.getLeaderTerm() != pulse.term()) {
-        return;
-      }
-      chunks.add(call(MessageKind.SNAPSHOT, chunk.toByteArray()));
-      while (chunks.size() > (chunk.getSnapshotChunk().getDone() ? 0 : WINDOW_CHUNKS)) {
-        InstallSnapshotReplyProto reply =
-            InstallSnapshotReplyProto.parseFrom(chunks.remove().get());
-        switch (reply.getResult()) {
-          case SUCCESS, ALREADY_INSTALLED -> getFollower().updateLastRpcResponseTime();
-          default -> throw new IOException("the snapshot was not taken: " + reply.getResult());
-        }
-      }
-    }
-    node.meters().snapshotsSent().increment();
+    // Reading a chunk costs a megabyte, so a follower that is down is found out without one.
+    call(MessageKind.PROBE, new byte[0]).get();
+    SnapshotSender.send(
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot),
+        chunk ->
+            isRunning() && chunk.getLeaderTerm() == heartbeats.term()
+                ? call(MessageKind.SNAPSHOT, chunk.toByteArray())
+                : CompletableFuture.failedFuture(new IOException("no longer the leader")));
+    server.context().meters().snapshotsSent().increment();
     probeFrom(snapshot.getIndex() + 1);
   }
 
@@ -203,8 +210,9 @@ final class Appender extends LogAppenderBase {
   }
 
   private CompletableFuture<byte[]> call(MessageKind kind, byte[] body) {
-    return node.call(getFollowerId().toString(), kind, body)
-        .orTimeout(REPLY_SECONDS, TimeUnit.SECONDS);
+    return server
+        .callPeer(getFollowerId().toString(), kind, body)
+        .orTimeout(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   /**

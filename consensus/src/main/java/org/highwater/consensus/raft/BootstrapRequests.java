@@ -7,9 +7,10 @@ import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.storage.DurableFiles;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.Snapshots;
+import org.highwater.core.time.Clock;
 
 /**
- * An operator's orders to begin a history, left as files in the data directory. Each is removed
+ * An operator's requests to begin a history, left as files in the data directory. Each is removed
  * once carried out, so the command that starts a coordinator is the same whatever its disk holds.
  */
 public final class BootstrapRequests {
@@ -83,7 +84,7 @@ public final class BootstrapRequests {
   }
 
   private boolean holdsLog() throws IOException {
-    return new LogDisk(dataDir).snapshots().latest().isPresent();
+    return new LogDisk(dataDir, Clock.SYSTEM).snapshots().latest().isPresent();
   }
 
   private void requireNoLog() throws IOException {

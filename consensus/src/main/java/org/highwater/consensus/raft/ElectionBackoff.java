@@ -2,28 +2,35 @@ package org.highwater.consensus.raft;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.highwater.core.time.Epochs;
 
 /**
- * Slows elections down when they come in a row. Ratis's timeouts are fixed, and on starved
- * processors or a link that drops packets, each winner is deposed before it has committed anything.
- * So after several new terms, this node backs no challenger until the last winner has been silent
- * for longer. Only trial votes are withheld, which to Raft is a lost message.
+ * Lengthens the election timeout when elections come in a row. Ratis's timeouts are fixed, and on
+ * starved processors or a lossy link, each winner is deposed before it has committed anything. So
+ * after several short terms, this node withholds its pre-vote until the last winner has been silent
+ * for longer.
+ *
+ * <p>The constants were chosen by hand. journal/log-transport.md has what the backoff costs a
+ * failover.
  */
 final class ElectionBackoff {
-  private static final int MEMORY_MS = 30_000;
+  private static final int WINDOW_MS = 30_000;
+
+  /** A term that has lasted through a close and its merge shows that elections are not in a row. */
+  private static final int STABLE_MS = 3 * Epochs.LENGTH_MS / 2;
 
   /** A failover may take a split vote. */
-  private static final int USUAL_TERMS = 2;
+  private static final int FREE_TERMS = 2;
 
   private static final int STEP_MS = 500;
-  private static final int MAX_MS = 1_000;
+  private static final int MAX_EXTRA_MS = 1_000;
 
   private final Deque<Long> termsBeganMs = new ArrayDeque<>();
   private long term;
   private long heardMs;
 
   /** This node is in that term. */
-  synchronized void sawTerm(long latest, long nowMs) {
+  synchronized void onTerm(long latest, long nowMs) {
     if (latest > term) {
       term = latest;
       heardMs = nowMs;
@@ -31,18 +38,21 @@ final class ElectionBackoff {
     }
   }
 
-  synchronized void heardLeader(long ofTerm, long nowMs) {
-    sawTerm(ofTerm, nowMs);
+  synchronized void onLeaderHeard(long ofTerm, long nowMs) {
+    onTerm(ofTerm, nowMs);
     heardMs = nowMs;
+    if (!termsBeganMs.isEmpty() && nowMs - termsBeganMs.getLast() > STABLE_MS) {
+      termsBeganMs.clear();
+    }
   }
 
-  synchronized boolean withholdsTrialVote(long nowMs) {
-    return nowMs - heardMs < patienceMs(nowMs);
+  synchronized boolean withholdsPreVote(long nowMs) {
+    return nowMs - heardMs < extraTimeoutMs(nowMs);
   }
 
   /** How much longer than usual a leader and its followers may not hear each other. */
-  synchronized int patienceMs(long nowMs) {
-    termsBeganMs.removeIf(beganMs -> nowMs - beganMs > MEMORY_MS);
-    return Math.max(0, Math.min(MAX_MS, STEP_MS * (termsBeganMs.size() - USUAL_TERMS)));
+  synchronized int extraTimeoutMs(long nowMs) {
+    termsBeganMs.removeIf(beganMs -> nowMs - beganMs > WINDOW_MS);
+    return Math.max(0, Math.min(MAX_EXTRA_MS, STEP_MS * (termsBeganMs.size() - FREE_TERMS)));
   }
 }

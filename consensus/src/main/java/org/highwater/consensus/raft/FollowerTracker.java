@@ -10,41 +10,65 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.server.DivisionInfo;
+import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 
 /**
- * What a leader knows of its followers, and the reads that depend on it.
+ * What a leader knows of its followers, and the linearizable reads that depend on it (the read
+ * index of Ongaro's thesis, 6.4). Safe for any thread.
  *
- * <p>Ratis's linearizable read skips the round of heartbeats when nothing was committed since the
- * last round, so a leader that was deposed while frozen would vouch for stale state. Here every
- * read waits for heartbeats sent after it arrived.
+ * <p>Ratis's own read index skips the round of heartbeats when nothing was committed since the last
+ * round, so a leader that was deposed while paused could confirm a stale state. Here every read
+ * waits for heartbeats that were sent after it arrived.
  */
 public final class FollowerTracker {
-  private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  /** A successor must have answered within an election timeout. */
+  private static final long RESPONSIVE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(TimeBudget.ELECTION_TIMEOUT_MS);
+
   private static final long ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(TimeBudget.SILENCE_MS);
+
+  /** One follower of this node in one term. */
+  public interface Follower {
+    String name();
+
+    long term();
+
+    /** The last entry that the follower has acknowledged. */
+    long matchIndex();
+
+    /** The follower still accepted this leader at some moment after this one. */
+    long acceptedNanos();
+
+    void sendHeartbeatNow();
+  }
 
   private record Read(long term, long index, long askedNanos, CompletableFuture<Long> result) {}
 
-  private final RaftNode node;
-  private final Set<HeartbeatSender> pulses = ConcurrentHashMap.newKeySet();
+  private final RatisServer server;
+  private final QuorumContact contact;
+  private final Clock clock;
+  private final Set<Follower> followers = ConcurrentHashMap.newKeySet();
   private final Deque<Read> reads = new ArrayDeque<>();
 
-  FollowerTracker(RaftNode node) {
-    this.node = node;
+  FollowerTracker(RatisServer server, QuorumContact contact) {
+    this.server = server;
+    this.contact = contact;
+    this.clock = server.context().clock();
   }
 
-  void add(HeartbeatSender pulse) {
-    pulses.add(pulse);
+  void add(Follower follower) {
+    followers.add(follower);
   }
 
-  void remove(HeartbeatSender pulse) {
-    pulses.remove(pulse);
+  void remove(Follower follower) {
+    followers.remove(follower);
   }
 
   /** The latest moment at which a majority is known to have accepted this node in that term. */
-  long heardNanos(long term) {
-    long heard = System.nanoTime();
-    for (Set<String> voters : node.roster().electorates()) {
+  long quorumNanos(long term) {
+    long heard = clock.monotonicNanos();
+    for (Set<String> voters : server.members().voterSets()) {
       long[] times = voters.stream().mapToLong(name -> heardFrom(name, term)).sorted().toArray();
       heard = Math.min(heard, times.length == 0 ? Heartbeat.NEVER : times[(times.length - 1) / 2]);
     }
@@ -52,10 +76,10 @@ public final class FollowerTracker {
   }
 
   private long heardFrom(String name, long term) {
-    long heard = name.equals(node.name()) ? Long.MAX_VALUE : Heartbeat.NEVER;
-    for (HeartbeatSender pulse : pulses) {
-      if (pulse.term() == term && pulse.name().equals(name)) {
-        heard = Math.max(heard, pulse.acceptedNanos());
+    long heard = name.equals(server.name()) ? Long.MAX_VALUE : Heartbeat.NEVER;
+    for (Follower follower : followers) {
+      if (follower.term() == term && follower.name().equals(name)) {
+        heard = Math.max(heard, follower.acceptedNanos());
       }
     }
     return heard;
@@ -65,24 +89,24 @@ public final class FollowerTracker {
   CompletableFuture<Long> readIndex() {
     CompletableFuture<Long> result = new CompletableFuture<>();
     synchronized (this) {
-      long term = node.info().getCurrentTerm();
-      if (!node.info().isLeaderReady()) {
+      long term = server.info().getCurrentTerm();
+      if (!server.info().isLeaderReady()) {
         return CompletableFuture.failedFuture(new IOException("not the leader"));
       }
-      reads.add(new Read(term, node.commitIndex(), System.nanoTime(), result));
+      reads.add(new Read(term, server.commitIndex(), clock.monotonicNanos(), result));
     }
-    pulses.forEach(HeartbeatSender::beatNow);
+    followers.forEach(Follower::sendHeartbeatNow);
     review();
     return result;
   }
 
   public synchronized void review() {
-    DivisionInfo info = node.info();
+    DivisionInfo info = server.info();
     long term = info.getCurrentTerm();
-    long heard = info.isLeaderReady() ? heardNanos(term) : Heartbeat.NEVER;
+    long heard = info.isLeaderReady() ? quorumNanos(term) : Heartbeat.NEVER;
     boolean leading = info.isLeader() && info.isAlive() && info.getCurrentTerm() == term;
     if (leading && heard != Heartbeat.NEVER) {
-      node.touch().record(heard, node.commitIndex());
+      contact.onQuorum(heard, server.commitIndex());
     }
     for (Read read; (read = reads.peek()) != null; reads.remove()) {
       if (!leading || read.term() != term) {
@@ -97,12 +121,12 @@ public final class FollowerTracker {
 
   /** Whether the other voters that have answered lately are a majority without this one. */
   public boolean othersCanElect() {
-    Set<String> voters = node.roster().voters().keySet();
-    long since = System.nanoTime() - ALIVE_NANOS;
+    Set<String> voters = server.members().voters().keySet();
+    long since = clock.monotonicNanos() - ALIVE_NANOS;
     long alive =
-        pulses.stream()
-            .filter(pulse -> pulse.acceptedNanos() > since)
-            .map(HeartbeatSender::name)
+        followers.stream()
+            .filter(follower -> follower.acceptedNanos() > since)
+            .map(Follower::name)
             .filter(voters::contains)
             .distinct()
             .count();
@@ -110,11 +134,11 @@ public final class FollowerTracker {
   }
 
   /** The voter best placed to lead instead. */
-  public Optional<HeartbeatSender> successor() {
-    Set<String> voters = node.roster().voters().keySet();
-    long since = System.nanoTime() - RESPONSIVE_NANOS;
-    return pulses.stream()
-        .filter(pulse -> voters.contains(pulse.name()) && pulse.acceptedNanos() > since)
-        .max(Comparator.comparingLong(HeartbeatSender::matchIndex));
+  public Optional<Follower> successor() {
+    Set<String> voters = server.members().voters().keySet();
+    long since = clock.monotonicNanos() - RESPONSIVE_NANOS;
+    return followers.stream()
+        .filter(follower -> voters.contains(follower.name()) && follower.acceptedNanos() > since)
+        .max(Comparator.comparingLong(Follower::matchIndex));
   }
 }

@@ -7,11 +7,11 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 /**
  * Raft's empty request, with what a follower needs to know whether it is in touch.
  *
- * @param touchedNanos a moment on the <em>follower's</em> clock at or after which the leader heard
+ * @param quorumNanos a moment on the <em>follower's</em> clock at or after which the leader heard
  *     from a majority. It derives from the follower's last reply, so a heartbeat that sat in a
  *     buffer during a freeze, or that crosses a one-way cut, proves nothing new.
  */
-public record Heartbeat(AppendEntriesRequestProto request, long commit, long touchedNanos) {
+record Heartbeat(AppendEntriesRequestProto request, long commit, long quorumNanos) {
   public static final long NEVER = Long.MIN_VALUE;
 
   /** Whether the follower accepts this leader, its term, and its clock. */
@@ -30,13 +30,13 @@ public record Heartbeat(AppendEntriesRequestProto request, long commit, long tou
   static Heartbeat decode(byte[] bytes) throws IOException {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     long commit = in.getLong();
-    long touchedNanos = in.getLong();
-    return new Heartbeat(AppendEntriesRequestProto.parseFrom(in), commit, touchedNanos);
+    long quorumNanos = in.getLong();
+    return new Heartbeat(AppendEntriesRequestProto.parseFrom(in), commit, quorumNanos);
   }
 
   byte[] encode() {
     byte[] raft = request.toByteArray();
     ByteBuffer out = ByteBuffer.allocate(16 + raft.length);
-    return out.putLong(commit).putLong(touchedNanos).put(raft).array();
+    return out.putLong(commit).putLong(quorumNanos).put(raft).array();
   }
 }

@@ -3,6 +3,7 @@ package org.highwater.consensus.raft;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.leader.FollowerInfo;
@@ -10,121 +11,137 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.consensus.transport.PeriodicTask;
 import org.highwater.core.time.Clock;
-import org.jspecify.annotations.Nullable;
+import org.highwater.core.time.TimeBudget;
 
-/** The leader's heartbeats to one follower. They wait for no disk and no entries. */
-public final class HeartbeatSender implements AutoCloseable {
-  private static final int INTERVAL_MS = 40;
-  private static final long ECHO_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
+/**
+ * Sends a leader's heartbeats to one follower for one term, and remembers the last that it
+ * accepted. Heartbeats use the control channel, so they wait for no disk and behind no entries.
+ */
+final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
+  /** A follower's clock reading is used for this long. An older one may be from before a reboot. */
+  private static final long MAX_ACK_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
    * Ratis deposes a leader after 300 ms without a majority, which a pause on a busy machine can
-   * cause. This adds to that time. Reads do not rely on it, and a majority need not wait for it.
+   * cause. This adds to that time. With a follower paused for 550 ms, it took elections from 8 in
+   * 10 to none (journal/log-transport.md). Reads do not rely on it, and a majority need not wait
+   * for it.
    */
-  private static final long FORBEARANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final int STEP_DOWN_GRACE_MS = 400;
 
-  private final RaftNode node;
+  /** Only frees the memory of a call that is never answered. */
+  private static final int REPLY_TIMEOUT_MS = 2_000;
+
+  private final RatisServer server;
+  private final VotePolicy votes;
+  private final FollowerTracker followers;
   private final LogAppender appender;
   private final FollowerInfo follower;
+  private final Clock clock;
+  private final ScheduledExecutorService timer;
   private final long term;
-  private final AtomicBoolean hurried = new AtomicBoolean();
-  private @Nullable Future<?> beating;
-  private volatile @Nullable Echo echo;
+  private final AtomicBoolean extraScheduled = new AtomicBoolean();
+  private Future<?> schedule = CompletableFuture.completedFuture(null);
+  private volatile Ack lastAck = new Ack(Heartbeat.NEVER, Heartbeat.NEVER);
 
-  /** The last heartbeat that was accepted: when it left, and the follower's clock on arrival. */
-  private record Echo(long sentNanos, long followerNanos) {}
+  /** An accepted heartbeat: when it left, and the follower's clock when it arrived. */
+  private record Ack(long sentNanos, long followerNanos) {}
 
-  HeartbeatSender(RaftNode node, LogAppender appender) {
-    this.node = node;
+  HeartbeatSender(
+      RatisServer server, VotePolicy votes, FollowerTracker followers, LogAppender appender) {
+    this.server = server;
+    this.votes = votes;
+    this.followers = followers;
     this.appender = appender;
     this.follower = appender.getFollower();
-    this.term = appender.getServer().getInfo().getCurrentTerm();
+    this.clock = server.context().clock();
+    this.timer = server.context().links().timer();
+    this.term = server.info().getCurrentTerm();
   }
 
   void start() {
-    node.quorum().add(this);
-    node.loyalty().sawTerm(term, Clock.SYSTEM.monotonicMs());
-    beating = PeriodicTask.start(node.timer(), INTERVAL_MS, this::beat);
+    followers.add(this);
+    schedule = PeriodicTask.start(timer, TimeBudget.HEARTBEAT_MS, this::send);
   }
 
-  String name() {
+  @Override
+  public String name() {
     return follower.getId().toString();
   }
 
-  long term() {
+  @Override
+  public long term() {
     return term;
   }
 
+  @Override
   public long matchIndex() {
     return follower.getMatchIndex();
   }
 
-  /** The follower still accepted this leader at some moment after this one. */
-  long acceptedNanos() {
-    Echo last = echo;
-    return last == null ? Heartbeat.NEVER : last.sentNanos();
+  @Override
+  public long acceptedNanos() {
+    return lastAck.sentNanos();
   }
 
-  void beatNow() {
-    if (hurried.compareAndSet(false, true)) {
-      node.timer().execute(this::beat);
+  @Override
+  public void sendHeartbeatNow() {
+    if (extraScheduled.compareAndSet(false, true)) {
+      timer.execute(this::send);
     }
   }
 
-  private void beat() {
-    hurried.set(false);
+  private void send() {
+    extraScheduled.set(false);
     Heartbeat heartbeat;
     try {
       heartbeat =
           new Heartbeat(
               appender.getLeaderState().newAppendEntriesRequestProto(follower, List.of(), null, 0),
-              appender.getRaftLog().getLastCommittedIndex(),
-              touchedOnItsClock());
+              server.commitIndex(),
+              quorumTimeOnFollowersClock());
     } catch (IllegalStateException termIsOver) {
       return;
     }
-    if (appender.isRunning()) {
-      long sentNanos = System.nanoTime();
+    if (appender.isRunning() && !votes.hasResigned(term)) {
+      long sentNanos = clock.monotonicNanos();
       follower.updateLastRpcSendTime(true);
-      long patienceNanos =
-          TimeUnit.MILLISECONDS.toNanos(node.loyalty().patienceMs(Clock.SYSTEM.monotonicMs()));
-      if (acceptedNanos() > sentNanos - FORBEARANCE_NANOS - patienceNanos) {
+      votes.backoff().onLeaderHeard(term, clock.monotonicMs());
+      int graceMs = STEP_DOWN_GRACE_MS + votes.backoff().extraTimeoutMs(clock.monotonicMs());
+      if (acceptedNanos() > sentNanos - TimeUnit.MILLISECONDS.toNanos(graceMs)) {
         follower.updateLastRpcResponseTime();
       }
-      node.call(name(), MessageKind.HEARTBEAT, heartbeat.encode())
-          .orTimeout(2, TimeUnit.SECONDS)
-          .thenAccept(reply -> hear(sentNanos, Heartbeat.Reply.decode(reply)));
+      server
+          .callPeer(name(), MessageKind.HEARTBEAT, heartbeat.encode())
+          .orTimeout(REPLY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+          .thenAccept(reply -> onReply(sentNanos, Heartbeat.Reply.decode(reply)));
     }
   }
 
-  private long touchedOnItsClock() {
-    Echo last = echo;
-    long majority = node.quorum().heardNanos(term);
-    // An old echo may be from before a reboot, and so from another clock.
-    if (last == null
-        || majority == Heartbeat.NEVER
-        || System.nanoTime() - last.sentNanos() > ECHO_LIFE_NANOS) {
+  private long quorumTimeOnFollowersClock() {
+    Ack ack = lastAck;
+    long quorumNanos = followers.quorumNanos(term);
+    if (quorumNanos == Heartbeat.NEVER
+        || ack.sentNanos() < clock.monotonicNanos() - MAX_ACK_AGE_NANOS) {
       return Heartbeat.NEVER;
     }
-    return last.followerNanos() - Math.max(0, last.sentNanos() - majority);
+    return ack.followerNanos() - Math.max(0, ack.sentNanos() - quorumNanos);
   }
 
-  private void hear(long sentNanos, Heartbeat.Reply reply) {
+  private void onReply(long sentNanos, Heartbeat.Reply reply) {
     if (!reply.accepted()) {
       // This takes the server's lock, which may be held across a sync.
       CompletableFuture.runAsync(() -> appender.onFollowerTerm(reply.term()));
     } else if (sentNanos > acceptedNanos()) {
-      echo = new Echo(sentNanos, reply.clockNanos());
+      lastAck = new Ack(sentNanos, reply.clockNanos());
       follower.updateLastRpcResponseTime();
-      node.quorum().review();
+      followers.review();
     }
   }
 
   @Override
   public void close() {
-    node.quorum().remove(this);
-    if (beating != null) {
-      beating.cancel(false);
-    }
+    followers.remove(this);
+    schedule.cancel(false);
   }
 }

@@ -4,10 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * The applied entries that the log keeps for a node that is away. A quick restart should not cost a
- * snapshot, nor a dead node fill the others' disks.
+ * Decides how many applied entries the log keeps for a node that is away. A quick restart should
+ * not cost a snapshot, and a dead node must not fill the others' disks.
  */
 final class LogRetention {
+  // Both limits were chosen by hand, as twice what is written between two snapshots.
   private static final int MAX_ENTRIES = 2_048;
   private static final long MAX_BYTES = 128 << 20;
 

@@ -5,14 +5,16 @@ import org.highwater.consensus.recovery.CrashObserver;
 import org.highwater.consensus.recovery.DurabilityMarkSender;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.Links;
+import org.highwater.core.time.Clock;
 
 /** The parts that last as long as the process, while Raft servers come and go. */
 public record NodeContext(
     LogSettings settings,
     LogDisk disk,
-    BootstrapRequests orders,
+    BootstrapRequests bootstrap,
     Replica replica,
     Links links,
-    DurabilityMarkSender promises,
-    CrashObserver witness,
-    LogMeters meters) {}
+    DurabilityMarkSender marks,
+    CrashObserver crashes,
+    LogMeters meters,
+    Clock clock) {}

@@ -1,327 +1,122 @@
 package org.highwater.consensus.raft;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.Message;
-import org.apache.ratis.protocol.RaftClientReply;
-import org.apache.ratis.protocol.RaftClientRequest;
-import org.apache.ratis.protocol.RaftGroup;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.protocol.SetConfigurationRequest;
-import org.apache.ratis.protocol.SnapshotManagementRequest;
-import org.apache.ratis.protocol.TransferLeadershipRequest;
-import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.SnapshotInfo;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
-import org.apache.ratis.util.LifeCycle;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.storage.DiskContents;
-import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
-import org.highwater.wire.config.Addresses;
-import org.jspecify.annotations.Nullable;
 
-/** One run of the Ratis server, from its start to its first failure. */
+/**
+ * One run of this coordinator's part in Raft, from its start to its first failure. It puts the
+ * Ratis server together with the transport and the rules for votes, and it gives up the lead when
+ * asked. None of the parts refers back to it.
+ */
 public final class RaftNode implements AutoCloseable {
-  private static final int HAND_OVER_MS = 700;
+  /** Ratis refuses appends during a transfer, so one may take about as long as an election. */
+  private static final int TRANSFER_TIMEOUT_MS = 700;
 
-  /** On sound links a hand-over takes two round trips. A lost packet costs 200 ms or more. */
-  private static final int RESIGN_MS = 150;
+  /** On sound links a transfer takes two round trips. A lost packet costs 200 ms or more. */
+  private static final int RESIGN_TIMEOUT_MS = 150;
 
-  /** Long enough for the others to elect one of themselves, even after a split vote. */
-  private static final int STAND_ASIDE_MS = 2_000;
-
-  private static final int SNAPSHOT_MS = 60_000;
-  private static final long CLOSE_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private final NodeContext host;
-  private final long era;
-  private final RaftPeerId id;
-  private final ClientId client = ClientId.randomId();
-  private final AtomicLong lastCall = new AtomicLong();
-  private final AtomicReference<Throwable> failure = new AtomicReference<>();
-  private final ElectionBackoff loyalty = new ElectionBackoff();
-  private final FollowerTracker quorum = new FollowerTracker(this);
-  private final RaftRequestDispatcher inbox = new RaftRequestDispatcher(this);
-  private final QuorumContact touch;
-  private final RatisStateMachine machine;
-  private final RaftServer server;
-  private final RaftServer.Division division;
-  private volatile LogPosition floor;
-  private volatile long asideUntilNanos = System.nanoTime();
+  private final RatisServer server;
+  private final RatisStateMachine stateMachine;
+  private final VotePolicy votes;
+  private final QuorumContact contact;
+  private final FollowerTracker followers;
+  private final RaftRequestDispatcher dispatcher;
 
   /**
-   * @param floor until lifted, this node helps to elect only a log that reaches it
+   * @param minLog until it is lowered, this node helps to elect only a log that reaches it
    * @param members whom to know if the disk names nobody
    */
-  public RaftNode(NodeContext host, long era, LogPosition floor, RaftMembers members)
+  public RaftNode(NodeContext context, long history, LogPosition minLog, RaftMembers members)
       throws IOException {
-    this.host = host;
-    this.era = era;
-    this.floor = floor;
-    this.id = RaftPeerId.valueOf(name());
-    this.touch = new QuorumContact(host.replica());
-    this.machine =
-        new RatisStateMachine(host.replica(), disk().snapshots(), this::promiseThrough, this::fail);
-    List<RaftPeer> peers = new ArrayList<>(members.votingPeers());
-    peers.addAll(members.listeningPeers());
-    this.server =
-        RaftServer.newBuilder()
-            .setServerId(id)
-            .setGroup(RaftGroup.valueOf(LogDisk.GROUP, peers))
-            .setStateMachine(machine)
-            .setProperties(RatisProperties.of(disk().root()))
-            .setParameters(new RaftTransport(this).asParameters())
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .build();
-    this.division = server.getDivision(LogDisk.GROUP);
-    try {
-      server.start();
-      ListenerTimer.end(division);
-    } catch (IOException | RuntimeException e) {
-      close();
-      throw e;
-    }
+    server = new RatisServer(context, history);
+    stateMachine =
+        new RatisStateMachine(
+            context.replica(), context.disk().snapshots(), server::announceThrough, server::fail);
+    votes = new VotePolicy(server.name(), minLog, context.clock());
+    contact = new QuorumContact(context.replica()::applied, context.clock());
+    followers = new FollowerTracker(server, contact);
+    dispatcher = new RaftRequestDispatcher(server, stateMachine, votes, contact, followers);
+    RaftTransport transport = new RaftTransport(server, votes, followers);
+    server.start(members, stateMachine, transport.getRpcType(), transport.asParameters());
   }
 
-  /** This node's own candidacy is judged like any other's. */
-  boolean mayElect(RequestVoteRequestProto request) {
-    return LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())).reaches(floor);
-  }
-
-  boolean restricted() {
-    return !floor.equals(LogPosition.NONE);
-  }
-
-  public void lowerFloor(LogPosition lower) {
-    if (floor.reaches(lower)) {
-      floor = lower;
-    }
-  }
-
-  CompletableFuture<Void> promise(long term, LogPosition entry) {
-    return host.promises().make(era, term, entry);
-  }
-
-  /** A leader's own copy counts toward a commit, so it promises before the commit has effect. */
-  void promiseThrough(long index) {
-    if (index > host.promises().latest().entry().index() || info().isLeader()) {
-      LogPosition committed = LogPosition.of(log().getTermIndex(Math.max(index, commitIndex())));
-      promise(committed.term(), committed).join();
-    }
-  }
-
+  /** Calls a coordinator's log, which may be this one. */
   public CompletableFuture<byte[]> call(String peer, MessageKind kind, byte[] body) {
-    return peer.equals(name()) ? inbox.serve(kind, body) : host.links().call(peer, kind, era, body);
+    return peer.equals(server.name())
+        ? dispatcher.serve(kind, body)
+        : server.callPeer(peer, kind, body);
   }
 
-  CompletableFuture<RaftClientReply> submit(byte[] command) throws IOException {
-    return succeeded(
-        server.submitClientRequestAsync(
-            RaftClientRequest.newBuilder()
-                .setClientId(client)
-                .setServerId(id)
-                .setGroupId(LogDisk.GROUP)
-                .setCallId(lastCall.incrementAndGet())
-                .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(command)))
-                .setType(RaftClientRequest.writeRequestType())
-                .build()));
-  }
-
-  public CompletableFuture<RaftClientReply> changeMembers(RaftMembers next) throws IOException {
-    return succeeded(
-        server.setConfigurationAsync(
-            new SetConfigurationRequest(
-                client,
-                id,
-                LogDisk.GROUP,
-                lastCall.incrementAndGet(),
-                next.votingPeers(),
-                next.listeningPeers())));
-  }
-
-  public CompletableFuture<?> handOver() throws IOException {
-    return handOver(HAND_OVER_MS);
+  /** If this node leads, has the most up-to-date follower take over (Ongaro's thesis, 3.10). */
+  public CompletableFuture<?> transferLeadership() throws IOException {
+    return transferLeadership(TRANSFER_TIMEOUT_MS);
   }
 
   /**
-   * Gives up the lead without relying on this node's links, which may be what is wrong with it. If
-   * the successor has not taken over soon, the others are left to hold an election. The links are
-   * reset then, since each heartbeat that TCP sent again would put that election off.
+   * Gives up the lead without relying on this node's links, which may be what is wrong with it. Its
+   * heartbeats stop at once, so the followers' election timers run while it tries a transfer. If
+   * that has not succeeded soon, it steps down and resets its links, since each request that TCP
+   * sent again would put the election off.
    */
   public CompletableFuture<?> resign() throws IOException {
-    asideUntilNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(STAND_ASIDE_MS);
-    long term = info().getCurrentTerm();
-    return handOver(RESIGN_MS)
-        .handleAsync(
-            (reply, failure) -> {
-              try {
-                return info().isLeader() && info().getCurrentTerm() == term
-                    ? transfer(null, HAND_OVER_MS).thenRun(host.links()::reset)
-                    : CompletableFuture.<Void>completedFuture(null);
-              } catch (IOException e) {
-                throw new CompletionException(e);
-              }
-            })
+    long term = server.info().getCurrentTerm();
+    votes.onResigned(term);
+    return transferLeadership(RESIGN_TIMEOUT_MS)
+        .handleAsync((reply, failure) -> stepDown(term))
         .thenCompose(steppedDown -> steppedDown);
   }
 
-  /** Whether it has just resigned, and so must let another win. */
-  boolean standsAside() {
-    return System.nanoTime() - asideUntilNanos < 0;
+  private CompletableFuture<Void> stepDown(long term) {
+    if (!server.info().isLeader() || server.info().getCurrentTerm() != term) {
+      return CompletableFuture.completedFuture(null);
+    }
+    try {
+      return server
+          .transferLeadership(Optional.empty(), TRANSFER_TIMEOUT_MS)
+          .thenRun(server.context().links()::reset);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
-  private CompletableFuture<?> handOver(int timeoutMs) throws IOException {
-    Optional<HeartbeatSender> successor = quorum.successor();
-    if (!info().isLeader() || successor.isEmpty()) {
+  private CompletableFuture<?> transferLeadership(int timeoutMs) throws IOException {
+    Optional<String> successor = followers.successor().map(FollowerTracker.Follower::name);
+    if (!server.info().isLeader() || successor.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     // Until it has applied its first entry, Ratis lets a leader step down but name no successor.
-    RaftPeerId next = info().isLeaderReady() ? RaftPeerId.valueOf(successor.get().name()) : null;
-    return transfer(next, timeoutMs);
+    return server.transferLeadership(
+        server.info().isLeaderReady() ? successor : Optional.empty(), timeoutMs);
   }
 
-  /** With no successor, it steps down. */
-  private CompletableFuture<RaftClientReply> transfer(@Nullable RaftPeerId next, int timeoutMs)
-      throws IOException {
-    return server.transferLeadershipAsync(
-        new TransferLeadershipRequest(
-            client, id, LogDisk.GROUP, lastCall.incrementAndGet(), next, timeoutMs));
-  }
-
-  public CompletableFuture<?> takeSnapshot() {
-    return server.snapshotManagementAsync(
-        SnapshotManagementRequest.newCreate(
-            client, id, LogDisk.GROUP, lastCall.incrementAndGet(), SNAPSHOT_MS, 1));
-  }
-
-  private static CompletableFuture<RaftClientReply> succeeded(
-      CompletableFuture<RaftClientReply> request) {
-    return request.thenApply(
-        reply -> {
-          if (!reply.isSuccess()) {
-            throw new CompletionException(reply.getException());
-          }
-          return reply;
-        });
-  }
-
-  void fail(Throwable cause) {
-    failure.compareAndSet(null, cause);
-  }
-
-  /** Ratis closes a follower that times out and finds that it is no longer a voter. */
-  public boolean retired() {
-    return failure.get() == null && !info().isAlive() && !roster().voters().containsKey(name());
-  }
-
-  public Optional<Throwable> failure() {
-    if (!info().isAlive() || !log().isOpened()) {
-      fail(new IOException("the Raft server closed itself"));
-    }
-    return Optional.ofNullable(failure.get());
-  }
-
-  /** Throws IllegalStateException once the server has closed. */
-  public DiskContents contents() {
-    SnapshotInfo snapshot = machine.getLatestSnapshot();
-    LogPosition last = LogPosition.of(log().getLastEntryTermIndex());
-    last = snapshot == null ? last : last.max(LogPosition.of(snapshot.getTermIndex()));
-    return new DiskContents(era, info().getCurrentTerm(), last, roster());
-  }
-
-  public Optional<String> leader() {
-    return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
-  }
-
-  public RaftMembers roster() {
-    return RaftMembers.of(division.getRaftConf());
-  }
-
-  public long commitIndex() {
-    return log().getLastCommittedIndex();
-  }
-
-  public String name() {
-    return host.settings().name();
-  }
-
-  InetSocketAddress address() {
-    return Addresses.resolve(host.settings().self().logAddress());
-  }
-
-  public long era() {
-    return era;
-  }
-
-  public RaftLog log() {
-    return division.getRaftLog();
-  }
-
-  public DivisionInfo info() {
-    return division.getInfo();
-  }
-
-  RaftServer server() {
+  public RatisServer server() {
     return server;
   }
 
-  public RatisStateMachine machine() {
-    return machine;
+  public RatisStateMachine stateMachine() {
+    return stateMachine;
   }
 
-  public FollowerTracker quorum() {
-    return quorum;
+  public VotePolicy votes() {
+    return votes;
   }
 
-  ElectionBackoff loyalty() {
-    return loyalty;
+  public QuorumContact contact() {
+    return contact;
   }
 
-  public QuorumContact touch() {
-    return touch;
-  }
-
-  LogDisk disk() {
-    return host.disk();
-  }
-
-  LogMeters meters() {
-    return host.meters();
-  }
-
-  ScheduledExecutorService timer() {
-    return host.links().timer();
+  public FollowerTracker followers() {
+    return followers;
   }
 
   @Override
   public void close() throws IOException {
-    inbox.close();
-    division.close();
-    // If it was closing itself, that returned at once, with its files still open.
-    long deadline = System.nanoTime() + CLOSE_NANOS;
-    while (info().getLifeCycleState() == LifeCycle.State.CLOSING && System.nanoTime() < deadline) {
-      LockSupport.parkNanos(1_000_000);
-    }
+    dispatcher.close();
     server.close();
-    quorum.review();
+    followers.review();
   }
 }

@@ -24,13 +24,17 @@ import org.highwater.consensus.transport.MessageKind;
 import org.highwater.core.time.Clock;
 
 /**
- * Hands requests to the Raft server. Raft's own go through one thread, in the order they came. No
- * vote or acknowledgement leaves before it has been announced as a promise.
+ * Delivers incoming requests to the Ratis server. Raft's own go through one thread, in the order in
+ * which they came. No vote or acknowledgement leaves before its durability mark has been sent.
  */
 final class RaftRequestDispatcher implements AutoCloseable {
-  private final RaftNode node;
-  private final ElectionBackoff loyalty;
-  private final ExecutorService raftThread = thread("log-inbox");
+  private final RatisServer server;
+  private final RatisStateMachine stateMachine;
+  private final VotePolicy votes;
+  private final QuorumContact contact;
+  private final FollowerTracker followers;
+  private final Clock clock;
+  private final ExecutorService raftThread = thread("log-raft");
   private final ExecutorService proposalThread = thread("log-submit");
 
   /**
@@ -39,9 +43,18 @@ final class RaftRequestDispatcher implements AutoCloseable {
    */
   private CompletableFuture<?> earlierAppends = CompletableFuture.completedFuture(null);
 
-  RaftRequestDispatcher(RaftNode node) {
-    this.node = node;
-    loyalty = node.loyalty();
+  RaftRequestDispatcher(
+      RatisServer server,
+      RatisStateMachine stateMachine,
+      VotePolicy votes,
+      QuorumContact contact,
+      FollowerTracker followers) {
+    this.server = server;
+    this.stateMachine = stateMachine;
+    this.votes = votes;
+    this.contact = contact;
+    this.followers = followers;
+    this.clock = server.context().clock();
   }
 
   CompletableFuture<byte[]> serve(MessageKind kind, byte[] body) {
@@ -50,27 +63,29 @@ final class RaftRequestDispatcher implements AutoCloseable {
       case APPEND -> on(raftThread, () -> append(AppendEntriesRequestProto.parseFrom(body)));
       case SNAPSHOT -> on(raftThread, () -> snapshot(InstallSnapshotRequestProto.parseFrom(body)));
       case VOTE -> on(raftThread, () -> vote(RequestVoteRequestProto.parseFrom(body)));
-      case TAKE_OVER -> on(raftThread, () -> takeOver(body));
+      case TIMEOUT_NOW -> on(raftThread, () -> timeoutNow(body));
       case PROPOSE ->
-          on(proposalThread, () -> node.submit(body).thenApply(RaftRequestDispatcher::outcome));
+          on(proposalThread, () -> server.submit(body).thenApply(RaftRequestDispatcher::outcome));
       case PROBE -> CompletableFuture.completedFuture(body);
       case READ_INDEX ->
-          node.quorum().readIndex().thenApply(i -> ByteBuffer.allocate(8).putLong(i).array());
+          followers.readIndex().thenApply(i -> ByteBuffer.allocate(8).putLong(i).array());
       default -> CompletableFuture.failedFuture(new IOException("unexpected " + kind));
     };
   }
 
   private CompletableFuture<byte[]> heartbeat(Heartbeat heartbeat) throws IOException {
-    return node.server()
+    return server
+        .rpc()
         .appendEntriesAsync(heartbeat.request())
         .thenApply(
             reply -> {
               boolean accepted = reply.getResult() != AppendResult.NOT_LEADER;
               if (accepted) {
-                loyalty.heardLeader(reply.getTerm(), Clock.SYSTEM.monotonicMs());
-                node.touch().record(heartbeat.touchedNanos(), heartbeat.commit());
+                votes.backoff().onLeaderHeard(reply.getTerm(), clock.monotonicMs());
+                contact.onQuorum(heartbeat.quorumNanos(), heartbeat.commit());
               }
-              return new Heartbeat.Reply(accepted, reply.getTerm(), System.nanoTime()).encode();
+              return new Heartbeat.Reply(accepted, reply.getTerm(), clock.monotonicNanos())
+                  .encode();
             });
   }
 
@@ -82,19 +97,19 @@ final class RaftRequestDispatcher implements AutoCloseable {
                 ? TermIndex.valueOf(request.getPreviousLog())
                 : TermIndex.valueOf(lastEntry(request)));
     CompletableFuture<AppendEntriesReplyProto> stored =
-        node.server().appendEntriesAsync(request).thenCombine(earlierAppends, (now, then) -> now);
+        server.rpc().appendEntriesAsync(request).thenCombine(earlierAppends, (now, then) -> now);
     earlierAppends = stored;
     return stored
         .whenComplete(
             (reply, failure) -> {
               if (failure != null) {
-                node.fail(failure);
+                server.fail(failure);
               }
             })
         .thenCompose(
             reply ->
                 reply.getResult() == AppendResult.SUCCESS
-                    ? node.promise(term, last).thenApply(told -> reply.toByteArray())
+                    ? server.announce(term, last).thenApply(sent -> reply.toByteArray())
                     : CompletableFuture.completedFuture(reply.toByteArray()));
   }
 
@@ -104,37 +119,35 @@ final class RaftRequestDispatcher implements AutoCloseable {
 
   private CompletableFuture<byte[]> snapshot(InstallSnapshotRequestProto chunk) throws IOException {
     if (chunk.getSnapshotChunk().getRequestIndex() == 0) {
-      node.disk().dropUnfinishedTransfers();
+      server.context().disk().dropUnfinishedTransfers();
     }
-    InstallSnapshotReplyProto reply = node.server().installSnapshot(chunk);
+    InstallSnapshotReplyProto reply = server.rpc().installSnapshot(chunk);
     try {
-      node.machine().secureReceived();
+      stateMachine.syncReceivedSnapshot();
     } catch (IOException e) {
-      node.fail(e);
+      server.fail(e);
       throw e;
     }
     return CompletableFuture.completedFuture(reply.toByteArray());
   }
 
   private CompletableFuture<byte[]> vote(RequestVoteRequestProto request) throws IOException {
-    if (!node.mayElect(request)) {
-      throw new IOException("may not vote for that log before it has caught up");
-    }
-    if (request.getPreVote() && loyalty.withholdsTrialVote(Clock.SYSTEM.monotonicMs())) {
-      throw new IOException("there have been several elections, so the last winner gets more time");
-    }
-    RequestVoteReplyProto reply = node.server().requestVote(request);
-    loyalty.sawTerm(reply.getTerm(), Clock.SYSTEM.monotonicMs());
-    return node.promise(reply.getTerm(), LogPosition.NONE).thenApply(told -> reply.toByteArray());
+    votes.checkRequest(
+        request.getServerRequest().getRequestorId().toStringUtf8(),
+        request.getPreVote(),
+        LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())));
+    RequestVoteReplyProto reply = server.rpc().requestVote(request);
+    votes.backoff().onTerm(reply.getTerm(), clock.monotonicMs());
+    return server
+        .announce(reply.getTerm(), LogPosition.NONE)
+        .thenApply(sent -> reply.toByteArray());
   }
 
-  private CompletableFuture<byte[]> takeOver(byte[] body) throws IOException {
-    if (node.restricted()) {
-      throw new IOException("may not lead before it has caught up");
-    }
+  private CompletableFuture<byte[]> timeoutNow(byte[] body) throws IOException {
+    votes.checkTimeoutNow();
     StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.parseFrom(body);
     return CompletableFuture.completedFuture(
-        node.server().startLeaderElection(request).toByteArray());
+        server.rpc().startLeaderElection(request).toByteArray());
   }
 
   /** The entry's index, then what the state returned. */

@@ -3,10 +3,10 @@ package org.highwater.consensus.raft;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -27,16 +27,16 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.transport.MessageKind;
+import org.highwater.wire.config.Addresses;
 
-/** Plugs the links into Ratis, and keeps a node that may have forgotten entries from standing. */
-public final class RaftTransport implements ServerFactory, RaftServerRpc {
-  /**
-   * The votes of one election are all cast within this time, or not counted. A starting node waits
-   * as long before it polls, so it sees the outcome of any election that it has forgotten.
-   */
-  public static final Duration VOTING_WINDOW = Duration.ofMillis(400);
+/**
+ * Ratis's outgoing transport, on the log's own links. It holds this node's requests for votes to
+ * the {@link VotePolicy}, and makes an {@link Appender} for each follower.
+ */
+final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final String KEY = RaftTransport.class.getName();
 
@@ -53,12 +53,14 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private final RaftNode node;
-  private long electionTerm;
-  private long electionEndsNanos;
+  private final RatisServer server;
+  private final VotePolicy votes;
+  private final FollowerTracker followers;
 
-  RaftTransport(RaftNode node) {
-    this.node = node;
+  RaftTransport(RatisServer server, VotePolicy votes, FollowerTracker followers) {
+    this.server = server;
+    this.votes = votes;
+    this.followers = followers;
   }
 
   Parameters asParameters() {
@@ -69,48 +71,36 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (!node.mayElect(request)) {
-      throw new IOException("this node may not stand until it has caught up");
+    long term = request.getCandidateTerm();
+    LogPosition log = LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+    long endsMs = votes.checkOwnRequest(request.getPreVote(), term, log);
+    server.announce(term, LogPosition.NONE).join();
+    long askedMs = server.context().clock().monotonicMs();
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            call(request.getServerRequest(), MessageKind.VOTE, request.toByteArray()));
+    votes.checkReply(endsMs);
+    if (request.getPreVote() && reply.getServerReply().getSuccess()) {
+      // Ratis gives each request a thread of its own, and interrupts it when the round is over.
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(votes.tieBreakMs(log, askedMs)));
     }
-    if (request.getPreVote() && node.standsAside()) {
-      throw new IOException("this node has just given up the lead");
-    }
-    long ends = request.getPreVote() ? windowFromNow() : endOf(request.getCandidateTerm());
-    node.promise(request.getCandidateTerm(), LogPosition.NONE).join();
-    byte[] reply = call(request.getServerRequest(), MessageKind.VOTE, request.toByteArray());
-    if (System.nanoTime() - ends > 0) {
-      throw new IOException("the vote came too late");
-    }
-    // Ratis distrusts votes from empty logs. The voter's floor does that job, and does it exactly.
-    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
-  }
-
-  private synchronized long endOf(long term) throws IOException {
-    if (term > electionTerm) {
-      electionTerm = term;
-      electionEndsNanos = windowFromNow();
-    } else if (term < electionTerm) {
-      throw new IOException("that election is over");
-    }
-    return electionEndsNanos;
-  }
-
-  private static long windowFromNow() {
-    return System.nanoTime() + VOTING_WINDOW.toNanos();
+    // Ratis distrusts votes from empty logs. The voter's minimum log does that job exactly.
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
     return StartLeaderElectionReplyProto.parseFrom(
-        call(request.getServerRequest(), MessageKind.TAKE_OVER, request.toByteArray()));
+        call(request.getServerRequest(), MessageKind.TIMEOUT_NOW, request.toByteArray()));
   }
 
   private byte[] call(RaftRpcRequestProto header, MessageKind kind, byte[] body)
       throws IOException {
     try {
-      return node.call(header.getReplyId().toStringUtf8(), kind, body)
-          .orTimeout(VOTING_WINDOW.toMillis(), TimeUnit.MILLISECONDS)
+      return server
+          .callPeer(header.getReplyId().toStringUtf8(), kind, body)
+          .orTimeout(VotePolicy.VOTING_WINDOW_MS, TimeUnit.MILLISECONDS)
           .get();
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
@@ -123,7 +113,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    return new Appender(node, division, leader, follower);
+    return new Appender(server, votes, followers, division, leader, follower);
   }
 
   @Override
@@ -137,7 +127,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
   }
 
   @Override
-  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+  public RaftServerRpc newRaftServerRpc(RaftServer unused) {
     return this;
   }
 
@@ -148,7 +138,7 @@ public final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public InetSocketAddress getInetSocketAddress() {
-    return node.address();
+    return Addresses.resolve(server.context().settings().self().logAddress());
   }
 
   // The links belong to the process, not to one run of the Raft server, and look after themselves.

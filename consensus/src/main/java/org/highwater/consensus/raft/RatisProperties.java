@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
@@ -17,14 +18,17 @@ import org.apache.ratis.util.TimeDuration;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.time.TimeBudget;
 
-/** Every setting in which we depart from Ratis's defaults, and why. */
+/**
+ * Every setting in which the log departs from Ratis's defaults, and why. The sizes and times were
+ * chosen by hand, not measured, unless a comment says otherwise.
+ */
 final class RatisProperties {
   private RatisProperties() {}
 
-  static RaftProperties of(Path storage) {
+  static RaftProperties of(Path storage, RpcType rpc) {
     RaftProperties p = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(p, List.of(storage.toFile()));
-    RaftConfigKeys.Rpc.setType(p, new RaftTransport.Type());
+    RaftConfigKeys.Rpc.setType(p, rpc);
 
     // The defaults, pinned: twice these miss a failover of 1.5 s.
     Rpc.setTimeoutMin(p, TimeDuration.valueOf(TimeBudget.ELECTION_TIMEOUT_MS / 2, MILLISECONDS));
@@ -54,7 +58,8 @@ final class RatisProperties {
     // Retries are never recognised as such: commands may be applied twice.
     RaftServerConfigKeys.RetryCache.setExpiryTime(p, TimeDuration.valueOf(5, SECONDS));
 
-    // By itself Ratis purges only what every node has. Chores bounds what a dead one holds up.
+    // By itself Ratis purges only what every node has. LogRetention bounds bounds what a dead one
+    // holds up.
     Log.setPurgeGap(p, 1);
     return p;
   }

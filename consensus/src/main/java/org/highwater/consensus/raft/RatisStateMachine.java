@@ -33,7 +33,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final Snapshots snapshots;
   private final LongConsumer beforeApplying;
   private final Consumer<Throwable> onFailure;
-  private final LogRetention kept = new LogRetention();
+  private final LogRetention retention = new LogRetention();
   private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
   private volatile @Nullable Snapshot latest;
   private volatile @Nullable SnapshotInfo latestInfo;
@@ -64,12 +64,12 @@ public final class RatisStateMachine extends BaseStateMachine {
       beforeApplying.accept(entry.getIndex());
       byte[] result = replica.apply(entry);
       bytesSinceSnapshot += entry.getSerializedSize();
-      kept.add(entry.getIndex(), entry.getSerializedSize());
+      retention.add(entry.getIndex(), entry.getSerializedSize());
       updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
       return CompletableFuture.completedFuture(
           Message.valueOf(UnsafeByteOperations.unsafeWrap(result)));
     } catch (RuntimeException | Error e) {
-      replica.distrust();
+      replica.invalidate();
       onFailure.accept(e);
       return CompletableFuture.failedFuture(e);
     }
@@ -89,7 +89,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   /** The last entry that is in a snapshot, and too old to be kept for a node that is away. */
   public long purgeableIndex() {
     Snapshot last = latest;
-    return last == null ? 0 : Math.min(last.position().index(), kept.neededAfter());
+    return last == null ? 0 : Math.min(last.position().index(), retention.neededAfter());
   }
 
   public long bytesSinceSnapshot() {
@@ -123,7 +123,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   }
 
   /** Both the reply to the leader and the loading wait for this; the first to come does it. */
-  synchronized void secureReceived() throws IOException {
+  synchronized void syncReceivedSnapshot() throws IOException {
     if (receiving) {
       remember(snapshots.adoptReceived());
       receiving = false;
@@ -133,10 +133,10 @@ public final class RatisStateMachine extends BaseStateMachine {
   @Override
   public void reinitialize() {
     try {
-      secureReceived();
+      syncReceivedSnapshot();
       load();
     } catch (IOException | RuntimeException e) {
-      replica.distrust();
+      replica.invalidate();
       onFailure.accept(e);
     }
     phase = LifeCycle.State.RUNNING;

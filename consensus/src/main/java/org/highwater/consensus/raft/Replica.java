@@ -23,7 +23,7 @@ public final class Replica {
   private volatile long furthest = -1;
 
   /** False until a snapshot is loaded, and again after a command failed halfway. */
-  private volatile boolean sound;
+  private volatile boolean valid;
 
   private volatile boolean used;
 
@@ -32,10 +32,10 @@ public final class Replica {
   }
 
   public synchronized byte[] apply(LogEntryProto entry) {
-    if (entry.getIndex() <= applied && sound) {
+    if (entry.getIndex() <= applied && valid) {
       return NOTHING;
     }
-    if (!sound) {
+    if (!valid) {
       throw new IllegalStateException("the state must first be loaded from a snapshot");
     }
     byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
@@ -43,7 +43,7 @@ public final class Replica {
     try {
       result = command.length == 0 ? NOTHING : state.apply(entry.getIndex(), command);
     } catch (RuntimeException | Error e) {
-      sound = false;
+      valid = false;
       throw e;
     }
     advance(entry.getIndex());
@@ -52,24 +52,24 @@ public final class Replica {
 
   /** For an entry of Raft's own. */
   synchronized void pass(long index) {
-    if (sound && index > applied) {
+    if (valid && index > applied) {
       advance(index);
     }
   }
 
   public synchronized void load(long index, Path directory) throws IOException {
-    if (!sound || index > applied) {
-      sound = false;
+    if (!valid || index > applied) {
+      valid = false;
       used = true;
       state.loadFrom(directory);
-      sound = true;
+      valid = true;
       advance(index);
     }
   }
 
   /** The state may lack a command, and must be loaded again. */
-  void distrust() {
-    sound = false;
+  void invalidate() {
+    valid = false;
   }
 
   /** Whether the state may hold anything. */
@@ -78,8 +78,8 @@ public final class Replica {
   }
 
   /** The state belongs to a history that has ended. */
-  public synchronized void disown() {
-    sound = false;
+  public synchronized void discard() {
+    valid = false;
     applied = -1;
     furthest = -1;
   }
@@ -93,7 +93,7 @@ public final class Replica {
   }
 
   boolean isAt(long index) {
-    return sound && applied == index;
+    return valid && applied == index;
   }
 
   public long applied() {
@@ -101,8 +101,8 @@ public final class Replica {
   }
 
   /** False while the state lacks something that readers have already been shown. */
-  public boolean whole() {
-    return sound && applied >= furthest;
+  public boolean isComplete() {
+    return valid && applied >= furthest;
   }
 
   public CompletableFuture<Void> reach(long index) {

@@ -1,39 +1,41 @@
 package org.highwater.consensus.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.highwater.consensus.transport.LinkServer;
 
-/** Remembers the deaths that this process saw. In memory only: a disk could bring back old ones. */
-public final class CrashObserver implements LinkServer.Onlooker {
+/**
+ * Records each coordinator whose process this one saw end, with its last {@link DurabilityMark}.
+ * The records are kept in memory only, since an old disk could bring back stale ones. Safe for any
+ * thread.
+ */
+public final class CrashObserver implements LinkServer.PeerObserver {
   private final Map<String, Long> incarnations = new HashMap<>();
-  private final Map<String, CrashRecord> deaths = new HashMap<>();
+  private final Map<String, CrashRecord> crashes = new HashMap<>();
 
   @Override
-  public synchronized void met(String name, long incarnation) {
+  public synchronized void onConnected(String name, long incarnation) {
     Long before = incarnations.put(name, incarnation);
     if (before == null || before != incarnation) {
-      deaths.computeIfPresent(name, (key, death) -> new CrashRecord(name, death.promise(), true));
+      crashes.computeIfPresent(name, (key, crash) -> new CrashRecord(name, crash.mark(), true));
     }
   }
 
   @Override
-  public synchronized void sawEnd(String name, long incarnation, byte[] lastPromise) {
-    boolean returned = requireNonNull(incarnations.get(name)) != incarnation;
-    deaths.put(name, new CrashRecord(name, DurabilityMark.decode(lastPromise), returned));
+  public synchronized void onExit(String name, long incarnation, byte[] lastMark) {
+    boolean returned = incarnations.get(name) != incarnation;
+    crashes.put(name, new CrashRecord(name, DurabilityMark.decode(lastMark), returned));
   }
 
-  /** Keeps another's testimony, so that it outlives a restart of the one who saw the death. */
-  public synchronized void adopt(CrashRecord death) {
-    if (!incarnations.containsKey(death.name())) {
-      deaths.putIfAbsent(death.name(), death);
+  /** Keeps another node's record, so that it outlives a restart of the one who saw the crash. */
+  public synchronized void adopt(CrashRecord crash) {
+    if (!incarnations.containsKey(crash.name())) {
+      crashes.putIfAbsent(crash.name(), crash);
     }
   }
 
-  public synchronized List<CrashRecord> testimonies() {
-    return List.copyOf(deaths.values());
+  public synchronized List<CrashRecord> records() {
+    return List.copyOf(crashes.values());
   }
 }

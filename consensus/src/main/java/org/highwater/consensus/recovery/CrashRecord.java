@@ -1,8 +1,8 @@
 package org.highwater.consensus.recovery;
 
 /**
- * A coordinator was seen to die, and this was its last promise.
+ * A coordinator's process was seen to end, and this was its last durability mark.
  *
- * @param returned whether it has been heard from since, and so may have promised more
+ * @param returned whether it has been heard from since, and so may have made later marks
  */
-public record CrashRecord(String name, DurabilityMark promise, boolean returned) {}
+public record CrashRecord(String name, DurabilityMark mark, boolean returned) {}

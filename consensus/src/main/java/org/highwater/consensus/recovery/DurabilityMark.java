@@ -2,8 +2,12 @@ package org.highwater.consensus.recovery;
 
 import java.nio.ByteBuffer;
 
-/** The most that others may rely on a node to remember: a term, and the log up to an entry. */
-public record DurabilityMark(long era, long term, LogPosition entry) {
+/**
+ * A high-water mark of what other nodes may rely on this one to remember: its term, and its log up
+ * to an entry. A node raises its mark before it votes, stands, acknowledges an entry or acts on a
+ * commit.
+ */
+public record DurabilityMark(long history, long term, LogPosition entry) {
   static final DurabilityMark NONE = new DurabilityMark(0, 0, LogPosition.NONE);
 
   static DurabilityMark decode(byte[] bytes) {
@@ -13,7 +17,7 @@ public record DurabilityMark(long era, long term, LogPosition entry) {
   }
 
   byte[] encode() {
-    ByteBuffer out = ByteBuffer.allocate(32).putLong(era).putLong(term);
+    ByteBuffer out = ByteBuffer.allocate(32).putLong(history).putLong(term);
     return out.putLong(entry.term()).putLong(entry.index()).array();
   }
 }

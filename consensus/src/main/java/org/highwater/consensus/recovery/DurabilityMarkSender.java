@@ -4,43 +4,44 @@ import java.util.concurrent.CompletableFuture;
 import org.highwater.consensus.transport.Links;
 
 /**
- * Tells the other coordinators of each promise before anyone can rely on it. That costs a write to
- * a socket, not a round trip, and it lets them speak for this process after they see it die.
+ * Sends this node's {@link DurabilityMark} to the other coordinators before anyone can rely on it.
+ * That costs a write to a socket, and no round trip. A peer that later sees this process end then
+ * knows which entries it may have acknowledged. Safe for any thread.
  */
 public final class DurabilityMarkSender {
   private final Links links;
   private DurabilityMark latest = DurabilityMark.NONE;
-  private boolean whole;
-  private CompletableFuture<Void> told = CompletableFuture.completedFuture(null);
+  private boolean inherited;
+  private CompletableFuture<Void> sent = CompletableFuture.completedFuture(null);
 
   public DurabilityMarkSender(Links links) {
     this.links = links;
   }
 
-  /** Act on the promise only once this completes. */
-  public synchronized CompletableFuture<Void> make(long era, long term, LogPosition entry) {
+  /** Raises the mark. Act on the term or the entry only once this completes. */
+  public synchronized CompletableFuture<Void> announce(long history, long term, LogPosition entry) {
     DurabilityMark next =
-        era == latest.era()
-            ? new DurabilityMark(era, Math.max(term, latest.term()), entry.max(latest.entry()))
-            : new DurabilityMark(era, term, entry);
+        history == latest.history()
+            ? new DurabilityMark(history, Math.max(term, latest.term()), entry.max(latest.entry()))
+            : new DurabilityMark(history, term, entry);
     if (!next.equals(latest)) {
       latest = next;
-      if (whole) {
-        told = links.promise(next.encode());
+      if (inherited) {
+        sent = links.sendMark(next.encode());
       }
     }
-    return told;
+    return sent;
   }
 
   /**
-   * Takes on what earlier incarnations may have promised. Until then nothing is told, since it
-   * would pass for the whole of this node's promises.
+   * Takes on the marks that earlier runs of this node may have made. Until then nothing is sent,
+   * since a peer would take it for all that this node ever acknowledged.
    */
-  public synchronized void inherit(long era, long term, LogPosition entry) {
-    make(era, term, entry);
-    if (!whole) {
-      whole = true;
-      told = links.promise(latest.encode());
+  public synchronized void inherit(long history, long term, LogPosition entry) {
+    announce(history, term, entry);
+    if (!inherited) {
+      inherited = true;
+      sent = links.sendMark(latest.encode());
     }
   }
 

@@ -6,7 +6,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
   public static final LogPosition NONE = new LogPosition(0, -1);
 
-  /** No log reaches this, so a node with this floor takes no part in elections. */
+  /** No log reaches this, so a node with this minLog takes no part in elections. */
   public static final LogPosition BEYOND = new LogPosition(Long.MAX_VALUE, Long.MAX_VALUE);
 
   public static LogPosition of(TermIndex entry) {

@@ -5,22 +5,22 @@ import java.util.List;
 /**
  * What a coordinator says of itself when polled.
  *
- * @param era names one history of the cluster by the Unix millisecond at which it was formed,
+ * @param history names one history of the cluster by the Unix millisecond at which it was formed,
  *     restored or forced; 0 for an empty disk
  * @param diskLost it started with an empty or damaged disk and has not caught up yet
- * @param founding an operator asked it to form a cluster, and it has not yet seen one at work
+ * @param bootstrapping an operator asked it to form a cluster, and it has not yet seen one at work
  */
 public record NodeStatus(
     String name,
     Stage stage,
     boolean inTouch,
-    long era,
+    long history,
     long term,
     LogPosition last,
-    RaftMembers roster,
+    RaftMembers members,
     boolean diskLost,
-    boolean founding,
-    List<CrashRecord> testimonies) {
+    boolean bootstrapping,
+    List<CrashRecord> crashes) {
 
   /** Every start goes through these, since a node cannot tell that its disk is old. */
   public enum Stage {
@@ -28,7 +28,7 @@ public record NodeStatus(
     WAITING,
     /** Knows a term as high as any it ever saw, so may take entries. Its vote is restricted. */
     ADMITTED,
-    /** Holds everything that it ever promised to hold. */
+    /** Holds everything that it ever acknowledged. */
     RECOVERED
   }
 }

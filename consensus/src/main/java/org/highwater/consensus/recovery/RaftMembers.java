@@ -32,7 +32,7 @@ public record RaftMembers(
   }
 
   /** The sets of which a majority each must agree. */
-  public List<Set<String>> electorates() {
+  public List<Set<String>> voterSets() {
     return formerVoters.isEmpty()
         ? List.of(voters.keySet())
         : List.of(voters.keySet(), formerVoters.keySet());
@@ -46,8 +46,8 @@ public record RaftMembers(
   }
 
   /** Whether this one could elect itself with no message sent. */
-  public boolean ruledBy(String name) {
-    return electorates().contains(Set.of(name));
+  public boolean isSoleVoter(String name) {
+    return voterSets().contains(Set.of(name));
   }
 
   public List<RaftPeer> votingPeers() {

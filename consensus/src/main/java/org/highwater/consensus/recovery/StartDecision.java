@@ -8,16 +8,16 @@ public sealed interface StartDecision {
   record Wait(String reason) implements StartDecision {}
 
   /** Form a new cluster. */
-  record Found() implements StartDecision {}
+  record FormCluster() implements StartDecision {}
 
   /**
    * Start Raft.
    *
    * @param term to start in, without voting in it
-   * @param floor until caught up, elect only a log that reaches this
-   * @param reliedOn the deaths that stood in for absent voters
+   * @param minLog until caught up, elect only a log that reaches this
+   * @param reliedOn the crashes that stood in for absent voters
    */
   record Admit(
-      long era, long term, LogPosition floor, RaftMembers roster, List<CrashRecord> reliedOn)
+      long history, long term, LogPosition minLog, RaftMembers members, List<CrashRecord> reliedOn)
       implements StartDecision {}
 }

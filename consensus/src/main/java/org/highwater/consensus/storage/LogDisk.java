@@ -8,10 +8,13 @@ import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -19,6 +22,7 @@ import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.util.ProtoUtils;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.core.time.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * The log's files, as seen while Ratis is not running. This class owns the layout:
  *
  * <pre>
- * log/era                              which history these files belong to
+ * log/history                          the format of these files, and the number of their history
  * log/GROUP/current/raft-meta          term and vote
  * log/GROUP/current/raft-meta.conf     members
  * log/GROUP/current/log_*              entries
@@ -37,27 +41,37 @@ import org.slf4j.LoggerFactory;
 public final class LogDisk {
   public static final int MAX_ENTRY_BYTES = 16 << 20;
 
-  /** The same for every cluster, since eras tell histories apart. */
+  /** The same for every cluster, since history numbers tell histories apart. */
   public static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("68696768-7761-7465-7200-000000000001"));
 
   private static final Logger LOG = LoggerFactory.getLogger(LogDisk.class);
-  private static final int KEPT_ASIDE = 3;
+
+  /**
+   * Rises whenever this release would apply an earlier one's entries differently, or cannot read
+   * its snapshots. Format 1 had a file named {@code era} in place of {@code history}.
+   */
+  private static final int FORMAT = 2;
+
+  private static final Pattern HISTORY_LINE = Pattern.compile("format (\\d+) history (\\d+)");
+  private static final int MAX_SET_ASIDE = 3;
 
   /** Not a legal name, so no candidate can claim this vote. */
   private static final String NOBODY = "(forgotten)";
 
+  private final Clock clock;
   private final Path dataDir;
   private final Path root;
   private final Path group;
   private final Path current;
   private final Snapshots snapshots;
 
-  public LogDisk(Path dataDir) {
-    this(dataDir.toAbsolutePath().normalize(), "log");
+  public LogDisk(Path dataDir, Clock clock) {
+    this(dataDir.toAbsolutePath().normalize(), "log", clock);
   }
 
-  private LogDisk(Path dataDir, String name) {
+  private LogDisk(Path dataDir, String name, Clock clock) {
+    this.clock = clock;
     this.dataDir = dataDir;
     this.root = dataDir.resolve(name);
     this.group = root.resolve(GROUP.getUuid().toString());
@@ -118,19 +132,48 @@ public final class LogDisk {
           }
         });
     return new DiskContents(
-        readEra(),
-        Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
+        readHistoryNumber(),
+        Math.max(Long.parseLong(meta.getProperty("term")), last.get().term()),
         last.get(),
         RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
   }
 
-  /** It is written twice, so that a flipped bit cannot pass for a later history. */
-  private long readEra() throws IOException {
-    List<String> copies = Files.readAllLines(root.resolve("era"));
-    if (copies.size() != 2 || !copies.get(0).equals(copies.get(1))) {
-      throw new IOException("its era is unreadable");
+  /**
+   * Throws if another release wrote this log in another format. Such a log is not damaged, so it
+   * must not be set aside. Nor can it be replayed: its commands could now have other outcomes than
+   * those that clients were told.
+   */
+  public void requireReadableFormat() throws IOException {
+    String expected = Integer.toString(FORMAT);
+    String format =
+        Files.exists(root.resolve("era"))
+            ? "1"
+            : historyLine().map(line -> line.group(1)).orElse(expected);
+    if (!format.equals(expected)) {
+      throw new IOException(
+          ("%s holds a log of format %s, and this release reads only format %s. Nothing was changed."
+                  + " Run \"highwater backup save\" with the release that wrote it, and restore that into a new cluster: see \"Upgrade to another format\" in the runbook")
+              .formatted(root, format, expected));
     }
-    return Long.parseLong(copies.get(0));
+  }
+
+  private long readHistoryNumber() throws IOException {
+    return Long.parseLong(
+        historyLine()
+            .orElseThrow(() -> new IOException("its history number is unreadable"))
+            .group(2));
+  }
+
+  /** The line is written twice, so that a flipped bit cannot pass for another history or format. */
+  private Optional<Matcher> historyLine() {
+    try {
+      List<String> copies = Files.readAllLines(root.resolve("history"));
+      return copies.size() == 2 && copies.get(0).equals(copies.get(1))
+          ? Optional.of(HISTORY_LINE.matcher(copies.get(0))).filter(Matcher::matches)
+          : Optional.empty();
+    } catch (IOException absentOrDamaged) {
+      return Optional.empty();
+    }
   }
 
   /** Gives every entry after the latest snapshot, committed or not. */
@@ -139,11 +182,12 @@ public final class LogDisk {
   }
 
   /** Starts over with no entries, ready to be sent a history. */
-  public void reset(long era) throws IOException {
+  public void reset(long history) throws IOException {
     setAside();
     Files.createDirectories(current);
     Files.createDirectories(group.resolve("sm"));
-    DurableFiles.write(root.resolve("era"), (era + "\n").repeat(2).getBytes(UTF_8));
+    String line = "format " + FORMAT + " history " + history + "\n";
+    DurableFiles.write(root.resolve("history"), line.repeat(2).getBytes(UTF_8));
     DurableFiles.syncTree(root);
     DurableFiles.sync(dataDir);
   }
@@ -155,22 +199,23 @@ public final class LogDisk {
   }
 
   /** Begins a new history from a state, and only then sets the old one aside. */
-  public void found(long era, LogPosition start, RaftMembers roster, Snapshots.Saver state)
+  public void beginHistory(
+      long history, LogPosition start, RaftMembers members, Snapshots.Saver state)
       throws IOException {
-    LogDisk draft = new LogDisk(dataDir, "log.draft");
+    LogDisk draft = new LogDisk(dataDir, "log.draft", clock);
     DurableFiles.delete(draft.root);
-    draft.reset(era);
+    draft.reset(history);
     draft.enterTerm(start.term());
-    LogEntryProto members =
+    LogEntryProto configuration =
         LogEntryProto.newBuilder()
             .setTerm(start.term())
             .setIndex(start.index())
             .setConfigurationEntry(
                 RaftConfigurationProto.newBuilder()
-                    .addAllPeers(ProtoUtils.toRaftPeerProtos(roster.votingPeers()))
-                    .addAllListeners(ProtoUtils.toRaftPeerProtos(roster.listeningPeers())))
+                    .addAllPeers(ProtoUtils.toRaftPeerProtos(members.votingPeers()))
+                    .addAllListeners(ProtoUtils.toRaftPeerProtos(members.listeningPeers())))
             .build();
-    DurableFiles.write(draft.current.resolve("raft-meta.conf"), members.toByteArray());
+    DurableFiles.write(draft.current.resolve("raft-meta.conf"), configuration.toByteArray());
     draft.snapshots.take(start, state);
     setAside();
     DurableFiles.move(draft.root, root);
@@ -193,10 +238,10 @@ public final class LogDisk {
     }
     Path aside = Files.createDirectories(dataDir.resolve("set-aside"));
     List<Path> earlier = DurableFiles.children(aside);
-    for (Path old : earlier.subList(0, Math.max(0, earlier.size() - KEPT_ASIDE + 1))) {
+    for (Path old : earlier.subList(0, Math.max(0, earlier.size() - MAX_SET_ASIDE + 1))) {
       DurableFiles.delete(old);
     }
-    Path target = aside.resolve(Long.toString(System.currentTimeMillis()));
+    Path target = aside.resolve(Long.toString(clock.unixMs()));
     DurableFiles.move(root, target);
     LOG.warn("Set the old log aside in {}", target);
   }

@@ -26,7 +26,7 @@ public final class Snapshots {
   private static final String CHECKSUMS = "checksums";
 
   /** The one before the latest stays, as it may be on its way to another node. */
-  private static final int KEPT = 2;
+  private static final int MAX_SNAPSHOTS = 2;
 
   /** One snapshot. */
   public record Snapshot(LogPosition position, Path directory) {
@@ -76,7 +76,7 @@ public final class Snapshots {
       DurableFiles.delete(draft.directory());
     }
     List<Snapshot> all = all();
-    for (Snapshot old : all.subList(0, Math.max(0, all.size() - KEPT))) {
+    for (Snapshot old : all.subList(0, Math.max(0, all.size() - MAX_SNAPSHOTS))) {
       DurableFiles.delete(old.directory());
     }
     return new Snapshot(position, directory);

@@ -1,7 +1,5 @@
 package org.highwater.consensus.supervisor;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -16,44 +14,48 @@ import org.highwater.consensus.storage.Snapshots.Snapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The three ways to begin a history. Each writes a first snapshot, which the others are sent. */
+/**
+ * Begins a new history of the log, in one of three ways: by forming a cluster, by forcing a start
+ * from one disk, or by restoring a backup. Each writes a first snapshot, which the other nodes are
+ * then sent.
+ */
 final class Bootstrap {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrap.class);
 
-  private final NodeContext host;
+  private final NodeContext context;
   private final Replica replica;
   private final StatusPoll poll;
   private final NodeStatus self;
-  private final long era;
+  private final long history;
 
-  Bootstrap(NodeContext host, StatusPoll poll) {
-    this.host = host;
-    this.replica = host.replica();
+  Bootstrap(NodeContext context, StatusPoll poll) {
+    this.context = context;
+    this.replica = context.replica();
     this.poll = poll;
-    this.self = requireNonNull(poll.present().get(host.settings().name()));
-    this.era = Math.max(poll.era() + 1, System.currentTimeMillis());
+    this.self = poll.present().get(context.settings().name());
+    this.history = Math.max(poll.history() + 1, context.clock().unixMs());
   }
 
   void form() throws IOException {
     if (replica.used()) {
       throw new IOException("this process holds another cluster's state: restart it to form anew");
     }
-    RaftMembers everyone = MembershipChanges.rosterOf(host.settings().members());
+    RaftMembers everyone = MembershipChanges.membersOf(context.settings().members());
     LOG.info("Forming a new cluster of {}", everyone.everyone().keySet());
-    host.disk().found(era, new LogPosition(1, 1), everyone, replica::saveTo);
+    context.disk().beginHistory(history, new LogPosition(1, 1), everyone, replica::saveTo);
   }
 
-  /** Why the order to force or restore would throw away data for nothing, if it would. */
-  Optional<String> objection() {
+  /** Why the request to force or restore would throw away data for nothing, if it would. */
+  Optional<String> refusal() {
     NodeStatus newest = poll.newest();
     if (poll.present().values().stream().anyMatch(NodeStatus::inTouch)) {
       return Optional.of("a majority is at work");
     }
-    if (host.orders().forcing() && self.era() == 0) {
+    if (context.bootstrap().forcing() && self.history() == 0) {
       return Optional.of("this disk holds no usable log");
     }
-    if (host.orders().forcing()
-        && (self.era() != newest.era() || !self.last().reaches(newest.last()))) {
+    if (context.bootstrap().forcing()
+        && (self.history() != newest.history() || !self.last().reaches(newest.last()))) {
       return Optional.of(newest.name() + " has a newer log, so give the order there");
     }
     return Optional.empty();
@@ -61,21 +63,21 @@ final class Bootstrap {
 
   void override() throws IOException {
     try {
-      if (host.orders().forcing()) {
+      if (context.bootstrap().forcing()) {
         LOG.warn("Forcing a start as the only voter, from {}", self.last());
         // Every entry on this disk is kept, since any of them may have been acknowledged.
-        Snapshot snapshot = host.disk().snapshots().latest().orElseThrow();
+        Snapshot snapshot = context.disk().snapshots().latest().orElseThrow();
         replica.load(snapshot.position().index(), snapshot.state());
-        host.disk().replay(replica::apply);
+        context.disk().replay(replica::apply);
       } else {
         LOG.warn("Forming a new cluster from the backup, as its only voter");
-        replica.disown();
-        replica.load(0, host.orders().backup());
+        replica.discard();
+        replica.load(0, context.bootstrap().backup());
       }
-      foundAlone();
-      host.orders().clear();
+      beginAsSoleVoter();
+      context.bootstrap().clear();
     } finally {
-      replica.disown();
+      replica.discard();
     }
   }
 
@@ -83,11 +85,11 @@ final class Bootstrap {
    * The others rejoin as new members. Indexes must keep rising past those of the lost history,
    * which are unknown, but which cannot have outrun the milliseconds.
    */
-  private void foundAlone() throws IOException {
-    LogSettings settings = host.settings();
+  private void beginAsSoleVoter() throws IOException {
+    LogSettings settings = context.settings();
     RaftMembers alone =
         new RaftMembers(Map.of(settings.name(), settings.self().logAddress()), Map.of(), Map.of());
-    LogPosition start = new LogPosition(self.term() + 1, Math.max(era, replica.applied() + 1));
-    host.disk().found(era, start, alone, replica::saveTo);
+    LogPosition start = new LogPosition(self.term() + 1, Math.max(history, replica.applied() + 1));
+    context.disk().beginHistory(history, start, alone, replica::saveTo);
   }
 }

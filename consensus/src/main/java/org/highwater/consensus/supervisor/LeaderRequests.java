@@ -13,31 +13,38 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.highwater.consensus.raft.Heartbeat;
 import org.highwater.consensus.raft.LogMeters;
 import org.highwater.consensus.raft.QuorumContact;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.consensus.transport.PeriodicTask;
+import org.highwater.core.time.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets requests to whoever leads. An attempt has no timeout of its own: it is repeated the moment
- * that this node learns of another leader, so a frozen leader costs no more than the election, and
- * a slow one is not sent everything twice.
+ * Forwards proposals and reads to the current leader. An attempt has no timeout of its own: it is
+ * repeated the moment that this node learns of another leader, so a frozen leader costs no more
+ * than the election, and a slow one is not sent everything twice.
  *
  * <p>The leader's heartbeats come on connections that the leader opened, so they do not show that
  * this node's proposals can get through. Probes that take the same way as proposals do.
  */
 final class LeaderRequests implements AutoCloseable {
+  // The times here were chosen by hand, not measured.
+
+  /** How often open requests are checked for a new leader. */
   private static final int REVIEW_MS = 5;
-  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
+  /** A request that was refused is sent again after this, and a large one later still. */
+  private static final int RETRY_MS = 15;
+
+  private static final int RETRY_BYTES_PER_MS = 10_000;
   private static final int PROBE_MS = 100;
 
   /**
    * Longer than a failover may go unnoticed by {@link QuorumContact}, so that probes add no outage.
    */
-  private static final Duration PROBE_LIFE = Duration.ofMillis(1_500);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1_500);
 
   private record Target(RaftNode via, String leader, long term) {}
 
@@ -49,8 +56,8 @@ final class LeaderRequests implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     Target target;
 
-    @Nullable CompletableFuture<byte[]> attempt;
-    long sentNanos;
+    CompletableFuture<byte[]> attempt;
+    long sentMs;
 
     Request(MessageKind kind, byte[] body) {
       this.kind = kind;
@@ -60,15 +67,17 @@ final class LeaderRequests implements AutoCloseable {
 
   private final Supplier<RaftNode> running;
   private final LogMeters meters;
+  private final Clock clock;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("log-requests", true));
   private final Set<Request> open = new LinkedHashSet<>();
   private @Nullable Future<?> reviewing;
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(null);
-  private volatile long answeredNanos = Heartbeat.NEVER;
+  private volatile long answeredMs = Long.MIN_VALUE;
 
   /** The supplier gives null while no Raft server runs. */
-  LeaderRequests(Supplier<RaftNode> running, LogMeters meters) {
+  LeaderRequests(Supplier<RaftNode> running, LogMeters meters, Clock clock) {
+    this.clock = clock;
     this.running = running;
     this.meters = meters;
     PeriodicTask.start(thread, PROBE_MS, this::probe);
@@ -76,12 +85,12 @@ final class LeaderRequests implements AutoCloseable {
 
   /** Whether a leader has lately answered a probe or a proposal from this node. */
   boolean reachesLeader() {
-    return answeredNanos > System.nanoTime() - PROBE_LIFE.toNanos();
+    return answeredMs > clock.monotonicMs() - PROBE_TIMEOUT.toMillis();
   }
 
   private void probe() {
     if (probe.isDone()) {
-      probe = send(MessageKind.PROBE, new byte[0], PROBE_LIFE);
+      probe = send(MessageKind.PROBE, new byte[0], PROBE_TIMEOUT);
     }
   }
 
@@ -131,7 +140,8 @@ final class LeaderRequests implements AutoCloseable {
     if (request.attempt != null) {
       boolean failed =
           request.attempt.isCompletedExceptionally()
-              && System.nanoTime() - request.sentNanos > RETRY_NANOS + request.body.length * 100L;
+              && clock.monotonicMs() - request.sentMs
+                  > RETRY_MS + request.body.length / RETRY_BYTES_PER_MS;
       if (!failed && target.equals(request.target)) {
         return;
       }
@@ -139,12 +149,12 @@ final class LeaderRequests implements AutoCloseable {
       meters.retries().increment(request.kind == MessageKind.PROBE ? 0 : 1);
     }
     request.target = target;
-    request.sentNanos = System.nanoTime();
+    request.sentMs = clock.monotonicMs();
     request.attempt = target.via().call(target.leader(), request.kind, request.body);
     request.attempt.thenAccept(
         reply -> {
           if (request.kind != MessageKind.READ_INDEX) {
-            answeredNanos = System.nanoTime();
+            answeredMs = clock.monotonicMs();
           }
           request.result.complete(reply);
         });
@@ -154,8 +164,9 @@ final class LeaderRequests implements AutoCloseable {
     RaftNode node = running.get();
     return node == null
         ? null
-        : node.leader()
-            .map(leader -> new Target(node, leader, node.info().getCurrentTerm()))
+        : node.server()
+            .leader()
+            .map(leader -> new Target(node, leader, node.server().info().getCurrentTerm()))
             .orElse(null);
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class MembershipChanges {
   private MembershipChanges() {}
 
-  static RaftMembers rosterOf(List<Member> members) {
+  static RaftMembers membersOf(List<Member> members) {
     Map<Boolean, Map<String, String>> byRole =
         members.stream()
             .collect(
@@ -33,7 +33,7 @@ final class MembershipChanges {
         requireNonNull(byRole.get(true)), Map.of(), requireNonNull(byRole.get(false)));
   }
 
-  static boolean settled(RaftMembers current, RaftMembers wanted) {
+  static boolean isComplete(RaftMembers current, RaftMembers wanted) {
     return wanted.voters().isEmpty()
         || (current.voters().keySet().equals(wanted.voters().keySet())
             && current.listeners().keySet().equals(wanted.listeners().keySet()));
@@ -42,11 +42,11 @@ final class MembershipChanges {
   static Optional<RaftMembers> nextStep(RaftMembers current, RaftMembers wanted, StatusPoll poll) {
     // Additions come first, so that a replacement never lowers the number of copies.
     for (String name : wanted.everyone().keySet()) {
-      NodeStatus standing = poll.present().get(name);
+      NodeStatus status = poll.present().get(name);
       if (!current.everyone().containsKey(name)
-          && standing != null
-          && standing.era() == poll.era()
-          && standing.stage() != NodeStatus.Stage.WAITING) {
+          && status != null
+          && status.history() == poll.history()
+          && status.stage() != NodeStatus.Stage.WAITING) {
         RaftMembers next = with(current, name, wanted);
         // The newcomer can only finish its recovery as a member, so it is counted in advance.
         if (hasMajority(next, poll, name)) {
@@ -71,7 +71,7 @@ final class MembershipChanges {
     return poll.recoveredAmong(others) + joining > next.voters().size() / 2;
   }
 
-  /** The current roster, with this member as the other roster has it, or does not. */
+  /** The current members, with this one added, changed or removed to match the source. */
   private static RaftMembers with(RaftMembers current, String name, RaftMembers source) {
     Map<String, String> voters = new HashMap<>(current.voters());
     Map<String, String> listeners = new HashMap<>(current.listeners());

@@ -4,16 +4,21 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.highwater.consensus.raft.RaftNode;
+import org.highwater.consensus.raft.RatisServer;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.StatusPoll;
+import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The upkeep of a working Raft server: snapshots, changes of members, and giving up the lead. */
+/**
+ * The periodic work on a running Raft server: it takes snapshots, compacts the log, changes
+ * members, and moves the lead away from a node that holds up the log. One thread calls it. Its
+ * limits and times were chosen by hand, not measured.
+ */
 final class RaftMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMaintenance.class);
 
@@ -21,75 +26,93 @@ final class RaftMaintenance {
   private static final long SNAPSHOT_ENTRIES = 1_024;
 
   private static final long SNAPSHOT_BYTES = 64 << 20;
-  private static final long SLOW_DISK_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-  private static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-  private static final long HAND_OVER_GAP_NANOS = TimeUnit.SECONDS.toNanos(15);
-  private static final long CHANGE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Snapshots are taken in this long after an epoch's deadline, so they delay no first answer. */
+  private static final int SNAPSHOT_WINDOW_MS = 1_000;
+
+  /** A leader whose own disk is behind a follower's for this long transfers the lead. */
+  private static final int SLOW_DISK_MS = 700;
+
+  /** So does one that applies nothing of what is committed for this long. */
+  private static final int STUCK_MS = 1_500;
+
+  private static final int TRANSFER_GAP_MS = 15_000;
+  private static final int CHANGE_GAP_MS = 250;
 
   private final RaftNode node;
+  private final RatisServer server;
+  private final Clock clock;
   private CompletableFuture<?> snapshot = CompletableFuture.completedFuture(null);
   private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
-  private CompletableFuture<?> handOver = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> transfer = CompletableFuture.completedFuture(null);
   private long snapshotEpoch;
   private long purgedEpoch;
-  private long nextChangeNanos = System.nanoTime();
-  private long keptUpNanos = System.nanoTime();
+  private long nextChangeMs;
+  private long keptUpMs;
   private long lastApplied;
-  private long appliedNanos = System.nanoTime();
-  private long nextHandOverNanos = System.nanoTime();
+  private long appliedMs;
+  private long nextTransferMs;
 
-  RaftMaintenance(RaftNode node) {
+  RaftMaintenance(RaftNode node, Clock clock) {
     this.node = node;
+    this.server = node.server();
+    this.clock = clock;
+    long nowMs = clock.monotonicMs();
+    nextChangeMs = nowMs;
+    keptUpMs = nowMs;
+    appliedMs = nowMs;
+    nextTransferMs = nowMs;
   }
 
   void run(RaftMembers wanted, boolean excluded, Callable<StatusPoll> polling) throws Exception {
     snapshotIfDue();
     purge();
-    if (node.info().isLeaderReady()) {
-      if (excluded && handOver.isDone()) {
-        giveUpLead();
+    if (server.info().isLeaderReady()) {
+      if (excluded && transfer.isDone()) {
+        resign();
       }
-      handOverIfSlow();
+      transferIfSlow();
       changeMembers(wanted, polling);
-    } else if (node.info().isLeader()) {
+    } else if (server.info().isLeader()) {
       stepDownIfStuck();
     } else {
-      keptUpNanos = System.nanoTime();
-      appliedNanos = keptUpNanos;
+      keptUpMs = clock.monotonicMs();
+      appliedMs = keptUpMs;
     }
   }
 
-  private void giveUpLead() throws IOException {
-    boolean replaceable = node.quorum().othersCanElect();
-    if (replaceable || node.quorum().successor().isPresent()) {
+  private void resign() throws IOException {
+    boolean replaceable = node.followers().othersCanElect();
+    if (replaceable || node.followers().successor().isPresent()) {
       LOG.info("This node is out of the coordinators' view, so another is asked to lead");
-      handOver = replaceable ? node.resign() : node.handOver();
+      transfer = replaceable ? node.resign() : node.transferLeadership();
     }
   }
 
-  /** Saving holds up commands, so it is done in mid-epoch, when no answers are due. */
+  /** Saving holds up commands, so it is done when no first answers are due. */
   private void snapshotIfDue() {
-    SnapshotInfo last = node.machine().getLatestSnapshot();
-    long now = System.currentTimeMillis();
+    SnapshotInfo last = node.stateMachine().getLatestSnapshot();
+    long now = clock.unixMs();
     long epoch = now / Epochs.LENGTH_MS;
-    long fifth = now % Epochs.LENGTH_MS * 5 / Epochs.LENGTH_MS;
+    long sinceDeadlineMs = now % Epochs.LENGTH_MS - Epochs.DEADLINE_MS;
     if (last != null
         && snapshot.isDone()
-        && fifth == 2
+        && sinceDeadlineMs >= 0
+        && sinceDeadlineMs < SNAPSHOT_WINDOW_MS
         && epoch != snapshotEpoch
-        && (node.info().getLastAppliedIndex() - last.getIndex() >= SNAPSHOT_ENTRIES
-            || node.machine().bytesSinceSnapshot() >= SNAPSHOT_BYTES)) {
+        && (server.info().getLastAppliedIndex() - last.getIndex() >= SNAPSHOT_ENTRIES
+            || node.stateMachine().bytesSinceSnapshot() >= SNAPSHOT_BYTES)) {
       snapshotEpoch = epoch;
-      snapshot = node.takeSnapshot();
+      snapshot = server.takeSnapshot();
     }
   }
 
   /** Once after each snapshot. */
   private void purge() {
-    long index = node.machine().purgeableIndex();
+    long index = node.stateMachine().purgeableIndex();
     if (index > 0 && snapshotEpoch != purgedEpoch && snapshot.isDone()) {
       purgedEpoch = snapshotEpoch;
-      snapshot = node.log().purge(index);
+      snapshot = server.log().purge(index);
     }
   }
 
@@ -97,60 +120,61 @@ final class RaftMaintenance {
    * Ratis commits nothing that the leader has not synced, however many followers have it, and
    * acknowledges nothing that the leader has not applied.
    */
-  private void handOverIfSlow() throws IOException {
-    long now = System.nanoTime();
-    long synced = node.log().getFlushIndex();
-    if (node.quorum().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
-      keptUpNanos = now;
+  private void transferIfSlow() throws IOException {
+    long now = clock.monotonicMs();
+    long synced = server.log().getFlushIndex();
+    if (node.followers().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
+      keptUpMs = now;
     }
-    if ((stuck(now) || now - keptUpNanos > SLOW_DISK_NANOS) && now - nextHandOverNanos > 0) {
+    if ((stuck(now) || now - keptUpMs > SLOW_DISK_MS) && now - nextTransferMs > 0) {
       LOG.warn("This node is holding up the log, so another is asked to lead");
-      nextHandOverNanos = now + HAND_OVER_GAP_NANOS;
-      node.handOver();
+      nextTransferMs = now + TRANSFER_GAP_MS;
+      node.transferLeadership();
     }
   }
 
   /** A node that cannot apply can still win an election, and would then serve nobody. */
   private void stepDownIfStuck() throws IOException {
-    long now = System.nanoTime();
-    keptUpNanos = now;
-    if (stuck(now) && node.quorum().successor().isPresent()) {
+    long now = clock.monotonicMs();
+    keptUpMs = now;
+    if (stuck(now) && node.followers().successor().isPresent()) {
       LOG.warn("This node was elected but cannot apply the log, so it steps down");
-      appliedNanos = now;
-      node.handOver();
+      appliedMs = now;
+      node.transferLeadership();
     }
   }
 
   private boolean stuck(long now) {
-    long applied = node.info().getLastAppliedIndex();
-    if (applied != lastApplied || applied >= node.commitIndex()) {
+    long applied = server.info().getLastAppliedIndex();
+    if (applied != lastApplied || applied >= server.commitIndex()) {
       lastApplied = applied;
-      appliedNanos = now;
+      appliedMs = now;
     }
-    return now - appliedNanos > STUCK_NANOS;
+    return now - appliedMs > STUCK_MS;
   }
 
   private void changeMembers(RaftMembers wanted, Callable<StatusPoll> polling) throws Exception {
-    RaftMembers current = node.roster();
+    RaftMembers current = server.members();
     if (!change.isDone()
-        || System.nanoTime() - nextChangeNanos < 0
+        || clock.monotonicMs() - nextChangeMs < 0
         || !current.formerVoters().isEmpty()
-        || MembershipChanges.settled(current, wanted)) {
+        || MembershipChanges.isComplete(current, wanted)) {
       return;
     }
     Optional<RaftMembers> step = MembershipChanges.nextStep(current, wanted, polling.call());
-    nextChangeNanos = System.nanoTime() + CHANGE_GAP_NANOS;
-    if (step.isEmpty() || !current.equals(node.roster())) {
+    nextChangeMs = clock.monotonicMs() + CHANGE_GAP_MS;
+    if (step.isEmpty() || !current.equals(server.members())) {
       return;
     }
     RaftMembers next = step.get();
-    if (!next.voters().containsKey(node.name())) {
-      change = node.handOver();
+    if (!next.voters().containsKey(server.name())) {
+      change = node.transferLeadership();
       return;
     }
     LOG.info("Changing to voters {}, listeners {}", next.voters(), next.listeners());
     change =
-        node.changeMembers(next)
+        server
+            .changeMembers(next)
             .whenComplete(
                 (reply, failure) -> {
                   if (failure != null) {

@@ -1,7 +1,5 @@
 package org.highwater.consensus.supervisor;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -35,185 +33,192 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftSupervisor {
   private static final Logger LOG = LoggerFactory.getLogger(RaftSupervisor.class);
+
+  // The limits and times here were chosen by hand, not measured.
+
+  /** Ratis is stopped before the disk is so full that it cannot write its next segment. */
   private static final long STOP_BELOW_BYTES = 2 << 20;
+
   private static final long START_ABOVE_BYTES = 8 << 20;
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration POLL_GAP = Duration.ofMillis(100);
+  private static final int POLL_GAP_MS = 100;
 
-  private final NodeContext host;
+  private final NodeContext context;
   private final String name;
   private final RaftMembers configured;
   private final Recovery recovery;
   private final LeaderRequests requests;
   private volatile @Nullable RaftNode node;
   private volatile RaftMembers wanted = RaftMembers.NONE;
-  private volatile String obstacle = "this disk to be checked";
+  private volatile String waitReason = "this disk to be checked";
   private final AtomicBoolean yieldWanted = new AtomicBoolean();
   private boolean inspected;
   private RaftMembers polled = RaftMembers.NONE;
-  private long nextPollNanos = System.nanoTime();
+  private long nextPollMs;
+  private RaftMaintenance maintenance;
+  private CompletableFuture<?> barrier;
 
-  @SuppressWarnings("NullAway.Init")
-  private RaftMaintenance chores;
-
-  private @Nullable CompletableFuture<?> barrier;
-
-  RaftSupervisor(NodeContext host) {
-    this.host = host;
-    this.name = host.settings().name();
-    this.configured = MembershipChanges.rosterOf(host.settings().members());
-    this.recovery = new Recovery(host);
-    this.requests = new LeaderRequests(this::node, host.meters());
+  RaftSupervisor(NodeContext context) {
+    this.context = context;
+    this.name = context.settings().name();
+    this.configured = MembershipChanges.membersOf(context.settings().members());
+    this.recovery = new Recovery(context);
+    this.requests = new LeaderRequests(this::node, context.meters(), context.clock());
+    this.nextPollMs = context.clock().monotonicMs();
   }
 
-  /** After an exception, call {@link #giveUp} and try again later. */
+  /** After an exception, call {@link #onFailure} and try again later. */
   void step() throws Exception {
     connect();
-    if (node != null && node.retired()) {
+    if (node != null && node.server().wasRemoved()) {
       stop();
-    } else if (node != null && node.failure().isPresent()) {
-      throw new IOException(node.failure().get());
+    } else if (node != null && node.server().failure().isPresent()) {
+      throw new IOException(node.server().failure().get());
     }
     if (node == null && !inspected) {
       recovery.inspect();
       inspected = true;
     }
-    if (host.disk().freeBytes() < (node == null ? START_ABOVE_BYTES : STOP_BELOW_BYTES)) {
-      obstacle =
+    if (context.disk().freeBytes() < (node == null ? START_ABOVE_BYTES : STOP_BELOW_BYTES)) {
+      waitReason =
           "room on the disk: %s is full, and the log needs %d MiB free"
-              .formatted(host.settings().dataDir(), START_ABOVE_BYTES >> 20);
+              .formatted(context.settings().dataDir(), START_ABOVE_BYTES >> 20);
       stop();
       return;
     }
-    if (inTouch() && !host.orders().overriding()) {
-      obstacle = "word from a majority of the voters";
-    } else if (recovery.mayPoll() && System.nanoTime() - nextPollNanos > 0) {
-      consider(poll());
-      nextPollNanos = System.nanoTime() + POLL_GAP.toNanos();
+    if (inTouch() && !context.bootstrap().overriding()) {
+      waitReason = "word from a majority of the voters";
+    } else if (recovery.mayPoll() && context.clock().monotonicMs() >= nextPollMs) {
+      onPoll(poll());
+      nextPollMs = context.clock().monotonicMs() + POLL_GAP_MS;
     }
     if (node == null && inspected && recovery.stage() == Stage.RECOVERED) {
       start(LogPosition.NONE, RaftMembers.NONE);
     }
     if (node != null) {
-      tend();
+      maintain();
     }
   }
 
   private StatusPoll poll() throws IOException {
-    StatusPoll poll = StatusPoll.take(host.links(), requireNonNull(standing()));
-    polled = poll.newest().roster();
+    StatusPoll poll = StatusPoll.take(context.links(), status());
+    polled = poll.newest().members();
     return poll;
   }
 
-  private void consider(StatusPoll poll) throws IOException {
-    if (host.orders().overriding()) {
+  private void onPoll(StatusPoll poll) throws IOException {
+    if (context.bootstrap().overriding()) {
       override(poll);
-    } else if (recovery.stage() != Stage.WAITING && poll.era() != recovery.contents().era()) {
+    } else if (recovery.stage() != Stage.WAITING
+        && poll.history() != recovery.contents().history()) {
       LOG.warn("The cluster was restored or forced to start without this node, which now rejoins");
       stop();
       recovery.startOver();
     } else if (recovery.stage() == Stage.RECOVERED) {
-      obstacle = lackOfTouch(poll);
+      waitReason = whyNoQuorum(poll);
     } else {
-      StartDecision verdict = RejoinPolicy.decide(name, configured.voters().keySet(), poll);
-      if (verdict instanceof StartDecision.Admit admit) {
+      StartDecision decision = RejoinPolicy.decide(name, configured.voters().keySet(), poll);
+      if (decision instanceof StartDecision.Admit admit) {
         admit(admit);
-        obstacle = lackOfTouch(poll);
-      } else if (verdict instanceof StartDecision.Wait wait) {
-        obstacle = wait.reason();
+        waitReason = whyNoQuorum(poll);
+      } else if (decision instanceof StartDecision.Wait wait) {
+        waitReason = wait.reason();
       } else {
-        new Bootstrap(host, poll).form();
-        startFounded();
+        new Bootstrap(context, poll).form();
+        startBootstrapped();
       }
     }
   }
 
   private void override(StatusPoll poll) throws IOException {
-    Bootstrap founder = new Bootstrap(host, poll);
-    Optional<String> objection = founder.objection();
-    if (objection.isPresent()) {
-      LOG.error("Ignoring the order to force or restore: {}", objection.get());
-      host.orders().clear();
-    } else if (host.links().settled()) {
+    Bootstrap bootstrapper = new Bootstrap(context, poll);
+    Optional<String> refusal = bootstrapper.refusal();
+    if (refusal.isPresent()) {
+      LOG.error("Ignoring the request to force or restore: {}", refusal.get());
+      context.bootstrap().clear();
+    } else if (context.links().hadTimeToConnect()) {
       stop();
-      founder.override();
-      startFounded();
+      bootstrapper.override();
+      startBootstrapped();
     }
   }
 
-  private void startFounded() throws IOException {
-    recovery.founded();
+  private void startBootstrapped() throws IOException {
+    recovery.bootstrapped();
     start(recovery.contents().last(), RaftMembers.NONE);
   }
 
   /** Called again with each poll until caught up, since later evidence may free its vote. */
-  private void admit(StartDecision.Admit verdict) throws IOException {
+  private void admit(StartDecision.Admit decision) throws IOException {
     if (node == null) {
-      start(verdict.floor(), recovery.admit(verdict));
+      start(decision.minLog(), recovery.admit(decision));
     }
-    if (!verdict.floor().equals(LogPosition.BEYOND)) {
-      host.promises().inherit(verdict.era(), verdict.term(), verdict.floor());
-      verdict.reliedOn().forEach(host.witness()::adopt);
-      requireNonNull(node).lowerFloor(verdict.floor());
+    if (!decision.minLog().equals(LogPosition.BEYOND)) {
+      context.marks().inherit(decision.history(), decision.term(), decision.minLog());
+      decision.reliedOn().forEach(context.crashes()::adopt);
+      node.votes().lowerMinLog(decision.minLog());
     }
   }
 
-  private void start(LogPosition floor, RaftMembers members) throws IOException {
+  private void start(LogPosition minLog, RaftMembers members) throws IOException {
     inspected = false;
-    obstacle = "a leader";
-    host.disk().dropUnfinishedTransfers();
-    node = new RaftNode(host, recovery.contents().era(), floor, members);
-    chores = new RaftMaintenance(node);
+    waitReason = "a leader";
+    context.disk().dropUnfinishedTransfers();
+    node = new RaftNode(context, recovery.contents().history(), minLog, members);
+    maintenance = new RaftMaintenance(node, context.clock());
     barrier = null;
   }
 
-  /** Safe for any thread. The wish lasts for one step. */
+  /** Safe for any thread. The request lasts for one step. */
   void yieldLead() {
     yieldWanted.set(true);
   }
 
-  private void tend() throws Exception {
-    requireNonNull(node).quorum().review();
+  private void maintain() throws Exception {
+    node.followers().review();
     if (recovery.stage() == Stage.ADMITTED) {
       passBarrier();
-    } else if (node.roster().listeners().containsKey(name) && !node.info().isListener()) {
+    } else if (node.server().members().listeners().containsKey(name)
+        && !node.server().info().isListener()) {
       // Ratis takes up the role of a listener only as it starts.
       stop();
     } else {
-      chores.run(wanted, yieldWanted.getAndSet(false), this::poll);
+      maintenance.run(wanted, yieldWanted.getAndSet(false), this::poll);
     }
   }
 
   /** An entry appended after this start comes after all that earlier incarnations acknowledged. */
   private void passBarrier() throws IOException {
     if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
-      host.orders().clear();
-      requireNonNull(node).lowerFloor(LogPosition.NONE);
-      recovery.caughtUp(node.contents());
+      context.bootstrap().clear();
+      node.votes().lowerMinLog(LogPosition.NONE);
+      recovery.caughtUp(node.server().contents());
     } else if ((barrier == null || barrier.isDone())
-        && requireNonNull(node).roster().everyone().containsKey(name)) {
+        && node.server().members().everyone().containsKey(name)) {
       barrier =
           requests
               .send(MessageKind.PROPOSE, new byte[0], BARRIER_TIMEOUT)
-              .thenCompose(outcome -> host.replica().reach(ByteBuffer.wrap(outcome).getLong()));
+              .thenCompose(outcome -> context.replica().reach(ByteBuffer.wrap(outcome).getLong()));
     }
   }
 
-  private String lackOfTouch(StatusPoll poll) {
-    RaftMembers roster = poll.newest().roster();
-    if (!roster.everyone().containsKey(name)) {
+  private String whyNoQuorum(StatusPoll poll) {
+    RaftMembers members = poll.newest().members();
+    if (!members.everyone().containsKey(name)) {
       return "an administrator to add " + name + " to the cluster's coordinators";
     }
-    if (node != null && node.touch().inContact()) {
-      String leader = node.leader().orElse(name);
+    if (node != null && node.contact().inContact()) {
+      String leader = node.server().leader().orElse(name);
       return requests.reachesLeader() || leader.equals(name)
           ? "this node to catch up with the log"
           : "its requests to reach the leader, %s (%s)"
-              .formatted(leader, host.links().trouble(leader));
+              .formatted(leader, context.links().lastError(leader));
     }
     return "a majority of the voters to elect a leader"
-        + poll.absentAmong(roster.voters().keySet()).stream()
-            .map(voter -> "; " + voter + " is out of reach (" + host.links().trouble(voter) + ")")
+        + poll.absentAmong(members.voters().keySet()).stream()
+            .map(
+                voter ->
+                    "; " + voter + " is out of reach (" + context.links().lastError(voter) + ")")
             .collect(Collectors.joining());
   }
 
@@ -221,23 +226,23 @@ final class RaftSupervisor {
     Map<String, Set<String>> addresses = new HashMap<>();
     DiskContents own = node == null ? recovery.contents() : null;
     RaftMembers members =
-        node != null ? node.roster() : own != null ? own.roster() : RaftMembers.NONE;
-    for (RaftMembers roster : List.of(configured, wanted, members, polled)) {
-      roster
+        node != null ? node.server().members() : own != null ? own.members() : RaftMembers.NONE;
+    for (RaftMembers known : List.of(configured, wanted, members, polled)) {
+      known
           .everyone()
           .forEach((n, at) -> addresses.computeIfAbsent(n, k -> new LinkedHashSet<>()).add(at));
     }
     addresses.remove(name);
-    host.links().connectTo(addresses);
+    context.links().connectTo(addresses);
   }
 
-  void giveUp(Throwable failure) throws IOException {
+  void onFailure(Throwable failure) throws IOException {
     Throwable cause = failure;
     while (cause.getCause() != null) {
       cause = cause.getCause();
     }
-    obstacle = "the log to restart after a failure: " + cause;
-    host.meters().restarts().increment();
+    waitReason = "the log to restart after a failure: " + cause;
+    context.meters().restarts().increment();
     inspected = false;
     stop();
   }
@@ -254,33 +259,33 @@ final class RaftSupervisor {
   private DiskContents held() {
     RaftNode running = node;
     try {
-      return running == null ? recovery.contents() : running.contents();
+      return running == null ? recovery.contents() : running.server().contents();
     } catch (IllegalStateException closed) {
       return recovery.contents();
     }
   }
 
   /** Null until the disk has been checked. */
-  @Nullable NodeStatus standing() {
+  NodeStatus status() {
     DiskContents held = held();
-    return held == null ? null : recovery.standing(held, inTouch());
+    return held == null ? null : recovery.status(held, inTouch());
   }
 
   boolean recovered() {
-    return recovery.stage() == Stage.RECOVERED && host.replica().whole();
+    return recovery.stage() == Stage.RECOVERED && context.replica().isComplete();
   }
 
   boolean inTouch() {
     RaftNode running = node;
     return running != null
         && recovered()
-        && running.touch().inContact()
-        && running.touch().current()
+        && running.contact().inContact()
+        && running.contact().isCurrent()
         && requests.reachesLeader();
   }
 
   Optional<String> waitingFor() {
-    return inTouch() ? Optional.empty() : Optional.of("waiting for " + obstacle);
+    return inTouch() ? Optional.empty() : Optional.of("waiting for " + waitReason);
   }
 
   void want(RaftMembers members) {

@@ -27,6 +27,7 @@ import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.raft.LogMeters;
 import org.highwater.consensus.raft.NodeContext;
 import org.highwater.consensus.raft.RaftNode;
+import org.highwater.consensus.raft.RatisServer;
 import org.highwater.consensus.raft.Replica;
 import org.highwater.consensus.recovery.CrashObserver;
 import org.highwater.consensus.recovery.DurabilityMarkSender;
@@ -39,6 +40,7 @@ import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.consensus.transport.PeerAuthorizer;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.link.DroppedConnections;
 import org.slf4j.Logger;
@@ -53,14 +55,19 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   public static final int MAX_COMMAND_BYTES = LogDisk.MAX_ENTRY_BYTES - 1_024;
 
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
-  private static final int STEP_MS = 25;
-  private static final int AFTER_FAILURE_MS = 500;
-  private static final long REPORT_GAP_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private final NodeContext host;
-  private final RaftSupervisor keeper;
+  /**
+   * The most that the supervisor adds to a leader's resignation. These three were chosen by hand.
+   */
+  private static final int STEP_MS = 25;
+
+  private static final int AFTER_FAILURE_MS = 500;
+  private static final int MIN_REPORT_GAP_MS = 2_000;
+
+  private final NodeContext context;
+  private final RaftSupervisor supervisor;
   private final LinkServer port;
-  private final Thread keeping = new Thread(this::keep, "log-keeper");
+  private final Thread supervising = new Thread(this::supervise, "log-supervisor");
   private final CountDownLatch closing = new CountDownLatch(1);
 
   /** Callers' continuations must not run on the threads that apply entries or read sockets. */
@@ -76,31 +83,39 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   /**
    * Returns once the port is open. Recovery goes on in the background, for as long as it must, and
    * the state may be called before this returns.
+   *
+   * @param clock times every decision of the log's own. Ratis, sockets and timeouts of calls use
+   *     real time
+   * @throws IOException also if the data directory was written by an incompatible release
    */
-  public static RatisLog start(LogSettings settings, ReplicatedState state, MeterRegistry meters)
+  public static RatisLog start(
+      LogSettings settings, ReplicatedState state, MeterRegistry meters, Clock clock)
       throws IOException {
-    RatisLog log = new RatisLog(settings, state, meters);
+    RatisLog log = new RatisLog(settings, state, meters, clock);
     log.registerGauges(meters);
-    log.keeping.setDaemon(true);
-    log.keeping.start();
+    log.supervising.setDaemon(true);
+    log.supervising.start();
     return log;
   }
 
-  private RatisLog(LogSettings settings, ReplicatedState state, MeterRegistry meters)
+  private RatisLog(LogSettings settings, ReplicatedState state, MeterRegistry meters, Clock clock)
       throws IOException {
-    PeerAuthorizer trust = PeerAuthorizer.of(settings.credentials(), settings.revoked());
-    Links links = new Links(trust);
-    host =
+    LogDisk disk = new LogDisk(settings.dataDir(), clock);
+    disk.requireReadableFormat();
+    PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), settings.revoked());
+    Links links = new Links(authorizer, clock);
+    context =
         new NodeContext(
             settings,
-            new LogDisk(settings.dataDir()),
+            disk,
             new BootstrapRequests(settings.dataDir()),
             new Replica(state),
             links,
             new DurabilityMarkSender(links),
             new CrashObserver(),
-            LogMeters.in(meters));
-    keeper = new RaftSupervisor(host);
+            LogMeters.in(meters),
+            clock);
+    supervisor = new RaftSupervisor(context);
     String own = settings.self().logAddress();
     InetSocketAddress address =
         settings
@@ -110,7 +125,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     try {
       port =
           new LinkServer(
-              address, trust, this::serve, host.witness(), DroppedConnections.of("log", meters));
+              address,
+              authorizer,
+              this::serve,
+              context.crashes(),
+              DroppedConnections.of("log", meters));
     } catch (IOException e) {
       links.close();
       throw e;
@@ -123,25 +142,28 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       return CompletableFuture.failedFuture(
           new IllegalArgumentException("a command of " + command.length + " bytes"));
     }
-    long started = System.nanoTime();
-    return handBack(
-        keeper
+    long started = context.clock().monotonicNanos();
+    return completeOnCallbackThread(
+        supervisor
             .requests()
             .send(MessageKind.PROPOSE, command, timeout)
             .thenApply(
                 outcome -> {
-                  host.meters().appends().record(System.nanoTime() - started, TimeUnit.NANOSECONDS);
+                  context
+                      .meters()
+                      .appends()
+                      .record(context.clock().monotonicNanos() - started, TimeUnit.NANOSECONDS);
                   return Arrays.copyOfRange(outcome, Long.BYTES, outcome.length);
                 }));
   }
 
   @Override
   public CompletableFuture<Void> catchUp(Duration timeout) {
-    return handBack(
-        keeper
+    return completeOnCallbackThread(
+        supervisor
             .requests()
             .send(MessageKind.READ_INDEX, new byte[0], timeout)
-            .thenCompose(index -> host.replica().reach(ByteBuffer.wrap(index).getLong()))
+            .thenCompose(index -> context.replica().reach(ByteBuffer.wrap(index).getLong()))
             .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS));
   }
 
@@ -150,40 +172,40 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    * changes: whichever leads takes the steps, as the nodes concerned become reachable.
    */
   public void reconcile(List<Member> members) {
-    keeper.want(MembershipChanges.rosterOf(members));
+    supervisor.want(MembershipChanges.membersOf(members));
   }
 
   /** The names of those that vote now, as far as this node knows. */
   public Set<String> voters() {
-    return node().map(RaftNode::roster).orElse(RaftMembers.NONE).voters().keySet();
+    return server().map(RatisServer::members).orElse(RaftMembers.NONE).voters().keySet();
   }
 
   @Override
   public boolean recovered() {
-    return keeper.recovered();
+    return supervisor.recovered();
   }
 
   @Override
   public boolean inTouch() {
-    return keeper.inTouch();
+    return supervisor.inTouch();
   }
 
   @Override
   public void yieldLead() {
-    keeper.yieldLead();
+    supervisor.yieldLead();
   }
 
   @Override
   public Optional<String> leader() {
-    return node().flatMap(RaftNode::leader);
+    return server().flatMap(RatisServer::leader);
   }
 
   @Override
   public Optional<String> waitingFor() {
-    return keeper.waitingFor();
+    return supervisor.waitingFor();
   }
 
-  /** Hands over the lead first, which spares the others an election timeout. */
+  /** Transfers the lead first, which spares the others an election timeout. */
   @Override
   public void close() {
     if (closing.getCount() == 0) {
@@ -191,30 +213,31 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
     closing.countDown();
     try {
-      keeping.join(10_000);
+      supervising.join(10_000);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    keeper.requests().close();
+    supervisor.requests().close();
     port.close();
-    host.links().close();
+    context.links().close();
   }
 
-  private void keep() {
+  private void supervise() {
     Optional<String> reported = Optional.empty();
-    long quietUntil = System.nanoTime();
+    long quietUntil = context.clock().monotonicMs();
     try {
       for (int pause = 0; !closing.await(pause, TimeUnit.MILLISECONDS); ) {
         pause = step() ? STEP_MS : AFTER_FAILURE_MS;
         Optional<String> now = waitingFor();
-        if (!now.equals(reported) && (now.isEmpty() || System.nanoTime() - quietUntil > 0)) {
+        if (!now.equals(reported)
+            && (now.isEmpty() || context.clock().monotonicMs() > quietUntil)) {
           LOG.info("The log is {}", now.orElse("in touch with a majority"));
           reported = now;
-          quietUntil = System.nanoTime() + REPORT_GAP_NANOS;
+          quietUntil = context.clock().monotonicMs() + MIN_REPORT_GAP_MS;
         }
       }
-      handOver();
-      keeper.stop();
+      transferLeadership();
+      supervisor.stop();
     } catch (InterruptedException | IOException e) {
       LOG.warn("The log did not stop cleanly", e);
     }
@@ -222,12 +245,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   private boolean step() {
     try {
-      keeper.step();
+      supervisor.step();
       return true;
     } catch (Throwable failure) {
       LOG.error("The log failed, and will restart", failure);
       try {
-        keeper.giveUp(failure);
+        supervisor.onFailure(failure);
       } catch (IOException | RuntimeException e) {
         LOG.error("The Raft server did not close", e);
       }
@@ -235,45 +258,45 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
   }
 
-  private void handOver() throws InterruptedException {
+  private void transferLeadership() throws InterruptedException {
     try {
-      if (keeper.node() != null) {
-        keeper.node().handOver().get(1, TimeUnit.SECONDS);
+      if (supervisor.node() != null) {
+        supervisor.node().transferLeadership().get(1, TimeUnit.SECONDS);
       }
     } catch (IOException | ExecutionException | TimeoutException e) {
-      LOG.warn("Could not hand over the lead: {}", e.toString());
+      LOG.warn("Could not transfer the lead: {}", e.toString());
     }
   }
 
-  private CompletableFuture<byte[]> serve(MessageKind kind, long era, byte[] body) {
-    RaftNode node = keeper.node();
-    if (kind == MessageKind.STANDING) {
+  private CompletableFuture<byte[]> serve(MessageKind kind, long history, byte[] body) {
+    RaftNode node = supervisor.node();
+    if (kind == MessageKind.STATUS) {
       // Not on the socket's thread: the log's lock may be held while it waits for the disk.
-      return CompletableFuture.supplyAsync(keeper::standing, callbacks).thenCompose(this::answer);
+      return CompletableFuture.supplyAsync(supervisor::status, callbacks).thenCompose(this::answer);
     }
-    return node != null && node.era() == era
-        ? node.call(node.name(), kind, body)
+    return node != null && node.server().history() == history
+        ? node.call(node.server().name(), kind, body)
         : CompletableFuture.failedFuture(new IOException("not taking part in that history"));
   }
 
-  private CompletableFuture<byte[]> answer(NodeStatus standing) {
-    return standing == null
+  private CompletableFuture<byte[]> answer(NodeStatus status) {
+    return status == null
         ? CompletableFuture.failedFuture(new IOException("still checking its disk"))
-        : CompletableFuture.completedFuture(StatusPoll.answer(standing));
+        : CompletableFuture.completedFuture(StatusPoll.encode(status));
   }
 
-  private <T> CompletableFuture<T> handBack(CompletableFuture<T> result) {
+  private <T> CompletableFuture<T> completeOnCallbackThread(CompletableFuture<T> result) {
     return result.whenCompleteAsync(
         (value, failure) -> {
           if (failure != null) {
-            host.meters().timeouts().increment();
+            context.meters().timeouts().increment();
           }
         },
         callbacks);
   }
 
-  private Optional<RaftNode> node() {
-    return Optional.ofNullable(keeper.node());
+  private Optional<RatisServer> server() {
+    return Optional.ofNullable(supervisor.node()).map(RaftNode::server);
   }
 
   private void registerGauges(MeterRegistry meters) {
@@ -286,19 +309,19 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         meters,
         "leader",
         "1 on the leader",
-        () -> leader().filter(host.settings().name()::equals).isPresent() ? 1 : 0);
+        () -> leader().filter(context.settings().name()::equals).isPresent() ? 1 : 0);
     gauge(
         meters,
         "term",
         "Rises with each election",
-        () -> node().map(node -> node.info().getCurrentTerm()).orElse(0L));
+        () -> server().map(server -> server.info().getCurrentTerm()).orElse(0L));
     gauge(meters, "voters", "How many coordinators vote", () -> voters().size());
-    gauge(meters, "applied.index", "The last entry applied here", host.replica()::applied);
+    gauge(meters, "applied.index", "The last entry applied here", context.replica()::applied);
     gauge(
         meters,
         "disk.free.bytes",
         "Room left in the data directory",
-        () -> host.settings().dataDir().toFile().getUsableSpace());
+        () -> context.settings().dataDir().toFile().getUsableSpace());
   }
 
   private static void gauge(

@@ -3,7 +3,7 @@ package org.highwater.consensus.supervisor;
 import java.io.IOException;
 import java.util.Map;
 import org.highwater.consensus.raft.NodeContext;
-import org.highwater.consensus.raft.RaftTransport;
+import org.highwater.consensus.raft.VotePolicy;
 import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
@@ -14,11 +14,14 @@ import org.highwater.consensus.storage.DiskContents;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How far this node may trust its disk, and what it tells those who ask. One thread changes it. */
+/**
+ * This node's stage of recovery, which says how far it may trust its disk, and the status that it
+ * gives to those who poll it. One thread changes it, and any may read it.
+ */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-  private final NodeContext host;
+  private final NodeContext context;
   private final String name;
   private volatile Stage stage = Stage.WAITING;
   private volatile boolean diskLost;
@@ -27,11 +30,12 @@ final class Recovery {
   @SuppressWarnings("NullAway.Init")
   private volatile DiskContents contents;
 
-  private long mayPollNanos = System.nanoTime() + RaftTransport.VOTING_WINDOW.toNanos();
+  private long mayPollMs;
 
-  Recovery(NodeContext host) {
-    this.host = host;
-    this.name = host.settings().name();
+  Recovery(NodeContext context) {
+    this.context = context;
+    this.name = context.settings().name();
+    startOver();
   }
 
   Stage stage() {
@@ -43,27 +47,27 @@ final class Recovery {
   }
 
   boolean mayPoll() {
-    return System.nanoTime() - mayPollNanos > 0;
+    return context.clock().monotonicMs() > mayPollMs;
   }
 
   /** Before each start of Raft. A process that has run all along knows what it should find. */
   void inspect() {
-    DiskContents found = host.disk().inspect();
-    DurabilityMark promised = host.promises().latest();
+    DiskContents found = context.disk().inspect();
+    DurabilityMark announced = context.marks().latest();
     if (stage == Stage.ADMITTED
         || (stage == Stage.RECOVERED
-            && (found.era() != promised.era()
-                || found.term() < promised.term()
-                || !found.last().reaches(promised.entry())))) {
+            && (found.history() != announced.history()
+                || found.term() < announced.term()
+                || !found.last().reaches(announced.entry())))) {
       startOver();
     }
-    diskLost |= found.era() == 0;
+    diskLost |= found.history() == 0;
     contents = found;
   }
 
   void startOver() {
     stage = Stage.WAITING;
-    mayPollNanos = System.nanoTime() + RaftTransport.VOTING_WINDOW.toNanos();
+    mayPollMs = context.clock().monotonicMs() + VotePolicy.VOTING_WINDOW_MS;
   }
 
   void stopped(DiskContents last) {
@@ -71,59 +75,60 @@ final class Recovery {
   }
 
   /** This disk begins a history, so there is nothing that it could have forgotten. */
-  void founded() {
-    contents = host.disk().inspect();
+  void bootstrapped() {
+    contents = context.disk().inspect();
     diskLost = false;
     stage = Stage.ADMITTED;
   }
 
   /** Prepares the disk, and gives the members that Ratis is to know if the disk names none. */
-  RaftMembers admit(StartDecision.Admit verdict) throws IOException {
-    RaftMembers known = verdict.roster();
-    // Ratis elects a sole voter without asking, so an outgrown roster of one must not be loaded.
-    boolean outgrown = contents.roster().ruledBy(name) && !known.ruledBy(name);
-    if (contents.era() != verdict.era() || outgrown) {
-      if (host.promises().latest().era() != verdict.era()) {
-        host.replica().disown();
+  RaftMembers admit(StartDecision.Admit decision) throws IOException {
+    RaftMembers known = decision.members();
+    // Ratis elects a sole voter without asking, so an outdated list of one voter must not be
+    // loaded.
+    boolean outgrown = contents.members().isSoleVoter(name) && !known.isSoleVoter(name);
+    if (contents.history() != decision.history() || outgrown) {
+      if (context.marks().latest().history() != decision.history()) {
+        context.replica().discard();
       }
       diskLost = true;
-      contents = new DiskContents(verdict.era(), 0, LogPosition.NONE, RaftMembers.NONE);
-      host.disk().reset(verdict.era());
+      contents = new DiskContents(decision.history(), 0, LogPosition.NONE, RaftMembers.NONE);
+      context.disk().reset(decision.history());
     }
-    host.disk().enterTerm(verdict.term());
-    LOG.info("Joining in term {}; this disk reaches {}", verdict.term(), contents.last());
+    context.disk().enterTerm(decision.term());
+    LOG.info("Joining in term {}; this disk reaches {}", decision.term(), contents.last());
     stage = Stage.ADMITTED;
     if (known.voters().containsKey(name) || known.listeners().containsKey(name)) {
       return known;
     }
     // With no members at all, Ratis waits to be added as a voter.
-    return host.settings().self().voter()
+    return context.settings().self().voter()
         ? RaftMembers.NONE
-        : new RaftMembers(Map.of(), Map.of(), Map.of(name, host.settings().self().logAddress()));
+        : new RaftMembers(Map.of(), Map.of(), Map.of(name, context.settings().self().logAddress()));
   }
 
   void caughtUp(DiskContents now) {
-    host.promises().inherit(now.era(), now.term(), LogPosition.NONE);
+    context.marks().inherit(now.history(), now.term(), LogPosition.NONE);
     diskLost = false;
     stage = Stage.RECOVERED;
     LOG.info("Caught up, at {}", now.last());
   }
 
-  /** A recovered node answers for its promises even while its Raft server is closing. */
-  NodeStatus standing(DiskContents held, boolean inTouch) {
+  /** A recovered node reports its durability mark even while its Raft server is closing. */
+  NodeStatus status(DiskContents held, boolean inTouch) {
     Stage reached = stage;
-    DurabilityMark promised = host.promises().latest();
-    boolean vouched = reached == Stage.RECOVERED && promised.era() == held.era();
+    DurabilityMark announced = context.marks().latest();
+    boolean hasMarks = reached == Stage.RECOVERED && announced.history() == held.history();
     return new NodeStatus(
         name,
         reached,
         inTouch,
-        held.era(),
-        vouched ? Math.max(held.term(), promised.term()) : held.term(),
-        vouched ? held.last().max(promised.entry()) : held.last(),
-        held.roster(),
+        held.history(),
+        hasMarks ? Math.max(held.term(), announced.term()) : held.term(),
+        hasMarks ? held.last().max(announced.entry()) : held.last(),
+        held.members(),
         diskLost,
-        reached != Stage.RECOVERED && host.orders().forming(),
-        host.witness().testimonies());
+        reached != Stage.RECOVERED && context.bootstrap().forming(),
+        context.crashes().records());
   }
 }

@@ -1,192 +1,165 @@
 package org.highwater.consensus.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.SSLPeerUnverifiedException;
-import org.highwater.wire.link.PortGuard;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.TlsConnection;
+import org.highwater.wire.link.TlsConnection.DialOptions;
 import org.highwater.wire.tls.Identity;
-import org.jspecify.annotations.Nullable;
 
-/** The calling end of one lane, from its opening to its first fault. */
-final class ChannelClient extends SimpleChannelInboundHandler<ByteBuf> {
-  private static final int CONNECT_MS = 500;
-  private static final int HANDSHAKE_MS = 4_000;
+/**
+ * The calling end of one channel to one coordinator, from its opening to its first fault. Calls are
+ * pipelined, and replies are matched to them by number. Any fault resets the connection and fails
+ * every open call. The three timeouts were chosen by hand, not measured.
+ */
+final class ChannelClient implements Connection.Listener {
+  private static final int CONNECT_TIMEOUT_MS = 500;
+  private static final int HANDSHAKE_TIMEOUT_MS = 4_000;
 
   /** After a long cut TCP may not retransmit for most of a minute, so silence ends a connection. */
-  private static final int SILENCE_MS = 1_500;
+  private static final int MAX_SILENCE_MS = 1_500;
 
   private final String peerName;
-  private final ChannelKind lane;
-  private final PeerAuthorizer trust;
+  private final ChannelKind kind;
+  private final PeerAuthorizer authorizer;
   private final long incarnation;
+  private final TlsConnection connection = new TlsConnection(this, Runnable::run);
   private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
+  private final AtomicReference<Throwable> fault = new AtomicReference<>();
+  private volatile EventLoop loop;
+  private volatile Identity peer;
 
-  @SuppressWarnings("NullAway.Init")
-  private volatile Channel channel;
-
-  private volatile @Nullable Identity peer;
-  private volatile @Nullable Throwable fault;
-
-  ChannelClient(String peerName, ChannelKind lane, PeerAuthorizer trust, long incarnation) {
+  ChannelClient(String peerName, ChannelKind kind, PeerAuthorizer authorizer, long incarnation) {
     this.peerName = peerName;
-    this.lane = lane;
-    this.trust = trust;
+    this.kind = kind;
+    this.authorizer = authorizer;
     this.incarnation = incarnation;
   }
 
-  void open(EventLoop loop, InetSocketAddress address) {
+  void open(EventLoop thread, InetSocketAddress address) {
     if (address.isUnresolved()) {
       abort(new IOException("unknown host " + address.getHostString()));
       return;
     }
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(loop)
-            .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MS)
-            .option(ChannelOption.TCP_NODELAY, true)
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel opened) {
-                    channel = opened;
-                    SslHandler tls = trust.client().newHandler(opened.alloc());
-                    tls.setHandshakeTimeoutMillis(HANDSHAKE_MS);
-                    opened.pipeline().addLast(tls, LinkMessage.splitter(), ChannelClient.this);
-                  }
-                })
-            .connect(address);
-    connecting.addListener(
-        done -> {
-          if (!done.isSuccess()) {
-            abort(done.cause());
-          }
-        });
+    loop = thread;
+    DialOptions options =
+        new DialOptions(
+            CONNECT_TIMEOUT_MS,
+            HANDSHAKE_TIMEOUT_MS,
+            LinkMessage.MAX_BYTES,
+            kind == ChannelKind.MARKS);
+    connection.whenDialled(() -> {}, this::abort);
+    connection.dial(address, options, authorizer.client(), thread, this::watchForSilence);
+  }
+
+  private void watchForSilence(ChannelPipeline socket) {
+    if (kind != ChannelKind.MARKS) {
+      socket.addFirst(
+          new IdleStateHandler(MAX_SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS) {
+            @Override
+            protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+              if (peer != null) {
+                abort(new IOException(peerName + " is silent"));
+              }
+            }
+          });
+    }
   }
 
   boolean ready() {
-    return peer != null && fault == null;
+    return peer != null && fault.get() == null;
   }
 
-  /** Why it ended, or null. */
-  @Nullable Throwable fault() {
-    return fault;
+  /** Returns why the channel ended, or null if it has not. */
+  Throwable fault() {
+    return fault.get();
   }
 
-  CompletableFuture<byte[]> call(MessageKind kind, long era, byte[] body) {
+  CompletableFuture<byte[]> call(MessageKind message, long history, byte[] body) {
     long call = lastCall.incrementAndGet();
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     calls.put(call, reply);
     reply.whenComplete((result, failure) -> calls.remove(call));
-    if (ready() && trust.revoked().test(requireNonNull(peer).serial())) {
-      // The entries that follow a revocation carry a new hash secret.
-      abort(new IOException("the certificate of " + peerName + " is revoked"));
-    } else if (ready() && LinkMessage.isUnread(channel)) {
-      abort(new IOException(peerName + " does not read"));
-    }
-    if (ready()) {
-      channel.writeAndFlush(new LinkMessage(kind, call, era, body).encode(), channel.voidPromise());
+    // The entries that follow a revocation carry a new hash secret, so this checks before it sends.
+    if (ready() && authorize(peer)) {
+      connection.send(new LinkMessage(message, call, history, body).encode());
     } else {
       reply.completeExceptionally(new IOException("no connection to " + peerName));
     }
     return reply;
   }
 
-  /** On the event loop only. On return the kernel has the message, or the connection is reset. */
-  void sendNow(MessageKind kind, byte[] body) {
-    if (ready() && !channel.writeAndFlush(new LinkMessage(kind, 0, 0, body).encode()).isSuccess()) {
+  /**
+   * On the socket's thread only. On return the kernel has the message, or the connection is reset.
+   */
+  void sendNow(MessageKind message, byte[] body) {
+    if (ready() && !connection.trySendNow(new LinkMessage(message, 0, 0, body).encode())) {
       abort(new IOException(peerName + " does not read"));
     }
   }
 
   /** Resets the connection, so that the other end cannot take this for the end of the process. */
-  void abort(@Nullable Throwable cause) {
-    if (fault == null) {
-      fault = cause;
-    }
-    Channel open = channel;
-    if (open != null && open.eventLoop().inEventLoop()) {
-      PortGuard.resetNow(open);
-    } else if (open != null && open.isOpen()) {
-      PortGuard.reset(open);
-    }
+  void abort(Throwable cause) {
+    fault.compareAndSet(null, cause);
+    connection.reset();
     calls.values().forEach(call -> call.completeExceptionally(cause));
   }
 
-  @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
-    if (event instanceof IdleStateEvent) {
-      abort(new IOException(peerName + " is silent"));
-    } else if (event instanceof SslHandshakeCompletionEvent handshake) {
-      if (handshake.isSuccess() && fault == null) {
-        greet(context);
-      } else {
-        abort(handshake.isSuccess() ? fault : handshake.cause());
-      }
-    }
-  }
-
-  private void greet(ChannelHandlerContext context) throws IOException {
-    Identity found = trust.identify(context.channel());
-    if (!found.name().equals(peerName)) {
-      throw new SSLPeerUnverifiedException("expected " + peerName + " but met " + found.name());
-    }
-    if (lane != ChannelKind.PROMISES) {
-      context.pipeline().addFirst(new IdleStateHandler(SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS));
-    }
-    byte[] hello = ByteBuffer.allocate(9).put((byte) lane.ordinal()).putLong(incarnation).array();
-    context.writeAndFlush(
-        new LinkMessage(MessageKind.HELLO, 0, 0, hello).encode(), context.voidPromise());
-    peer = found;
+  private boolean authorize(Identity other) {
+    Optional<String> refusal = authorizer.refusal(other);
+    refusal.ifPresent(reason -> abort(new SSLPeerUnverifiedException(reason)));
+    return refusal.isEmpty();
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
-    trust.check(requireNonNull(peer));
-    LinkMessage message = LinkMessage.read(bytes);
-    CompletableFuture<byte[]> call = calls.get(message.call());
-    if (call == null) {
-      return;
+  public void opened(Connection opened, Identity other) {
+    if (!other.name().equals(peerName)) {
+      abort(new SSLPeerUnverifiedException("expected " + peerName + " but met " + other.name()));
+    } else if (authorize(other)) {
+      byte[] hello = ByteBuffer.allocate(9).put((byte) kind.ordinal()).putLong(incarnation).array();
+      opened.sendAtOnce(new LinkMessage(MessageKind.HELLO, 0, 0, hello).encode());
+      peer = other;
     }
-    if (message.kind() == MessageKind.REPLY) {
+  }
+
+  @Override
+  public void received(Connection from, byte[] bytes) {
+    LinkMessage message = LinkMessage.decode(bytes);
+    CompletableFuture<byte[]> call = authorize(peer) ? calls.get(message.call()) : null;
+    if (call != null && message.kind() == MessageKind.REPLY) {
       call.complete(message.body());
-    } else {
+    } else if (call != null) {
       call.completeExceptionally(
           new IOException(peerName + ": " + new String(message.body(), UTF_8)));
     }
   }
 
+  /** It waits its turn on the socket's thread, so that a failed dial can report its cause first. */
   @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    abort(new IOException(peerName + " closed the connection"));
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    abort(cause);
+  public void closed(Connection closed) {
+    Runnable fail = () -> abort(new IOException(peerName + " closed the connection"));
+    try {
+      loop.execute(fail);
+    } catch (RejectedExecutionException shuttingDown) {
+      fail.run();
+    }
   }
 }

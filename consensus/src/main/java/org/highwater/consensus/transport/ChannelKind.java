@@ -1,13 +1,17 @@
 package org.highwater.consensus.transport;
 
-/** Each coordinator holds three connections to each other one. */
+/**
+ * The three connections that each coordinator opens to each other one. The ordinal is on the wire.
+ */
 enum ChannelKind {
-  /** Small and urgent, so never queued behind megabytes of entries. */
+  /** Votes and heartbeats, which must never wait behind megabytes of entries. */
   CONTROL,
+  /** Entries, snapshots and proposals. */
   BULK,
   /**
-   * One way only. With nothing unread on the sender's side, its death ends the stream with a FIN
-   * after every byte it wrote, whereas a sender that gives up on the connection resets it.
+   * Durability marks, in one direction only. With nothing unread on the sender's side, its exit
+   * ends the stream with a FIN after every byte that it wrote. A sender that gives up on the
+   * connection resets it instead.
    */
-  PROMISES
+  MARKS
 }

@@ -1,21 +1,10 @@
 package org.highwater.consensus.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -23,207 +12,192 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.highwater.wire.link.PortGuard;
+import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.TlsConnection;
+import org.highwater.wire.link.TlsPort;
 import org.highwater.wire.tls.Identity;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** The log's port. It stays open while the Raft server behind it waits, fails or restarts. */
+/**
+ * The log's port, which answers the calls of other coordinators' {@link Links}. It stays open while
+ * the Raft server behind it waits, fails or restarts, so that recovery can always poll this node.
+ */
 public final class LinkServer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
+  /** Several of these fit in the silence after which a caller resets its connection. */
   private static final int KEEPALIVE_MS = 200;
-  private static final int MAX_HANDSHAKES = 256;
-  private static final int HANDSHAKE_MS = 10_000;
 
-  /** A connection is not read while the calls that it is waiting for take up this much. */
-  private static final int MAX_UNANSWERED_BYTES = 64 << 20;
-
+  /**
+   * What an unanswered call counts for against the port's limit, beside its body. A rough guess.
+   */
   private static final int CALL_COST_BYTES = 1_024;
 
-  /** Answers calls. Runs on an event loop, so it must not block. */
+  private static final int HELLO_BYTES = 9;
+
+  /** Answers calls. It runs on a socket's thread, so it must not block. */
   public interface Service {
-    CompletableFuture<byte[]> serve(MessageKind kind, long era, byte[] body);
+    CompletableFuture<byte[]> serve(MessageKind kind, long history, byte[] body);
   }
 
-  /** Hears of other coordinators' lives. An incarnation is one run of a process. */
-  public interface Onlooker {
-    void met(String name, long incarnation);
+  /** Hears when other coordinators start and end. An incarnation is one run of a process. */
+  public interface PeerObserver {
+    void onConnected(String name, long incarnation);
 
-    /** Its promise lane ended in order, so this was the last promise that it ever made. */
-    void sawEnd(String name, long incarnation, byte[] lastPromise);
+    /** The peer's channel for marks ended with a FIN, so this was the last mark that it made. */
+    void onExit(String name, long incarnation, byte[] lastMark);
   }
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           2, new DefaultThreadFactory("log-port", true), NioIoHandler.newFactory());
-  private final Map<String, Caller> callers = new ConcurrentHashMap<>();
-  private final PeerAuthorizer trust;
+  private final Map<Connection, Caller> callers = new ConcurrentHashMap<>();
+
+  /** The newest connection of each coordinator and kind of channel. */
+  private final Map<String, Caller> newest = new ConcurrentHashMap<>();
+
+  private final PeerAuthorizer authorizer;
   private final Service service;
-  private final Onlooker onlooker;
-  private final Channel listening;
+  private final PeerObserver observer;
   private volatile boolean closing;
 
+  /**
+   * @param dropped is told the reason for each connection that the port closes to keep its limits
+   */
   public LinkServer(
       InetSocketAddress address,
-      PeerAuthorizer trust,
+      PeerAuthorizer authorizer,
       Service service,
-      Onlooker onlooker,
+      PeerObserver observer,
       Consumer<String> dropped)
       throws IOException {
-    this.trust = trust;
+    this.authorizer = authorizer;
     this.service = service;
-    this.onlooker = onlooker;
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(loops)
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(new PortGuard(MAX_HANDSHAKES, HANDSHAKE_MS, dropped))
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    channel.pipeline().addLast(trust.server().newHandler(channel.alloc()));
-                    channel.pipeline().addLast(LinkMessage.splitter(), new Caller(channel));
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    this.listening = bound.channel();
-    if (!bound.isSuccess()) {
+    this.observer = observer;
+    try {
+      new TlsPort(
+              TlsPort.Limits.coordinators(LinkMessage.MAX_BYTES),
+              new Acceptor(),
+              Runnable::run,
+              dropped)
+          .listen(address, loops, authorizer.server());
+    } catch (IOException e) {
       close();
-      throw new IOException("the log cannot listen on " + address, bound.cause());
+      throw new IOException("the log " + e.getMessage(), e);
     }
+    PeriodicTask.start(loops, KEEPALIVE_MS, () -> callers.values().forEach(Caller::keepAlive));
   }
 
   @Override
   public void close() {
     closing = true;
-    if (listening.isOpen()) {
-      listening.close().awaitUninterruptibly();
-    }
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
-  private final class Caller extends SimpleChannelInboundHandler<ByteBuf> {
-    private final Channel channel;
-    private @Nullable Identity peer;
-    private @Nullable String key;
-    private long incarnation;
-    private long unansweredBytes;
-    private byte @Nullable [] lastPromise;
-    private @Nullable Future<?> keepalive;
-    private volatile boolean cutShort;
-
-    Caller(Channel channel) {
-      this.channel = channel;
+  private final class Acceptor implements Connection.Listener {
+    @Override
+    public void opened(Connection connection, Identity peer) {
+      callers.put(connection, new Caller((TlsConnection) connection, peer));
     }
 
     @Override
-    public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
-      if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-        peer = trust.identify(channel);
-        PortGuard.authenticated(channel);
+    public void received(Connection connection, byte[] message) {
+      Caller caller = callers.get(connection);
+      if (caller != null) {
+        caller.onMessage(LinkMessage.decode(message));
       }
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) throws IOException {
-      if (peer == null || cutShort) {
+    public void closed(Connection connection) {
+      Caller caller = callers.remove(connection);
+      if (caller != null) {
+        caller.onClosed();
+      }
+    }
+  }
+
+  /** One authenticated connection. */
+  private final class Caller {
+    private final TlsConnection connection;
+    private final Identity peer;
+    private volatile ChannelKind channel;
+    private long incarnation;
+    private byte[] lastMark = {};
+
+    Caller(TlsConnection connection, Identity peer) {
+      this.connection = connection;
+      this.peer = peer;
+    }
+
+    void onMessage(LinkMessage message) {
+      if (authorizer.refusal(peer).isPresent()) {
+        connection.reset();
         return;
       }
-      trust.check(peer);
-      LinkMessage message = LinkMessage.read(bytes);
       switch (message.kind()) {
-        case HELLO -> greet(ByteBuffer.wrap(message.body()));
-        case PROMISE -> lastPromise = message.body();
+        case HELLO -> onHello(message.body());
+        case MARK -> lastMark = message.body();
         default -> serve(message);
       }
     }
 
-    private void serve(LinkMessage message) {
-      long call = message.call();
-      int cost = message.body().length + CALL_COST_BYTES;
-      addUnanswered(cost);
+    private void onHello(byte[] hello) {
+      if (hello.length != HELLO_BYTES
+          || Byte.toUnsignedInt(hello[0]) >= ChannelKind.values().length) {
+        throw new BadFrameException("not a greeting of the log");
+      }
+      channel = ChannelKind.values()[hello[0]];
+      incarnation = ByteBuffer.wrap(hello).getLong(1);
+      observer.onConnected(peer.name(), incarnation);
+      Caller replaced = newest.put(key(), this);
+      if (replaced != null) {
+        replaced.connection.reset();
+      }
+    }
+
+    private String key() {
+      return peer.name() + "/" + channel;
+    }
+
+    private void serve(LinkMessage request) {
+      long call = request.call();
+      int cost = request.body().length + CALL_COST_BYTES;
+      connection.addWaitingBytes(cost);
       service
-          .serve(message.kind(), message.era(), message.body())
+          .serve(request.kind(), request.history(), request.body())
           .whenComplete(
               (reply, failure) -> {
-                addUnanswered(-cost);
-                reply(call, reply, failure);
+                connection.addWaitingBytes(-cost);
+                if (failure == null) {
+                  send(MessageKind.REPLY, call, reply);
+                } else {
+                  send(
+                      MessageKind.FAILURE,
+                      call,
+                      String.valueOf(failure.getMessage()).getBytes(UTF_8));
+                }
               });
     }
 
-    private synchronized void addUnanswered(int bytes) {
-      unansweredBytes += bytes;
-      channel.config().setAutoRead(unansweredBytes < MAX_UNANSWERED_BYTES);
-    }
-
-    private void greet(ByteBuffer hello) {
-      ChannelKind lane = ChannelKind.values()[hello.get()];
-      incarnation = hello.getLong();
-      onlooker.met(requireNonNull(peer).name(), incarnation);
-      key = peer.name() + "/" + lane;
-      Caller replaced = callers.put(key, this);
-      if (replaced != null) {
-        replaced.cut();
-      }
-      if (lane != ChannelKind.PROMISES) {
-        keepalive =
-            channel
-                .eventLoop()
-                .scheduleWithFixedDelay(
-                    () -> send(MessageKind.KEEPALIVE, 0, new byte[0]),
-                    0,
-                    KEEPALIVE_MS,
-                    TimeUnit.MILLISECONDS);
-      }
-    }
-
-    private void reply(long call, byte[] reply, Throwable failure) {
-      if (failure == null) {
-        send(MessageKind.REPLY, call, reply);
-      } else {
-        send(MessageKind.FAILURE, call, String.valueOf(failure.getMessage()).getBytes(UTF_8));
+    /**
+     * Nothing is ever sent on the channel for marks: unread bytes would turn its FIN into a reset.
+     */
+    void keepAlive() {
+      if (channel != null && channel != ChannelKind.MARKS) {
+        send(MessageKind.KEEPALIVE, 0, new byte[0]);
       }
     }
 
     private void send(MessageKind kind, long call, byte[] body) {
-      if (channel.isActive() && LinkMessage.isUnread(channel)) {
-        cutShort = true;
-        PortGuard.reset(channel);
-      } else if (channel.isActive()) {
-        channel.writeAndFlush(new LinkMessage(kind, call, 0, body).encode(), channel.voidPromise());
-      }
+      connection.send(new LinkMessage(kind, call, 0, body).encode());
     }
 
-    private void cut() {
-      cutShort = true;
-      channel.close();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      if (keepalive != null) {
-        keepalive.cancel(false);
+    void onClosed() {
+      newest.remove(key(), this);
+      if (lastMark.length > 0 && !connection.wasAborted() && !closing) {
+        observer.onExit(peer.name(), incarnation, lastMark);
       }
-      if (key != null) {
-        callers.remove(key, this);
-      }
-      if (lastPromise != null && !cutShort && !closing) {
-        onlooker.sawEnd(requireNonNull(peer).name(), incarnation, lastPromise);
-      }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      LOG.debug("Dropping the connection from {}: {}", channel.remoteAddress(), cause.toString());
-      cut();
     }
   }
 }

@@ -21,18 +21,24 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps every lane to every other coordinator open, so that an election needs no handshake. Calls
- * never wait for a connection: they fail at once, and the caller decides what to try next.
+ * This node's connections to the other coordinators' logs. It keeps every channel open, so that an
+ * election needs no handshake. A call never waits for a connection: it fails at once, and the
+ * caller decides what to try next. Safe for any thread.
  */
 public final class Links implements AutoCloseable {
-  private static final int TEND_MS = 50;
+  /** How often channels that have ended are opened again. Chosen by hand, not measured. */
+  private static final int RECONNECT_MS = 50;
 
-  private final PeerAuthorizer trust;
-  private final long settledNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+  /** Enough for a process that has just started to connect to every peer. Chosen by hand. */
+  private static final int CONNECT_ALL_MS = 3_000;
+
+  private final PeerAuthorizer authorizer;
+  private final Clock clock;
+  private final long connectedByMs;
   private final long incarnation = new SecureRandom().nextLong();
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
@@ -43,15 +49,20 @@ public final class Links implements AutoCloseable {
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-lookup", true));
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
-  private final Future<?> tending;
+  private final Future<?> reconnecting;
 
-  /** The latest promise, which every new connection hears first. Owned by the control loop. */
-  private byte @Nullable [] promise;
+  /**
+   * The latest durability mark, which every new connection hears first. Owned by the control loop.
+   */
+  private byte[] mark;
 
-  public Links(PeerAuthorizer trust) {
-    this.trust = trust;
-    this.tending =
-        PeriodicTask.start(controlLoop, TEND_MS, () -> peers.values().forEach(Peer::tend));
+  public Links(PeerAuthorizer authorizer, Clock clock) {
+    this.clock = clock;
+    this.connectedByMs = clock.monotonicMs() + CONNECT_ALL_MS;
+    this.authorizer = authorizer;
+    this.reconnecting =
+        PeriodicTask.start(
+            controlLoop, RECONNECT_MS, () -> peers.values().forEach(Peer::reconnect));
   }
 
   /**
@@ -68,7 +79,7 @@ public final class Links implements AutoCloseable {
     }
   }
 
-  /** Discards whatever has not been delivered yet. The lanes then open again. */
+  /** Discards whatever has not been delivered yet. The channels then open again. */
   public void reset() {
     controlLoop.execute(() -> peers.values().forEach(Peer::drop));
   }
@@ -77,20 +88,20 @@ public final class Links implements AutoCloseable {
     return Set.copyOf(peers.keySet());
   }
 
-  public CompletableFuture<byte[]> call(String name, MessageKind kind, long era, byte[] body) {
+  public CompletableFuture<byte[]> call(String name, MessageKind kind, long history, byte[] body) {
     Peer peer = peers.get(name);
-    ChannelClient connection = peer == null ? null : peer.lanes.get(kind.lane);
+    ChannelClient connection = peer == null ? null : peer.channels.get(kind.channel);
     return connection == null
         ? CompletableFuture.failedFuture(new IOException("no connection to " + name))
-        : connection.call(kind, era, body);
+        : connection.call(kind, history, body);
   }
 
-  /** Completes when every promise lane has either handed this to the kernel or been reset. */
-  public CompletableFuture<Void> promise(byte[] body) {
+  /** Completes when every channel for marks has either handed this to the kernel or been reset. */
+  public CompletableFuture<Void> sendMark(byte[] body) {
     return CompletableFuture.runAsync(
         () -> {
-          promise = body;
-          peers.values().forEach(Peer::repeatPromise);
+          mark = body;
+          peers.values().forEach(Peer::sendMark);
         },
         controlLoop);
   }
@@ -102,14 +113,14 @@ public final class Links implements AutoCloseable {
   }
 
   /** In words, why the last attempt to connect failed. */
-  public String trouble(String name) {
+  public String lastError(String name) {
     Peer peer = peers.get(name);
-    return peer == null ? "unknown" : peer.trouble;
+    return peer == null ? "unknown" : peer.lastError;
   }
 
   /** Whether there has been time to connect to every coordinator that can be reached. */
-  public boolean settled() {
-    return System.nanoTime() - settledNanos > 0;
+  public boolean hadTimeToConnect() {
+    return clock.monotonicMs() > connectedByMs;
   }
 
   /** For short tasks that must be on time, such as heartbeats. */
@@ -117,10 +128,10 @@ public final class Links implements AutoCloseable {
     return controlLoop;
   }
 
-  /** Ends the promise lanes in order, as death does: make no promise after this. */
+  /** Ends the channels for marks with a FIN, as a crash does. Announce no mark after this. */
   @Override
   public void close() {
-    tending.cancel(false);
+    reconnecting.cancel(false);
     controlLoop.submit(lookups::shutdown).awaitUninterruptibly();
     try {
       lookups.awaitTermination(1, TimeUnit.SECONDS);
@@ -130,39 +141,37 @@ public final class Links implements AutoCloseable {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
-  /** The lanes to one coordinator. Changed on the control loop only. */
+  /** The channels to one coordinator. Changed on the control loop only. */
   private final class Peer {
     final String name;
-    final Map<ChannelKind, ChannelClient> lanes = new ConcurrentHashMap<>();
+    final Map<ChannelKind, ChannelClient> channels = new ConcurrentHashMap<>();
     final Map<String, Boolean> refusedAt = new HashMap<>();
     volatile List<String> addresses = List.of();
     volatile boolean refusing;
-    volatile String trouble = "no answer";
-    @Nullable String address;
+    volatile String lastError = "no answer";
+    String address;
     int attempts;
-    @Nullable ChannelClient promisedOn;
-
-    @SuppressWarnings("NullAway.Init")
-    byte[] promised;
+    ChannelClient markSentOn;
+    byte[] markSent;
 
     Peer(String name) {
       this.name = name;
     }
 
-    void tend() {
+    void reconnect() {
       List<String> known = addresses;
-      ChannelClient control = lanes.get(ChannelKind.CONTROL);
+      ChannelClient control = channels.get(ChannelKind.CONTROL);
       if (control != null && control.ready()) {
         refusedAt.clear();
         refusing = false;
-        trouble = "no answer";
+        lastError = "no answer";
         reopenIfEnded(ChannelKind.BULK);
-        reopenIfEnded(ChannelKind.PROMISES);
-        repeatPromise();
+        reopenIfEnded(ChannelKind.MARKS);
+        sendMark();
       } else if (!known.isEmpty() && (control == null || control.fault() != null)) {
         if (control != null) {
           Throwable fault = control.fault();
-          trouble = String.valueOf(requireNonNull(fault).getMessage());
+          lastError = String.valueOf(fault.getMessage());
           // Netty's timeout is a ConnectException too, but has no cause.
           refusedAt.put(address, fault.getCause() instanceof ConnectException);
           refusing = known.stream().allMatch(each -> refusedAt.getOrDefault(each, false));
@@ -173,25 +182,25 @@ public final class Links implements AutoCloseable {
       }
     }
 
-    void repeatPromise() {
-      ChannelClient connection = lanes.get(ChannelKind.PROMISES);
-      if (promise != null
+    void sendMark() {
+      ChannelClient connection = channels.get(ChannelKind.MARKS);
+      if (mark != null
           && connection != null
           && connection.ready()
-          && (connection != promisedOn || promise != promised)) {
-        promisedOn = connection;
-        promised = promise;
-        connection.sendNow(MessageKind.PROMISE, promise);
+          && (connection != markSentOn || mark != markSent)) {
+        markSentOn = connection;
+        markSent = mark;
+        connection.sendNow(MessageKind.MARK, mark);
       }
     }
 
-    void reopenIfEnded(ChannelKind lane) {
-      ChannelClient last = lanes.get(lane);
+    void reopenIfEnded(ChannelKind channel) {
+      ChannelClient last = channels.get(channel);
       if (last == null || last.fault() != null) {
-        ChannelClient next = new ChannelClient(name, lane, trust, incarnation);
-        lanes.put(lane, next);
+        ChannelClient next = new ChannelClient(name, channel, authorizer, incarnation);
+        channels.put(channel, next);
         String target = address;
-        EventLoop loop = lane == ChannelKind.BULK ? bulkLoop : controlLoop;
+        EventLoop loop = channel == ChannelKind.BULK ? bulkLoop : controlLoop;
         lookups.execute(
             () -> {
               try {
@@ -204,9 +213,9 @@ public final class Links implements AutoCloseable {
     }
 
     void drop() {
-      IOException cause = new IOException("lost touch with " + name);
-      lanes.values().forEach(connection -> connection.abort(cause));
-      lanes.clear();
+      IOException cause = new IOException("lost the connection to " + name);
+      channels.values().forEach(connection -> connection.abort(cause));
+      channels.clear();
     }
   }
 }

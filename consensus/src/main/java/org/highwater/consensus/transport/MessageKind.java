@@ -2,15 +2,18 @@ package org.highwater.consensus.transport;
 
 /** What a message carries. The ordinal is on the wire: add to the end only. */
 public enum MessageKind {
-  /** Opens a connection: its lane and the sender's incarnation. */
+  /** Opens a connection: its channel and the sender's incarnation. */
   HELLO(ChannelKind.CONTROL),
   KEEPALIVE(ChannelKind.CONTROL),
   REPLY(ChannelKind.CONTROL),
   FAILURE(ChannelKind.CONTROL),
-  PROMISE(ChannelKind.PROMISES),
-  STANDING(ChannelKind.CONTROL),
+  /** A durability mark, which gets no reply. */
+  MARK(ChannelKind.MARKS),
+  /** Asks for the node's state of recovery. */
+  STATUS(ChannelKind.CONTROL),
   VOTE(ChannelKind.CONTROL),
-  TAKE_OVER(ChannelKind.CONTROL),
+  /** A leader asks its successor to start an election. */
+  TIMEOUT_NOW(ChannelKind.CONTROL),
   HEARTBEAT(ChannelKind.CONTROL),
   READ_INDEX(ChannelKind.CONTROL),
   APPEND(ChannelKind.BULK),
@@ -19,9 +22,9 @@ public enum MessageKind {
   /** Travels as a proposal does, and writes nothing. */
   PROBE(ChannelKind.BULK);
 
-  final ChannelKind lane;
+  final ChannelKind channel;
 
-  MessageKind(ChannelKind lane) {
-    this.lane = lane;
+  MessageKind(ChannelKind channel) {
+    this.channel = channel;
   }
 }

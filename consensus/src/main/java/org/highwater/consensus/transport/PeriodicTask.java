@@ -6,7 +6,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A task that goes on after it has thrown. An executor would end it for good, and tell nobody. */
+/**
+ * Runs a task at intervals, and goes on after it has thrown. An executor alone would end the task
+ * for good, and log nothing.
+ */
 public final class PeriodicTask implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
 

@@ -5,28 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class ElectionBackoffTest {
-  private final ElectionBackoff loyalty = new ElectionBackoff();
+  private final ElectionBackoff backoff = new ElectionBackoff();
 
   @Test
   void aFailoverWithASplitVoteIsNotSlowed() {
-    loyalty.heardLeader(1, 0);
-    loyalty.heardLeader(1, 60_000);
-    loyalty.sawTerm(2, 60_200);
-    loyalty.sawTerm(3, 60_400);
+    backoff.onLeaderHeard(1, 0);
+    backoff.onLeaderHeard(1, 60_000);
+    backoff.onTerm(2, 60_200);
+    backoff.onTerm(3, 60_400);
 
-    assertThat(loyalty.withholdsTrialVote(60_400)).isFalse();
+    assertThat(backoff.withholdsPreVote(60_400)).isFalse();
   }
 
   @Test
   void afterElectionsInARowAWinnerGetsASecondUntilThingsCalmDown() {
     for (int term = 1; term <= 9; term++) {
-      loyalty.sawTerm(term, 300L * term);
+      backoff.onTerm(term, 300L * term);
     }
-    loyalty.heardLeader(9, 3_000);
-    assertThat(loyalty.withholdsTrialVote(3_999)).isTrue();
-    assertThat(loyalty.withholdsTrialVote(4_000)).isFalse();
+    backoff.onLeaderHeard(9, 3_000);
+    assertThat(backoff.withholdsPreVote(3_999)).isTrue();
+    assertThat(backoff.withholdsPreVote(4_000)).isFalse();
 
-    loyalty.heardLeader(9, 33_000);
-    assertThat(loyalty.withholdsTrialVote(33_000)).isFalse();
+    backoff.onLeaderHeard(9, 33_000);
+    assertThat(backoff.withholdsPreVote(33_000)).isFalse();
   }
 }

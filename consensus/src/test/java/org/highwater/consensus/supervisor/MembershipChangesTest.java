@@ -17,44 +17,46 @@ import org.junit.jupiter.api.Test;
 class MembershipChangesTest {
   @Test
   void addsBeforeItRemoves() {
-    assertThat(MembershipChanges.nextStep(roster("abc", ""), roster("abd", ""), atWork("abcd")))
-        .contains(roster("abcd", ""));
+    assertThat(MembershipChanges.nextStep(members("abc", ""), members("abd", ""), atWork("abcd")))
+        .contains(members("abcd", ""));
   }
 
   @Test
   void neverAddsOneThatDoesNotAnswer() {
-    assertThat(MembershipChanges.nextStep(roster("abc", ""), roster("abcd", ""), atWork("abc")))
+    assertThat(MembershipChanges.nextStep(members("abc", ""), members("abcd", ""), atWork("abc")))
         .isEmpty();
   }
 
   @Test
   void removesADeadVoter() {
-    assertThat(MembershipChanges.nextStep(roster("abc", ""), roster("ab", ""), atWork("ab")))
-        .contains(roster("ab", ""));
+    assertThat(MembershipChanges.nextStep(members("abc", ""), members("ab", ""), atWork("ab")))
+        .contains(members("ab", ""));
   }
 
   @Test
   void keepsAVoterThatTheMajorityNeeds() {
-    assertThat(MembershipChanges.nextStep(roster("abc", ""), roster("ac", ""), atWork("ab")))
+    assertThat(MembershipChanges.nextStep(members("abc", ""), members("ac", ""), atWork("ab")))
         .isEmpty();
   }
 
   @Test
   void changesARoleInTwoSteps() {
-    RaftMembers wanted = roster("abc", "");
-    assertThat(MembershipChanges.nextStep(roster("ab", "c"), wanted, atWork("abc")))
-        .contains(roster("ab", ""));
-    assertThat(MembershipChanges.nextStep(roster("ab", ""), wanted, atWork("abc")))
+    RaftMembers wanted = members("abc", "");
+    assertThat(MembershipChanges.nextStep(members("ab", "c"), wanted, atWork("abc")))
+        .contains(members("ab", ""));
+    assertThat(MembershipChanges.nextStep(members("ab", ""), wanted, atWork("abc")))
         .contains(wanted);
   }
 
   @Test
   void ignoresACatalogThatIsStillEmpty() {
-    assertThat(MembershipChanges.settled(roster("abc", ""), MembershipChanges.rosterOf(List.of())))
+    assertThat(
+            MembershipChanges.isComplete(
+                members("abc", ""), MembershipChanges.membersOf(List.of())))
         .isTrue();
   }
 
-  private static RaftMembers roster(String voters, String listeners) {
+  private static RaftMembers members(String voters, String listeners) {
     return new RaftMembers(addresses(voters), Map.of(), addresses(listeners));
   }
 
@@ -79,7 +81,7 @@ class MembershipChangesTest {
                         false,
                         false,
                         List.of()))
-            .collect(Collectors.toMap(NodeStatus::name, standing -> standing)),
+            .collect(Collectors.toMap(NodeStatus::name, status -> status)),
         Set.of());
   }
 }

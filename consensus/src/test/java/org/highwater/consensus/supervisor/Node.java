@@ -31,6 +31,9 @@ final class Node {
   volatile boolean voter = true;
   String members;
 
+  /** Ballast in each snapshot that the node takes. */
+  int snapshotMegabytes;
+
   /** A command that runs the process, such as one that sets its group. */
   List<String> launcher = List.of();
 
@@ -58,6 +61,7 @@ final class Node {
             "-Dorg.slf4j.simpleLogger.showDateTime=true",
             "-Dorg.slf4j.simpleLogger.dateTimeFormat=HH:mm:ss.SSS",
             "-Dorg.slf4j.simpleLogger.defaultLogLevel=info",
+            "-Dlog.snapshotMegabytes=" + snapshotMegabytes,
             "-cp",
             System.getProperty("java.class.path"),
             NodeMain.class.getName(),

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.consensus.LogSettings;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.tls.Credentials;
 
 /** The log in a process of its own. Takes one request a line, and ends with its input. */
@@ -34,7 +35,7 @@ final class NodeMain {
             members(args[2]),
             credentials,
             this::refuses);
-    log = RatisLog.start(settings, notebook, new SimpleMeterRegistry());
+    log = RatisLog.start(settings, notebook, new SimpleMeterRegistry(), Clock.SYSTEM);
   }
 
   /** While muted, each request to the leader ends its connection. All other traffic goes on. */

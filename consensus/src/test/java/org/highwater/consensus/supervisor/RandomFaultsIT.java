@@ -9,11 +9,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,14 +38,11 @@ class RandomFaultsIT {
 
   private final Random random = new Random(Long.getLong("log.seed", 1));
   private final Map<Node, Path> oldDisks = new HashMap<>();
-  private final AtomicInteger lastAcknowledged = new AtomicInteger();
-  private final Queue<String> staleReads = new ConcurrentLinkedQueue<>();
 
   @Test
   void nothingAcknowledgedIsLostOrMissed() throws Exception {
-    AtomicBoolean busy = new AtomicBoolean(true);
-    try (Cluster cluster = new Cluster(directory, Integer.getInteger("log.voters", 3)).form()) {
-      cluster.nodes.forEach(node -> new Thread(() -> work(cluster, node, busy)).start());
+    try (Cluster cluster = new Cluster(directory, Integer.getInteger("log.voters", 3)).form();
+        Workload load = new Workload(cluster)) {
       for (int round = Integer.getInteger("log.rounds", 3); round > 0; round--) {
         Thread.sleep(random.nextInt(500));
         String faults = strike(cluster);
@@ -58,27 +51,7 @@ class RandomFaultsIT {
         System.out.printf(
             ">> %s: whole after %d ms, %d notes%n",
             faults, (System.nanoTime() - started) / 1_000_000, cluster.acknowledgedCount());
-        assertThat(staleReads).isEmpty();
-      }
-    } finally {
-      busy.set(false);
-    }
-  }
-
-  private void work(Cluster cluster, Node node, AtomicBoolean busy) {
-    for (int i = 0; busy.get(); i++) {
-      try {
-        Thread.sleep(10);
-        int place = cluster.append(node, i % 20 == 0 ? 200_000 : 100, 2_000).join();
-        int before = lastAcknowledged.accumulateAndGet(place, Math::max);
-        int seen = Integer.parseInt(node.ask("count 2000").join());
-        if (seen < before) {
-          staleReads.add(node + " showed " + seen + " notes after " + before);
-        }
-      } catch (InterruptedException e) {
-        return;
-      } catch (RuntimeException outcomeUnknown) {
-        // Expected during faults, and promises nothing.
+        assertThat(load.staleReads()).isEmpty();
       }
     }
   }

@@ -35,6 +35,9 @@ final class RecordingState implements ReplicatedState {
   @Override
   public synchronized void saveTo(Path directory) throws IOException {
     Files.write(Files.createDirectory(directory).resolve("notes"), notes);
+    for (int i = 0; i < Integer.getInteger("log.snapshotMegabytes", 0); i++) {
+      Files.write(directory.resolve("ballast-" + i), new byte[1_000_000]);
+    }
   }
 
   @Override

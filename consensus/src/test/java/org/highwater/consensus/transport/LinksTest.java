@@ -22,6 +22,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.highwater.core.time.Clock;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.wire.config.Addresses;
@@ -33,13 +34,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
-class LinksTest implements LinkServer.Onlooker {
+class LinksTest implements LinkServer.PeerObserver {
   @TempDir Path directory;
 
   private final Set<BigInteger> revoked = ConcurrentHashMap.newKeySet();
   private final AtomicInteger served = new AtomicInteger();
   private final Semaphore greetings = new Semaphore(0);
-  private final BlockingQueue<Byte> lastPromises = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Byte> lastMarks = new LinkedBlockingQueue<>();
   private Authority authority;
   private LinkServer server;
   private Map<String, Set<String>> address;
@@ -56,7 +57,7 @@ class LinksTest implements LinkServer.Onlooker {
         new LinkServer(
             new InetSocketAddress("0.0.0.0", port),
             PeerAuthorizer.of(coordinator("server"), revoked::contains),
-            (kind, era, body) -> {
+            (kind, history, body) -> {
               served.incrementAndGet();
               return CompletableFuture.completedFuture(body);
             },
@@ -101,15 +102,15 @@ class LinksTest implements LinkServer.Onlooker {
   @Test
   void givingUpOnAConnectionIsNotTakenForDeath() throws Exception {
     try (Links links = connect(coordinator("client"), address)) {
-      links.promise(new byte[] {1}).join();
+      links.sendMark(new byte[] {1}).join();
       greetings.acquire(ChannelKind.values().length);
-      links.promise(new byte[] {2}).join();
+      links.sendMark(new byte[] {2}).join();
       links.connectTo(Map.of());
       links.connectTo(address);
       greetings.acquire(ChannelKind.values().length);
-      links.promise(new byte[] {3}).join();
+      links.sendMark(new byte[] {3}).join();
     }
-    assertThat(lastPromises.take()).isEqualTo((byte) 3);
+    assertThat(lastMarks.take()).isEqualTo((byte) 3);
   }
 
   @Test
@@ -153,7 +154,7 @@ class LinksTest implements LinkServer.Onlooker {
     String name = target.keySet().iterator().next();
     served.set(0);
     try (Links links = connect(client, target)) {
-      until(() -> answers(links, name) || !links.trouble(name).equals("no answer"));
+      until(() -> answers(links, name) || !links.lastError(name).equals("no answer"));
     }
     assertThat(served).hasValue(0);
   }
@@ -164,16 +165,13 @@ class LinksTest implements LinkServer.Onlooker {
 
   private static Links connect(Credentials client, Map<String, Set<String>> target)
       throws IOException {
-    Links links = new Links(PeerAuthorizer.of(client, serial -> false));
+    Links links = new Links(PeerAuthorizer.of(client, serial -> false), Clock.SYSTEM);
     links.connectTo(target);
     return links;
   }
 
   private static boolean answers(Links links, String name) {
-    return links
-        .call(name, MessageKind.STANDING, 0, new byte[1])
-        .handle((r, e) -> e == null)
-        .join();
+    return links.call(name, MessageKind.STATUS, 0, new byte[1]).handle((r, e) -> e == null).join();
   }
 
   private static void until(BooleanSupplier condition) throws InterruptedException {
@@ -183,12 +181,12 @@ class LinksTest implements LinkServer.Onlooker {
   }
 
   @Override
-  public void met(String name, long incarnation) {
+  public void onConnected(String name, long incarnation) {
     greetings.release();
   }
 
   @Override
-  public void sawEnd(String name, long incarnation, byte[] lastPromise) {
-    lastPromises.add(lastPromise[0]);
+  public void onExit(String name, long incarnation, byte[] lastMark) {
+    lastMarks.add(lastMark[0]);
   }
 }

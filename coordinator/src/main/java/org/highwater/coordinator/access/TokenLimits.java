@@ -1,17 +1,17 @@
 package org.highwater.coordinator.access;
 
-import io.github.bucket4j.Bucket;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import org.highwater.core.time.Clock;
 import org.highwater.state.message.Token;
+import org.highwater.wire.link.RateLimiter;
 
 /** What each token may ask of this one coordinator. Safe for any thread. */
 public final class TokenLimits {
   private static final int BURST_SECONDS = 5;
 
-  private record Allowance(Bucket requests, Semaphore streams) {}
+  private record Allowance(RateLimiter requests, Semaphore streams) {}
 
   private final int requestsPerSecond;
   private final int streams;
@@ -25,7 +25,7 @@ public final class TokenLimits {
   }
 
   public boolean tryRequest(Token token) {
-    return token.getUnlimited() || of(token).requests().tryConsume(1);
+    return token.getUnlimited() || of(token).requests().tryTake(1, Clock.SYSTEM.monotonicMs());
   }
 
   /** If true, call {@link #closeStream} exactly once. */
@@ -44,14 +44,7 @@ public final class TokenLimits {
         token.getId(),
         id ->
             new Allowance(
-                Bucket.builder()
-                    .withNanosecondPrecision()
-                    .addLimit(
-                        limit ->
-                            limit
-                                .capacity((long) BURST_SECONDS * requestsPerSecond)
-                                .refillGreedy(requestsPerSecond, Duration.ofSeconds(1)))
-                    .build(),
+                new RateLimiter(requestsPerSecond, (long) BURST_SECONDS * requestsPerSecond),
                 new Semaphore(streams)));
   }
 }

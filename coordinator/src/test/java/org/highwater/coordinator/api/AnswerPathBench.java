@@ -25,6 +25,7 @@ import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.supervisor.RatisLog;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Clock;
 import org.highwater.identity.Authority;
 import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.Test;
@@ -162,7 +163,7 @@ class AnswerPathBench {
           new Node(
               directory,
               member.name(),
-              (ledger, metrics) -> RatisLog.start(settings, ledger, metrics),
+              (ledger, metrics) -> RatisLog.start(settings, ledger, metrics, Clock.SYSTEM),
               fleet,
               TwoNodes.PLAIN,
               AdmissionSettings.withHeadroom(2));

@@ -18,6 +18,11 @@ public interface Clock {
         public long monotonicMs() {
           return System.nanoTime() / 1_000_000;
         }
+
+        @Override
+        public long monotonicNanos() {
+          return System.nanoTime();
+        }
       };
 
   /** A clock that never steps, and shows whatever time its owner has reached. */
@@ -40,4 +45,9 @@ public interface Clock {
 
   /** Only differences mean anything. */
   long monotonicMs();
+
+  /** The same clock as {@link #monotonicMs}, as finely as it can be read. */
+  default long monotonicNanos() {
+    return monotonicMs() * 1_000_000;
+  }
 }

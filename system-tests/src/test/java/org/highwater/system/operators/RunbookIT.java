@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.List;
 import org.highwater.consensus.storage.LogDisk;
+import org.highwater.core.time.Clock;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
 import org.junit.jupiter.api.Test;
@@ -47,7 +48,11 @@ class RunbookIT {
 
       cluster.kill(kept.name(), second.name(), third.name());
       Path snapshot =
-          new LogDisk(Path.of(kept.dataDir())).snapshots().latest().orElseThrow().directory();
+          new LogDisk(Path.of(kept.dataDir()), Clock.SYSTEM)
+              .snapshots()
+              .latest()
+              .orElseThrow()
+              .directory();
       cluster.wipe(second.name());
       Run.of("coordinator", "restore", "--from", "" + snapshot, "--config", configuration(second))
           .ok();

@@ -45,8 +45,8 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
   /**
    * @param dropped is told the reason for each connection that is closed, on any thread
    */
-  public PortGuard(int mostConnections, long deadlineMs, Consumer<String> dropped) {
-    places = new FairShare(mostConnections);
+  public PortGuard(int maxConnections, long deadlineMs, Consumer<String> dropped) {
+    places = new FairShare(maxConnections);
     this.deadlineMs = deadlineMs;
     this.dropped = dropped;
   }
@@ -76,7 +76,7 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
    * Like {@link #reset}, but done on return. Call it on the connection's thread: on any other, the
    * socket may close after it was found open, and setting its option then throws.
    */
-  public static void resetNow(Channel socket) {
+  static void resetNow(Channel socket) {
     if (socket.isOpen()) {
       socket.config().setOption(ChannelOption.SO_LINGER, 0);
       ChannelHandlerContext first = socket.pipeline().firstContext();

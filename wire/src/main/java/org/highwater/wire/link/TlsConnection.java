@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
@@ -33,18 +35,35 @@ import org.highwater.wire.tls.WireVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Connection} over a mutually authenticated TLS socket. */
+/**
+ * A {@link Connection} over a socket with mutual TLS 1.3, whose messages are prefixed by their
+ * length. Switches, the coordinators' report path and the replicated log all connect through this
+ * class and {@link TlsPort}. The listener hears of a connection only after the other end has shown
+ * a certificate of the cluster's authority, and has agreed on the {@link WireVersion}.
+ */
 public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements Connection {
   private static final Logger LOG = LoggerFactory.getLogger(TlsConnection.class);
   private static final int LENGTH_BYTES = 4;
-  private static final int CONNECT_TIMEOUT_MS = 2_000;
 
   /** Long enough for thousands of switches that all arrive at once. */
   static final int HANDSHAKE_TIMEOUT_MS = 30_000;
 
   /** The end that dials keeps a window of its own, so this only catches a fault in that. */
   private static final long MAX_UNSENT_BYTES_OF_DIALLER = 8L * Messages.MAX_BYTES;
+
+  /**
+   * How to dial.
+   *
+   * @param finOnExit whether the other end sees a FIN when this process ends, and only then.
+   *     Closing such a connection resets it. Any other connection is reset in both cases.
+   */
+  public record DialOptions(
+      int connectTimeoutMs, int handshakeTimeoutMs, int maxMessageBytes, boolean finOnExit) {
+    /** The 2 s allow for one lost SYN, which Linux sends again after 1 s. */
+    public static final DialOptions DEFAULT =
+        new DialOptions(2_000, HANDSHAKE_TIMEOUT_MS, Messages.MAX_BYTES, false);
+  }
 
   private final Listener listener;
   private final Executor owner;
@@ -60,6 +79,8 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private volatile ChannelFuture lastWrite;
 
   private volatile boolean closed;
+  private volatile boolean finOnExit;
+  private volatile LongConsumer waitingBytes = bytes -> {};
 
   /**
    * @param owner runs the listener
@@ -72,20 +93,32 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** Dials {@code host:port}. {@code onSocket} may add handlers that see the encrypted bytes. */
   public TlsConnection dial(
       String address, SslContext tls, EventLoopGroup threads, Consumer<ChannelPipeline> onSocket) {
+    return dial(Addresses.hostAndPort(address), DialOptions.DEFAULT, tls, threads, onSocket);
+  }
+
+  /** The same, with other options. Netty looks up an unresolved address on the socket's thread. */
+  public TlsConnection dial(
+      InetSocketAddress address,
+      DialOptions options,
+      SslContext tls,
+      EventLoopGroup threads,
+      Consumer<ChannelPipeline> onSocket) {
+    finOnExit = options.finOnExit();
     ChannelFuture connecting =
         new Bootstrap()
             .group(threads)
             .channel(NioSocketChannel.class)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, options.connectTimeoutMs())
             .handler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel socket) {
+                    channel = socket;
                     onSocket.accept(socket.pipeline());
-                    install(socket, tls, Messages.MAX_BYTES);
+                    install(socket, tls, options.handshakeTimeoutMs(), options.maxMessageBytes());
                   }
                 })
-            .connect(Addresses.hostAndPort(address));
+            .connect(address);
     connecting.addListener(
         done -> {
           if (!done.isSuccess()) {
@@ -93,6 +126,9 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
           }
         });
     channel = connecting.channel();
+    if (closed) {
+      reset();
+    }
     if (channel.isOpen()) {
       channel.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
     } else {
@@ -117,18 +153,20 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   /** Takes over a socket that a server accepted. */
-  public void accept(Channel socket, SslContext tls, int maxMessageBytes) {
+  void accept(Channel socket, SslContext tls, int maxMessageBytes, LongConsumer onWaitingBytes) {
     channel = socket;
-    install(socket, tls, maxMessageBytes);
+    waitingBytes = onWaitingBytes;
+    install(socket, tls, HANDSHAKE_TIMEOUT_MS, maxMessageBytes);
     socket.closeFuture().addListener(done -> owner.execute(() -> listener.closed(this)));
   }
 
-  private void install(Channel socket, SslContext tls, int maxMessageBytes) {
+  private void install(
+      Channel socket, SslContext tls, int handshakeTimeoutMs, int maxMessageBytes) {
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     // A reset, so that bytes stuck in an abandoned socket never leave later on top of the budget.
-    socket.config().setOption(ChannelOption.SO_LINGER, 0);
+    socket.config().setOption(ChannelOption.SO_LINGER, finOnExit ? -1 : 0);
     SslHandler handler = tls.newHandler(socket.alloc());
-    handler.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MS);
+    handler.setHandshakeTimeoutMillis(handshakeTimeoutMs);
     handler.setCloseNotifyFlushTimeoutMillis(1);
     socket
         .pipeline()
@@ -153,6 +191,15 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     } else if (enqueue(message)) {
       flush();
     }
+  }
+
+  /** On the socket's own thread only. Returns whether the kernel has taken the whole message. */
+  public boolean trySendNow(byte[] message) {
+    if (!enqueue(message)) {
+      return false;
+    }
+    flush();
+    return lastWrite.isSuccess();
   }
 
   /** Closes the connection rather than keep everything for an end that talks but never reads. */
@@ -181,6 +228,36 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     return write != null && !write.isDone();
   }
 
+  /**
+   * Counts bytes that the listener has received and is still working on; a negative number gives
+   * them back. A {@link TlsPort} stops reading the socket while they are over its limit.
+   */
+  public void addWaitingBytes(long bytes) {
+    channel.eventLoop().execute(() -> waitingBytes.accept(bytes));
+  }
+
+  /**
+   * Whether this side closed the connection, or it failed. It is false after a FIN from the other
+   * end.
+   */
+  public boolean wasAborted() {
+    return closed;
+  }
+
+  /** Closes with a reset. On the socket's own thread, that is done on return. */
+  public void reset() {
+    closed = true;
+    Channel socket = channel;
+    if (socket == null || !socket.isOpen()) {
+      return;
+    }
+    if (socket.eventLoop().inEventLoop()) {
+      PortGuard.resetNow(socket);
+    } else {
+      PortGuard.reset(socket);
+    }
+  }
+
   /** Messages that were sent close together share TLS records and system calls. */
   private void flush() {
     flushScheduled.set(false);
@@ -203,7 +280,11 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (!channel.isOpen()) {
       return;
     }
-    if (isBackedUp() && channel.eventLoop().inEventLoop() && channel.pipeline().first() != null) {
+    if (finOnExit) {
+      reset();
+    } else if (isBackedUp()
+        && channel.eventLoop().inEventLoop()
+        && channel.pipeline().first() != null) {
       // From below TLS, which would first write all that it is holding back.
       channel.pipeline().firstContext().close();
     } else {

@@ -1,7 +1,5 @@
 package org.highwater.wire.link;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -24,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.tls.Identity;
 import org.highwater.wire.tls.WireVersion;
@@ -46,20 +45,20 @@ public final class TlsPort {
   private static final int HANDSHAKE_COST_BYTES = 16_384;
 
   /** After a stall on this side, honest traffic of up to this long arrives all at once. */
-  private static final long BURST_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int BURST_SECONDS = 10;
 
   /**
    * Who may connect, and how much they may send.
    *
    * @param bytesPerSecond for each certificate, over all its connections
-   * @param mostWaitingBytes of one connection's messages that the listener has yet to take
+   * @param maxWaitingBytes of one connection's messages that the listener has yet to take
    */
   public record Limits(
       Identity.Role role,
-      int mostHandshakes,
+      int maxHandshakes,
       int maxMessageBytes,
       long bytesPerSecond,
-      int mostWaitingBytes) {
+      int maxWaitingBytes) {
     /** Room for 4,000 switches that arrive at once, each sending twice its uplink's budget. */
     public static final Limits SWITCHES =
         new Limits(
@@ -69,8 +68,13 @@ public final class TlsPort {
             2L * Budgets.UPLINK_BYTES_PER_SECOND,
             256 << 10);
 
-    public static final Limits COORDINATORS =
-        new Limits(Identity.Role.COORDINATOR, 256, Messages.MAX_BYTES, Long.MAX_VALUE, 64 << 20);
+    public static final Limits COORDINATORS = coordinators(Messages.MAX_BYTES);
+
+    /** For a port that only coordinators use. The limits were chosen by hand, not measured. */
+    public static Limits coordinators(int maxMessageBytes) {
+      return new Limits(
+          Identity.Role.COORDINATOR, 256, maxMessageBytes, RateLimiter.MAX_PER_SECOND, 64 << 20);
+    }
   }
 
   private final Limits limits;
@@ -103,15 +107,16 @@ public final class TlsPort {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(
-                new PortGuard(limits.mostHandshakes(), TlsConnection.HANDSHAKE_TIMEOUT_MS, dropped))
+                new PortGuard(limits.maxHandshakes(), TlsConnection.HANDSHAKE_TIMEOUT_MS, dropped))
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel socket) {
                     TlsConnection connection = new TlsConnection(listener, owner);
-                    connection.accept(socket, tls, limits.maxMessageBytes());
+                    Reading reading = new Reading(socket);
+                    connection.accept(socket, tls, limits.maxMessageBytes(), reading::addWaiting);
                     String last = socket.pipeline().context(connection).name();
-                    socket.pipeline().addBefore(last, null, new Reading(socket));
+                    socket.pipeline().addBefore(last, null, reading);
                   }
                 })
             .bind(address)
@@ -121,17 +126,19 @@ public final class TlsPort {
     }
   }
 
-  /** One certificate's rate, kept by the generic cell rate algorithm (ITU-T I.371). */
+  /** One certificate's use of the port, over all its connections. */
   private final class Sender {
-    private long paidUntilNanos = System.nanoTime() - BURST_NANOS;
+    private final RateLimiter rate =
+        new RateLimiter(limits.bytesPerSecond(), BURST_SECONDS * limits.bytesPerSecond());
     private boolean warned;
 
-    /** Returns how many nanoseconds the sender is ahead of its rate; negative if it is within. */
-    synchronized long charge(long bytes) {
-      long now = System.nanoTime();
-      paidUntilNanos = Math.max(paidUntilNanos, now - BURST_NANOS);
-      paidUntilNanos += TimeUnit.SECONDS.toNanos(bytes) / limits.bytesPerSecond();
-      return paidUntilNanos - now;
+    void charge(long bytes) {
+      rate.charge(bytes, Clock.SYSTEM.monotonicMs());
+    }
+
+    /** Returns the milliseconds until the sender is within its rate again, or 0 if it is. */
+    long waitMs() {
+      return rate.waitMs(Clock.SYSTEM.monotonicMs());
     }
 
     /** A node that is refused dials again and again, so only the first refusal is logged. */
@@ -184,7 +191,7 @@ public final class TlsPort {
         known.warnOnce(socket, e.getMessage());
         return "wire_version";
       }
-      if (known.charge(0) > 0) {
+      if (known.waitMs() > 0) {
         return "over_rate";
       }
       known.charge(HANDSHAKE_COST_BYTES);
@@ -202,7 +209,8 @@ public final class TlsPort {
       int cost = bytes.readableBytes() + MESSAGE_COST_BYTES;
       context.fireChannelRead(bytes);
       noteWaiting(cost);
-      if (sender.charge(cost) > 0 && !overRate) {
+      sender.charge(cost);
+      if (!overRate && sender.waitMs() > 0) {
         waitForRate();
       }
     }
@@ -210,7 +218,7 @@ public final class TlsPort {
     /** Now and then a marker follows the messages, and tells when the listener has taken them. */
     private void noteWaiting(int bytes) {
       unmarkedBytes += bytes;
-      if (unmarkedBytes >= limits.mostWaitingBytes() / 8) {
+      if (unmarkedBytes >= limits.maxWaitingBytes() / 8) {
         long marked = unmarkedBytes;
         unmarkedBytes = 0;
         addWaiting(marked);
@@ -224,16 +232,16 @@ public final class TlsPort {
     }
 
     private void waitForRate() {
-      long aheadNanos = requireNonNull(sender).charge(0);
-      overRate = aheadNanos > 0 && socket.isOpen();
+      long waitMs = sender.waitMs();
+      overRate = waitMs > 0 && socket.isOpen();
       if (overRate) {
-        socket.eventLoop().schedule(this::waitForRate, aheadNanos, TimeUnit.NANOSECONDS);
+        socket.eventLoop().schedule(this::waitForRate, waitMs, TimeUnit.MILLISECONDS);
       }
       pauseOrResume();
     }
 
     private void pauseOrResume() {
-      socket.config().setAutoRead(!overRate && waitingBytes < limits.mostWaitingBytes());
+      socket.config().setAutoRead(!overRate && waitingBytes < limits.maxWaitingBytes());
     }
   }
 }

@@ -1,0 +1,68 @@
+package org.highwater.consensus.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.core.time.Clock;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LogDiskTest {
+  private static final long HISTORY = 1_799_061_730_412L;
+
+  @TempDir Path directory;
+
+  private LogDisk disk;
+  private Path historyFile;
+
+  @BeforeEach
+  void beginHistory() throws IOException {
+    disk = new LogDisk(directory, Clock.SYSTEM);
+    RaftMembers members = new RaftMembers(Map.of("a", "localhost:8401"), Map.of(), Map.of());
+    disk.beginHistory(HISTORY, new LogPosition(1, 1), members, Files::createDirectory);
+    historyFile = disk.root().resolve("history");
+  }
+
+  @Test
+  void aLogOfThisReleaseIsRead() throws IOException {
+    disk.requireReadableFormat();
+
+    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void aLogOfTheFirstReleaseIsRefused() throws IOException {
+    Files.move(historyFile, historyFile.resolveSibling("era"));
+
+    assertThatThrownBy(disk::requireReadableFormat)
+        .hasMessageContainingAll("a log of format 1", "backup save");
+  }
+
+  @Test
+  void aLogOfALaterReleaseIsRefused() throws IOException {
+    Files.writeString(historyFile, ("format 99 history " + HISTORY + "\n").repeat(2));
+
+    assertThatThrownBy(disk::requireReadableFormat).hasMessageContaining("a log of format 99");
+  }
+
+  /** A damaged log is replaced by the majority's, and needs no operator. */
+  @Test
+  void noFlippedBitPassesForAnotherFormatOrHistory() throws IOException {
+    byte[] sound = Files.readAllBytes(historyFile);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] damaged = sound.clone();
+      damaged[at] ^= 1;
+      Files.write(historyFile, damaged);
+
+      disk.requireReadableFormat();
+      assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+    }
+  }
+}

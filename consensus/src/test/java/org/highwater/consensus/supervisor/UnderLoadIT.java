@@ -1,0 +1,124 @@
+package org.highwater.consensus.supervisor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Bad disks and changes of members, while clients write and read through every node. Snapshots have
+ * many chunks here, as those of a real store do.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class UnderLoadIT {
+  private static final int SNAPSHOT_MEGABYTES = 12;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void theLeaderLosesItsDiskInEveryWay() throws Exception {
+    try (Cluster cluster = form();
+        Workload load = new Workload(cluster)) {
+      for (String file : List.of("notes", "raft-meta", "raft-meta.conf", "history")) {
+        Node victim = cluster.leader();
+        victim.kill();
+        overwrite(victim.file(file));
+        victim.start();
+        assertWhole(cluster, load);
+      }
+
+      Node victim = cluster.leader();
+      victim.kill();
+      Path old = victim.copyDisk();
+      victim.wipe();
+      victim.start();
+      assertWhole(cluster, load);
+
+      victim.kill();
+      victim.swapDisk(old);
+      victim.start();
+      assertWhole(cluster, load);
+      for (Node node : cluster.nodes) {
+        assertThat(node.output().lines())
+            .noneMatch(line -> line.contains("installSnapshot failed"));
+      }
+    }
+  }
+
+  @Test
+  void theLeaderIsKilledWhileItSendsASnapshot() throws Exception {
+    try (Cluster cluster = form();
+        Workload load = new Workload(cluster)) {
+      Node leader = cluster.leader();
+      Node wiped = cluster.others(leader).get(0);
+      wiped.kill();
+      wiped.wipe();
+      int before = wiped.output().length();
+      wiped.start();
+      Cluster.await("a snapshot", () -> wiped.output().indexOf("installSnapshot", before) >= 0);
+      leader.kill();
+      leader.start();
+      assertWhole(cluster, load);
+    }
+  }
+
+  @Test
+  void everyVoterIsReplacedAndALeaderIsKilledDuringEachChange() throws Exception {
+    try (Cluster cluster = form();
+        Workload load = new Workload(cluster)) {
+      List<Node> members = new ArrayList<>(cluster.nodes);
+      for (Node replaced : List.copyOf(members)) {
+        Node added = cluster.newNode(true);
+        added.start();
+        load.addClient(added);
+        Cluster.awaitWaitingFor(added, "to add " + added.name);
+        members.remove(replaced);
+        members.add(added);
+        Node killed = cluster.leader();
+        cluster.want(members);
+        Cluster.await("the change to begin", () -> added.output().contains("installSnapshot"));
+        killed.kill();
+        killed.start();
+        cluster.want(members);
+
+        String voters = members.stream().map(n -> n.name).collect(Collectors.joining(","));
+        Cluster.await(
+            "voters " + voters,
+            () -> members.stream().allMatch(node -> node.ask("voters").join().equals(voters)));
+        replaced.stop();
+        assertWhole(cluster, load);
+      }
+    }
+  }
+
+  private Cluster form() throws Exception {
+    Cluster cluster = new Cluster(directory, 3);
+    cluster.nodes.forEach(node -> node.snapshotMegabytes = SNAPSHOT_MEGABYTES);
+    return cluster.form();
+  }
+
+  /** Waits for more writes first, so that a cluster which commits nothing cannot pass. */
+  private static void assertWhole(Cluster cluster, Workload load) throws Exception {
+    int before = cluster.acknowledgedCount();
+    Cluster.await("more writes", () -> cluster.acknowledgedCount() > before + 20);
+    cluster.assertNothingLost();
+    assertThat(load.staleReads()).isEmpty();
+  }
+
+  private static void overwrite(Path file) throws IOException {
+    byte[] garbage = new byte[(int) Math.max(1, Files.size(file))];
+    Arrays.fill(garbage, (byte) 7);
+    Files.write(file, garbage);
+  }
+}
