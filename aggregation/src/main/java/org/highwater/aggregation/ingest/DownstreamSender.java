@@ -38,6 +38,9 @@ final class DownstreamSender {
   private List<String> coordinators = List.of();
   private ByteString tuning = ByteString.EMPTY;
   private boolean hasLevels;
+  private boolean planChanged;
+  private boolean wasServing;
+  private List<String> excluded = List.of();
 
   DownstreamSender(
       PeerMesh mesh,
@@ -56,6 +59,7 @@ final class DownstreamSender {
 
   void setCatalog(Catalog next) {
     plan.set(next);
+    planChanged = true;
     List<String> addresses = next.members().stream().map(Member::switchAddress).toList();
     coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
@@ -69,6 +73,23 @@ final class DownstreamSender {
   /** Tells that the plan is the log's latest. */
   void vouchForPlan() {
     plan.vouch(mesh.clusterTimeMs());
+  }
+
+  /**
+   * Whether the plan or the view has changed since the last call, which can make any switch due.
+   */
+  boolean takeNews() {
+    boolean news =
+        planChanged || wasServing != mesh.isServing() || excluded != mesh.excludedAddresses();
+    planChanged = false;
+    wasServing = mesh.isServing();
+    excluded = mesh.excludedAddresses();
+    return news;
+  }
+
+  /** The session is not due before this, unless there is news or it sends a status. */
+  long earliestDueMs(SwitchSession session) {
+    return Math.min(session.dueMs, plan.urgentFromMs(session));
   }
 
   boolean isDue(SwitchSession session, long now) {

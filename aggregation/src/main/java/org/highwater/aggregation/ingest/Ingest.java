@@ -3,7 +3,9 @@ package org.highwater.aggregation.ingest;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +32,7 @@ import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 
-/** Talks to switches: takes their connections and frames, and has them briefed. */
+/** Talks to switches: takes their connections and frames, and has them answered. */
 public final class Ingest implements Connection.Listener {
   private static final int DROP_SILENT_MS = 20_000;
   private static final int CONNECTED_MS = 2_000;
@@ -52,11 +54,16 @@ public final class Ingest implements Connection.Listener {
 
   private final Consumer<StatsMessage> recentStats;
   private final Clock clock;
-  private final DownstreamSender briefing;
+  private final DownstreamSender downstream;
   private final MeterRegistry metrics;
   private final Counter receivedBytes;
   private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
   private final Map<Integer, SwitchSession> byDevice = new HashMap<>();
+
+  /** The same sessions, each at its {@link SwitchSession#place}, and when to look at each next. */
+  private final List<SwitchSession> inOrder = new ArrayList<>();
+
+  private final LongArrayList lookAtMs = new LongArrayList();
 
   private Catalog catalog = Catalog.EMPTY;
 
@@ -74,7 +81,7 @@ public final class Ingest implements Connection.Listener {
     this.tuner = tuner;
     this.recentStats = recentStats;
     this.clock = clock;
-    briefing = new DownstreamSender(mesh, store, watermark, tuner, budget, clock.monotonicMs());
+    downstream = new DownstreamSender(mesh, store, watermark, tuner, budget, clock.monotonicMs());
     this.metrics = metrics;
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
@@ -87,7 +94,7 @@ public final class Ingest implements Connection.Listener {
         !next.enrolled().equals(catalog.enrolled())
             || !next.revokedSerials().equals(catalog.revokedSerials());
     catalog = next;
-    briefing.setCatalog(next);
+    downstream.setCatalog(next);
     if (admissionChanged) {
       sessions.values().forEach(session -> refuse(session.connection, session.identity));
       forgetRevokedProgress();
@@ -106,23 +113,35 @@ public final class Ingest implements Connection.Listener {
 
   /** Tells that the catalog is the log's latest. */
   public void vouchForPlan() {
-    briefing.vouchForPlan();
+    downstream.vouchForPlan();
   }
 
   public void setTuning(Tuning next) {
-    briefing.setTuning(next);
+    downstream.setTuning(next);
   }
 
-  /** Sends what is due. */
+  /**
+   * Sends what is due. Looking at each of 10,000 sessions in every tick took a tenth of the thread,
+   * so only those whose time has come are looked at, unless there is news for all.
+   */
   public void tick() {
     long now = clock.monotonicMs();
-    for (SwitchSession session : sessions.values()) {
-      if (now - session.heardMs > DROP_SILENT_MS && mesh.steadyForMs() > DROP_SILENT_MS) {
-        session.connection.close();
-      } else if (briefing.isDue(session, now)) {
-        briefing.speak(session, now);
+    boolean news = downstream.takeNews();
+    for (int place = 0; place < inOrder.size(); place++) {
+      if (news || now >= lookAtMs.getLong(place)) {
+        lookAtMs.set(place, lookAt(inOrder.get(place), now));
       }
     }
+  }
+
+  /** Returns when the session needs another look. */
+  private long lookAt(SwitchSession session, long now) {
+    if (now - session.heardMs > DROP_SILENT_MS && mesh.steadyForMs() > DROP_SILENT_MS) {
+      session.connection.close();
+    } else if (downstream.isDue(session, now)) {
+      downstream.speak(session, now);
+    }
+    return downstream.earliestDueMs(session);
   }
 
   /** Switches whose home this is, and those of them that are worth waiting for. */
@@ -130,7 +149,7 @@ public final class Ingest implements Connection.Listener {
     long now = clock.monotonicMs();
     BitSet connected = new BitSet();
     BitSet keepingUp = new BitSet();
-    for (SwitchSession session : sessions.values()) {
+    for (SwitchSession session : inOrder) {
       if (session.status != null && now - session.heardMs < CONNECTED_MS) {
         long behind = session.status.getBehindMs() - session.clockOffsetMs;
         connected.set(session.device, session.isHome() && session.status.getPlanVersion() > 0);
@@ -150,6 +169,9 @@ public final class Ingest implements Connection.Listener {
     if (!refuse(connection, identity)) {
       SwitchSession session = new SwitchSession(connection, identity, clock.monotonicMs());
       sessions.put(connection, session);
+      session.place = inOrder.size();
+      inOrder.add(session);
+      lookAtMs.add(Long.MIN_VALUE);
       SwitchSession former = byDevice.put(session.device, session);
       if (former != null) {
         former.connection.close();
@@ -202,7 +224,7 @@ public final class Ingest implements Connection.Listener {
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
-      briefing.acknowledge(session);
+      downstream.acknowledge(session);
     }
   }
 
@@ -210,7 +232,7 @@ public final class Ingest implements Connection.Listener {
     if (message.hasStatus()) {
       takeStatus(session, message.getStatus());
       if (message.getStatus().getProbe()) {
-        briefing.answerProbe(session);
+        downstream.answerProbe(session);
       }
     }
     if (message.hasProgress()) {
@@ -233,6 +255,7 @@ public final class Ingest implements Connection.Listener {
   private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
+    lookAtMs.set(session.place, Long.MIN_VALUE);
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
     // A status may be older than the plan that was last sent, and must not undo that.
@@ -245,7 +268,7 @@ public final class Ingest implements Connection.Listener {
     // An answer may carry the whole plan, so a switch cannot have one for every status it sends.
     if (news && session.heardMs - session.answeredMs >= TimeBudget.SWITCH_HEARTBEAT_MS / 2) {
       session.answeredMs = session.heardMs;
-      briefing.speak(session, session.heardMs);
+      downstream.speak(session, session.heardMs);
     } else if (news) {
       session.dueMs =
           Math.min(session.dueMs, session.answeredMs + TimeBudget.SWITCH_HEARTBEAT_MS / 2);
@@ -257,6 +280,13 @@ public final class Ingest implements Connection.Listener {
     SwitchSession session = sessions.remove(connection);
     if (session != null) {
       byDevice.remove(session.device, session);
+      SwitchSession last = inOrder.remove(inOrder.size() - 1);
+      lookAtMs.popLong();
+      if (last != session) {
+        last.place = session.place;
+        inOrder.set(last.place, last);
+        lookAtMs.set(last.place, Long.MIN_VALUE);
+      }
     }
   }
 

@@ -95,10 +95,13 @@ final class PlanSender {
    * large fleet only the first of a run does, so that admitting hundreds costs no more messages.
    */
   boolean isUrgent(SwitchSession session, long now) {
-    return session.isHome()
-        && hasNewQueryFor(session)
-        && now - session.newQueryMs >= plan.switches() / URGENT_WORDS_A_MS
-        && !sentTo(session).isHeldBack(session.planVersion, now);
+    return now >= urgentFromMs(session) && !sentTo(session).isHeldBack(session.planVersion, now);
+  }
+
+  long urgentFromMs(SwitchSession session) {
+    return session.isHome() && hasNewQueryFor(session)
+        ? session.newQueryMs + plan.switches() / URGENT_WORDS_A_MS
+        : Long.MAX_VALUE;
   }
 
   private boolean hasNewQueryFor(SwitchSession session) {

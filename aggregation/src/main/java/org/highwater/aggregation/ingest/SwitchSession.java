@@ -16,6 +16,9 @@ final class SwitchSession {
   /** Null until the switch has said who it is. */
   @Nullable SwitchStatus status;
 
+  /** In the list of all sessions. */
+  int place;
+
   long heardMs;
   long clockOffsetMs;
   long dueMs;

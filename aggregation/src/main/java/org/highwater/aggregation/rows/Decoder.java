@@ -23,7 +23,10 @@ import org.jspecify.annotations.Nullable;
  * moves here or a merge asks for them. Used by one thread.
  */
 public final class Decoder {
-  /** About 10 ms of work. Larger batches are quicker to scan, so mid-epoch decoding waits. */
+  /**
+   * About 10 ms of work. Each batch costs a scan a few cache misses for every measurement, however
+   * small it is, so frames wait for a full one unless they will soon be needed.
+   */
   private static final int FULL_BATCH_BYTES = 1 << 20;
 
   private static final class Cached {
@@ -134,13 +137,17 @@ public final class Decoder {
     live.sort(Comparator.comparing(rows -> priorityOf(rows, now)));
     for (EpochRows rows : live) {
       long untilCloseMs = Epochs.closeMs(rows.frames().epoch()) - now;
-      long minBytes = untilCloseMs > TimeBudget.PAUSE_TOLERANCE_MS ? FULL_BATCH_BYTES : 1;
+      boolean neededSoon =
+          untilCloseMs <= TimeBudget.PAUSE_TOLERANCE_MS
+              && now - rows.lastTaskMs >= TimeBudget.HEARTBEAT_MS;
+      long minBytes = neededSoon || rows.isAwaited() ? 1 : FULL_BATCH_BYTES;
+      long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
+      long taskBytes = rows.isAwaited() ? Math.min(FULL_BATCH_BYTES, share) : FULL_BATCH_BYTES;
       while (tasksRunning < workers.threads()
           && rows.references() > 0
           && rows.queuedBytes() >= minBytes) {
-        long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
-        start(
-            rows, rows.takeTask(minBytes > 1 ? minBytes : Math.min(FULL_BATCH_BYTES, share)), now);
+        rows.lastTaskMs = now;
+        start(rows, rows.takeTask(taskBytes), now);
       }
     }
   }

@@ -92,6 +92,10 @@ public final class EpochRows {
   /** Contributions that may have frames to decode. One can be here several times. */
   private final Deque<Contribution> queue = new ArrayDeque<>();
 
+  /** When the decoder last started a task, by the cluster's clock. */
+  long lastTaskMs;
+
+  private boolean awaited;
   private long queuedBytes;
   private int ownFramesQueued;
   private long decodedReports;
@@ -135,10 +139,16 @@ public final class EpochRows {
     List<StoredFrame> frames = contribution.frames();
     if (progressOf(contribution).framesTaken < frames.size()) {
       queue.addFirst(contribution);
+      awaited = true;
       for (int i = progressOf(contribution).framesTaken; i < frames.size(); i++) {
         queuedBytes += frames.get(i).length();
       }
     }
+  }
+
+  /** Whether a merge has asked for some of what is queued. */
+  boolean isAwaited() {
+    return awaited;
   }
 
   /** An estimate, since a contribution may be queued twice. */
@@ -164,6 +174,7 @@ public final class EpochRows {
       }
     }
     queuedBytes = queue.isEmpty() ? 0 : queuedBytes - taken;
+    awaited &= !queue.isEmpty();
     return task.inputs.isEmpty() ? null : task;
   }
 

@@ -2,7 +2,6 @@ package org.highwater.aggregation.tune;
 
 import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -14,12 +13,9 @@ import org.highwater.wire.message.SamplingLevel;
 
 /** What some switches have told of one epoch: those of one coordinator, or the whole fleet. */
 final class EpochProgress {
-  private static final Volume NONE = new Volume();
+  private static final Volume NONE = new Volume(0);
 
   private final Long2ObjectMap<Volume> volumes = new Long2ObjectOpenHashMap<>();
-
-  /** Numbers the keys from 0, so that a switch's own parts fit a small array. */
-  private final Long2IntOpenHashMap places = new Long2IntOpenHashMap();
 
   /** For each distinct count, the highest levels of two different switches, the higher first. */
   private final Long2ObjectMap<List<SamplingLevel>> levels = new Long2ObjectOpenHashMap<>();
@@ -53,19 +49,16 @@ final class EpochProgress {
   }
 
   Volume volume(long key) {
-    return volumes.computeIfAbsent(key, unused -> new Volume());
-  }
-
-  int placeOf(long key) {
-    return places.computeIfAbsent(key, unused -> places.size());
+    return volumes.computeIfAbsent(key, unused -> new Volume(volumes.size()));
   }
 
   /**
-   * @param parts what the switch has added, by {@link #placeOf}
+   * @param parts what the switch has added, by {@link Volume#place}
    */
   void remove(int device, float[] parts) {
-    places.forEach(
-        (key, place) -> volume(key).remove(device, place < parts.length ? (long) parts[place] : 0));
+    for (Volume volume : volumes.values()) {
+      volume.remove(device, volume.place < parts.length ? (long) parts[volume.place] : 0);
+    }
     levels.values().forEach(highest -> highest.removeIf(level -> level.getDevice() == device));
   }
 

@@ -67,7 +67,7 @@ final class SwitchProgress {
   private int unconfirmed;
   private @Nullable String doubt;
 
-  /** By {@link EpochProgress#placeOf}. */
+  /** By {@link Volume#place}. */
   float[] parts = {};
 
   long forecastBytes;

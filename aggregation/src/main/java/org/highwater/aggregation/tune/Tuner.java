@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
+import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +54,7 @@ public final class Tuner {
     final Map<String, Progress> peers = new HashMap<>();
 
     /** By key, the last forecast of the whole epoch. */
-    final Map<Long, Double> forecasts = new HashMap<>();
+    final Long2DoubleMap forecasts = new Long2DoubleOpenHashMap();
 
     /** By distinct count, the levels above the plan that switches have been told. */
     final Map<Long, Integer> levels = new TreeMap<>();
@@ -60,10 +64,10 @@ public final class Tuner {
   private final Int2ObjectMap<SwitchProgress> accounts = new Int2ObjectOpenHashMap<>();
   private final Set<Long> toldLate = new TreeSet<>();
 
-  /** By measurement, the widest envelope of its queries, for the whole network. */
-  private final Map<Long, Double> sums = new TreeMap<>();
+  /** By rising measurement, the widest envelope of its queries, for the whole network. */
+  private final Long2DoubleMap sums = new Long2DoubleLinkedOpenHashMap();
 
-  private final Map<Long, Double> distinctCounts = new TreeMap<>();
+  private final Long2DoubleMap distinctCounts = new Long2DoubleLinkedOpenHashMap();
 
   private volatile long mergeCapacity = Long.MAX_VALUE;
   private volatile Map<Integer, String> implausible = Map.of();
@@ -75,9 +79,11 @@ public final class Tuner {
   public void setPlan(Plan plan) {
     sums.clear();
     distinctCounts.clear();
-    for (PlannedQuery each : plan.queries()) {
-      Map<Long, Double> kind = each.query().measure().isDistinct() ? distinctCounts : sums;
-      kind.merge(each.measurement().id(), each.envelope().total(), Math::max);
+    List<PlannedQuery> queries = new ArrayList<>(plan.queries());
+    queries.sort(Comparator.comparingLong(each -> each.measurement().id()));
+    for (PlannedQuery each : queries) {
+      Long2DoubleMap kind = each.query().measure().isDistinct() ? distinctCounts : sums;
+      kind.mergeDouble(each.measurement().id(), each.envelope().total(), Math::max);
     }
   }
 
@@ -107,22 +113,23 @@ public final class Tuner {
     account.load = progress.getLoad();
     account.noteTraffic(progress.getBytes(), progress.getPackets());
     EpochProgress own = at(told).own;
-    add(device, own, Quantity.BYTES.key(), progress.getBytes());
-    add(device, own, Quantity.PACKETS.key(), progress.getPackets());
-    add(device, own, Quantity.REPORTS.key(), progress.getReports());
+    add(device, account, own, Quantity.BYTES.key(), progress.getBytes());
+    add(device, account, own, Quantity.PACKETS.key(), progress.getPackets());
+    add(device, account, own, Quantity.REPORTS.key(), progress.getReports());
     VolumeList.read(
         progress.getMeasurements(),
         (id, more, unused) -> {
           if (sums.containsKey(id)) {
-            account.noteMatched(add(device, own, Quantity.MATCHED.key(id), LogScale.value(more)));
+            account.noteMatched(
+                add(device, account, own, Quantity.MATCHED.key(id), LogScale.value(more)));
           }
         });
     VolumeList.read(
         progress.getDistinctCounts(),
         (id, demand, pairs) -> {
           if (distinctCounts.containsKey(id)) {
-            add(device, own, Quantity.DEMAND.key(id), LogScale.value(demand));
-            add(device, own, Quantity.PAIRS.key(id), LogScale.value(pairs));
+            add(device, account, own, Quantity.DEMAND.key(id), LogScale.value(demand));
+            add(device, account, own, Quantity.PAIRS.key(id), LogScale.value(pairs));
           }
         });
     account.compareWith(
@@ -140,11 +147,11 @@ public final class Tuner {
   }
 
   /** Returns the switch's part so far. */
-  private long add(int device, EpochProgress own, long key, long more) {
-    SwitchProgress account = accounts.get(device);
-    long before = account.add(own.placeOf(key), more);
+  private long add(int device, SwitchProgress account, EpochProgress own, long key, long more) {
+    Volume volume = own.volume(key);
+    long before = account.add(volume.place, more);
     if (account.implausible() == null) {
-      own.volume(key).add(device, before, more);
+      volume.add(device, before, more);
     }
     return Volume.plus(before, more);
   }
@@ -192,10 +199,10 @@ public final class Tuner {
     Progress.Builder own = Progress.newBuilder().setEpoch(forEpoch);
     at(forEpoch).own.addTo(own);
     // Until a switch has told of this epoch, its last forecast stands.
-    EpochProgress lending = new EpochProgress();
-    Volume light = lending.volume(Quantity.LIGHT_BYTES.key());
-    Volume busy = lending.volume(Quantity.BUSY_BYTES.key());
-    Volume borrowing = lending.volume(Quantity.SHORT_BYTES.key());
+    EpochProgress forecasts = new EpochProgress();
+    Volume light = forecasts.volume(Quantity.LIGHT_BYTES.key());
+    Volume busy = forecasts.volume(Quantity.BUSY_BYTES.key());
+    Volume borrowing = forecasts.volume(Quantity.SHORT_BYTES.key());
     for (Int2ObjectMap.Entry<SwitchProgress> entry : accounts.int2ObjectEntrySet()) {
       int device = entry.getIntKey();
       SwitchProgress account = entry.getValue();
@@ -210,7 +217,7 @@ public final class Tuner {
         }
       }
     }
-    lending.addTo(own);
+    forecasts.addTo(own);
     return own.build();
   }
 
@@ -284,7 +291,7 @@ public final class Tuner {
   }
 
   private static double steadied(Epoch known, long key, double forecast) {
-    return known.forecasts.merge(
+    return known.forecasts.mergeDouble(
         key, forecast, (last, next) -> Math.max(FORECAST_KEPT * last, next));
   }
 

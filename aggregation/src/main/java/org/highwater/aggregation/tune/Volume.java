@@ -8,11 +8,18 @@ final class Volume {
   /** Sums stop here, so that none can overflow. */
   static final long MAX_AMOUNT = 1L << 61;
 
+  /** An epoch's volumes are numbered from 0, so that a switch's own parts fit a small array. */
+  final int place;
+
   /** The switch that has most; -1 if none has any. */
   int device = -1;
 
   long largest;
   long others;
+
+  Volume(int place) {
+    this.place = place;
+  }
 
   /**
    * @param before what this switch has added so far

@@ -21,6 +21,7 @@ public final class ReportWriter {
   private long backlog;
   private long ownBacklog;
   private long epochBytes;
+  private long lastEpochBytes;
   private long pairBytesToCome;
   private int remainingMs;
 
@@ -29,6 +30,7 @@ public final class ReportWriter {
   }
 
   public void open() {
+    lastEpochBytes = epochBytes;
     epochBytes = 0;
     observe(Epochs.LENGTH_MS, 0);
     remainingMs = Epochs.LENGTH_MS;
@@ -72,6 +74,11 @@ public final class ReportWriter {
 
   public long epochBytes() {
     return epochBytes;
+  }
+
+  /** What was reported in the whole epoch before. */
+  public long lastEpochBytes() {
+    return lastEpochBytes;
   }
 
   public int remainingMs() {

@@ -17,7 +17,10 @@ final class EarlyFlush {
 
   private static final int LATEST_MS = 4_550;
 
-  /** One that has sent so much goes first, so that the close has the sliding second to itself. */
+  /**
+   * A switch that sends more than one second of its uplink in an epoch goes first, so that the
+   * close has the sliding second to itself.
+   */
   private static final int FULL_UPLINK_BYTES = 250_000;
 
   /** Coordinators take in about this much in a tenth of a second. A smaller burst does no harm. */
@@ -46,7 +49,8 @@ final class EarlyFlush {
 
   /** In the epoch; beyond its end once it has been made. */
   int dueMs() {
-    return reporter.epochBytes() > FULL_UPLINK_BYTES && dueMs < LATEST_MS ? EARLIEST_MS : dueMs;
+    long bytes = Math.max(reporter.epochBytes(), reporter.lastEpochBytes());
+    return bytes > FULL_UPLINK_BYTES && dueMs < LATEST_MS ? EARLIEST_MS : dueMs;
   }
 
   /**
