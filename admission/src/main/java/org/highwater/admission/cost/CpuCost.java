@@ -83,7 +83,7 @@ public final class CpuCost {
       return envelope;
     }
     double threshold = finalGate(query, envelope, matching);
-    for (int at = 0; at < matching.survey.switches(); at++) {
+    for (int at : matching.survey.places) {
       if (measuredRecords(matching.survey, at) > COARSE_FROM_UPDATES
           && updates(query, matching, at, threshold) > COARSE_FROM_UPDATES) {
         return envelope.withCoarseSampling(true);
@@ -94,7 +94,7 @@ public final class CpuCost {
 
   /** What switches do with no query at all. */
   static void addReading(SwitchLoads load, TrafficSnapshot survey) {
-    for (int at = 0; at < survey.switches(); at++) {
+    for (int at : survey.places) {
       double records = measuredRecords(survey, at);
       book(load, at, survey.helpers[at], READ_RECORD * records, TAKE_RECORD * records);
     }
@@ -113,7 +113,7 @@ public final class CpuCost {
    */
   public static SwitchLoads ofLabels(TrafficSnapshot survey, int labels) {
     SwitchLoads load = new SwitchLoads(survey);
-    for (int at = 0; at < survey.switches(); at++) {
+    for (int at : survey.places) {
       book(load, at, survey.helpers[at], labels * LOOK_UP_LABEL * measuredRecords(survey, at), 0);
     }
     return load;

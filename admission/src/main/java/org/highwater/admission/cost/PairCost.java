@@ -91,7 +91,7 @@ final class PairCost {
       load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
       load.uplinkBytes[at] =
           (withKeys * keyBits + reports * otherBits) / Byte.SIZE + load.closingBytes[at];
-      load.mergeReports += reports + present;
+      load.mergeReports += (reports + present) * matching.multiplicity[at];
     }
   }
 

@@ -15,6 +15,7 @@ import org.highwater.admission.traffic.FilteredTrafficCache;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
@@ -34,13 +35,6 @@ public final class Reservations {
    * one does not shut out cheap queries. If it is true, the switch coarsens what overruns first.
    */
   private static final double MAX_PROMISED_TIMES_MODEL = 3;
-
-  /** The traffic at which a query is costed. */
-  private enum At {
-    TODAY,
-    ENVELOPE,
-    THE_LARGER
-  }
 
   public final TrafficSnapshot survey;
   public final Plan plan;
@@ -89,7 +83,7 @@ public final class Reservations {
   public static Reservations of(CostModel model, TrafficSnapshot survey, Plan plan) {
     FilteredTrafficCache matchings = new FilteredTrafficCache(survey);
     SwitchLoads none = new SwitchLoads(survey);
-    ReservedCapacity nothing = new ReservedCapacity(none, none);
+    ReservedCapacity nothing = new ReservedCapacity(none, none, none);
     Reservations empty =
         new Reservations(model, matchings, plan, Map.of(), nothing, nothing, none, none);
     Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
@@ -106,11 +100,11 @@ public final class Reservations {
       SwitchLoads load = empty.book(standing.getOrDefault(id, List.of()), 1, promised, held);
       List<PlannedQuery> running = ran.getOrDefault(id, List.of());
       if (!running.isEmpty()) {
-        SwitchLoads today = empty.load(running, At.TODAY);
+        SwitchLoads today = empty.today(running);
         expected.add(today, 1);
         expectedOfPairs.add(today, running.get(0).query().measure().isDistinct() ? 1 : 0);
-        expectedInside.add(today, empty.isInside(running) ? 1 : 0);
-        heldForThose.add(requireNonNull(standing.containsKey(id) ? load : today), 1);
+        expectedInside.add(today, empty.widestGrowth(running) >= 1 ? 1 : 0);
+        heldForThose.add(load == null ? today : load, 1);
       }
     }
     SwitchLoads error = error(survey, expected, expectedOfPairs, heldForThose);
@@ -189,10 +183,21 @@ public final class Reservations {
     return matchings.of(measurement, plan);
   }
 
-  /** What is promised to the queries that a measurement already serves; null if it serves none. */
-  public @Nullable SwitchLoads promisedTo(Measurement measurement) {
-    List<PlannedQuery> sharing = byMeasurement.get(measurement.id());
-    return sharing == null ? null : load(sharing, At.ENVELOPE);
+  /** The standing queries that a measurement serves. */
+  public List<PlannedQuery> sharing(Measurement measurement) {
+    return byMeasurement.getOrDefault(measurement.id(), List.of());
+  }
+
+  /**
+   * How many times today's traffic the widest of these queries' envelopes allows. A switch runs
+   * their measurement as the strictest of them needs it, and protects it up to that envelope.
+   */
+  public double widestGrowth(List<PlannedQuery> sharing) {
+    FilteredTraffic matching = matching(sharing.get(0).measurement());
+    return sharing.stream()
+        .mapToDouble(each -> matching.growthWithin(each.envelope()))
+        .max()
+        .orElseThrow();
   }
 
   /** Adds one measurement's queries so many times to both accounts, and returns what they hold. */
@@ -202,54 +207,54 @@ public final class Reservations {
       return null;
     }
     boolean distinct = sharing.get(0).query().measure().isDistinct();
-    SwitchLoads atEnvelope = load(sharing, At.ENVELOPE);
-    SwitchLoads larger = isInside(sharing) ? atEnvelope : load(sharing, At.THE_LARGER);
+    double within = widestGrowth(sharing);
+    SwitchLoads atEnvelope = promisedAt(sharing, within);
+    SwitchLoads larger = within >= 1 ? atEnvelope : promisedAt(sharing, 1);
     toPromised.add(atEnvelope, distinct, times);
     toHeld.add(larger, distinct, times);
+    if (sharing.stream().allMatch(each -> each.envelope().reserved().fromReserve())) {
+      toPromised.ofReserve().add(atEnvelope, times);
+    }
     return larger;
   }
 
-  private boolean isInside(List<PlannedQuery> sharing) {
+  /** What one measurement's queries cost at so many times today's traffic, or any less. */
+  public SwitchLoads promisedAt(List<PlannedQuery> sharing, double growth) {
     FilteredTraffic matching = matching(sharing.get(0).measurement());
-    return sharing.stream().allMatch(each -> matching.growthWithin(each.envelope()) >= 1);
-  }
-
-  private SwitchLoads load(List<PlannedQuery> sharing, At traffic) {
+    double wholeGrowth = growth > 1 ? survey.growth : 1;
     SwitchLoads load = null;
     for (PlannedQuery each : sharing) {
-      FilteredTraffic matching = matching(each.measurement());
-      double within = matching.growthWithin(each.envelope());
-      double growth =
-          switch (traffic) {
-            case TODAY -> 1;
-            case ENVELOPE -> within;
-            case THE_LARGER -> Math.max(1, within);
-          };
-      double whole = growth > 1 ? survey.growth : 1;
+      Envelope envelope = each.envelope();
       SwitchLoads own =
-          traffic == At.TODAY
-              ? model.today(each.query(), each.envelope(), matching, plan.switches())
-              : model.of(
-                  each.query(),
-                  each.envelope(),
-                  matching,
-                  growth,
-                  whole,
-                  plan.switches(),
-                  survey.places);
-      if (traffic == At.ENVELOPE && within < 1) {
+          model.of(
+              each.query(),
+              envelope,
+              matching,
+              growth,
+              wholeGrowth,
+              plan.switches(),
+              survey.places);
+      if (growth < 1) {
         // Today's traffic is not the kind that it was admitted for, so it says little of that.
-        own.limitTo(each.envelope().reserved());
+        own.limitTo(envelope.reserved(), growth / matching.growthWithin(envelope));
       }
       load = load == null ? own : load.share(own);
     }
     return requireNonNull(load);
   }
 
+  private SwitchLoads today(List<PlannedQuery> sharing) {
+    FilteredTraffic matching = matching(sharing.get(0).measurement());
+    return sharing.stream()
+        .map(each -> model.today(each.query(), each.envelope(), matching, plan.switches()))
+        .reduce(SwitchLoads::share)
+        .orElseThrow();
+  }
+
   private static SwitchLoads error(
       TrafficSnapshot survey, SwitchLoads expected, SwitchLoads ofPairs, SwitchLoads held) {
     SwitchLoads error = new SwitchLoads(survey);
-    for (int at = 0; at < survey.switches(); at++) {
+    for (int at : survey.places) {
       TrafficStats stats = survey.newest[at];
       if (stats == null || stats.forecast() || stats.epoch() < survey.epoch - 1) {
         continue;

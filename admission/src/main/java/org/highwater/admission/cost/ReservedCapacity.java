@@ -4,13 +4,14 @@ package org.highwater.admission.cost;
  * What standing queries hold of each budget.
  *
  * @param pairs the part of {@code all} that distinct counts hold
+ * @param ofReserve the part of {@code all} that was admitted on the reserve for cheap queries
  */
-public record ReservedCapacity(SwitchLoads all, SwitchLoads pairs) {
+public record ReservedCapacity(SwitchLoads all, SwitchLoads pairs, SwitchLoads ofReserve) {
   /** A switch's real use can lower a reservation, but to no less than this part. */
   private static final double MIN_PART = 0.6;
 
   ReservedCapacity copy() {
-    return new ReservedCapacity(all.copy(), pairs.copy());
+    return new ReservedCapacity(all.copy(), pairs.copy(), ofReserve.copy());
   }
 
   /** Changes this object, which must not have been published yet. */
@@ -30,7 +31,7 @@ public record ReservedCapacity(SwitchLoads all, SwitchLoads pairs) {
     SwitchLoads corrected = all.copy();
     correct(corrected.counters, error.counters, mostTimes);
     correct(corrected.uplinkBytes, error.uplinkBytes, mostTimes);
-    return new ReservedCapacity(corrected, pairs);
+    return new ReservedCapacity(corrected, pairs, ofReserve);
   }
 
   private static void correct(double[] amounts, double[] errors, double mostTimes) {

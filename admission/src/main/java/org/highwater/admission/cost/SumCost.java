@@ -165,7 +165,7 @@ final class SumCost {
         reports * (matching.keyBytes + COUNT_BYTES) + CostModel.SUMMARY_BYTES * summaries;
     boolean inAdvance = enrolled >= ADVANCING_FLEET && quantum > 1.5 * depth;
     load.closingBytes[at] = load.uplinkBytes[at] * (inAdvance ? LEFT_BY_ADVANCE : 1);
-    load.mergeReports += reports + summaries;
+    load.mergeReports += (reports + summaries) * matching.multiplicity[at];
   }
 
   /**

@@ -30,7 +30,7 @@ public final class SwitchLoads {
   double planEntries;
 
   SwitchLoads(TrafficSnapshot survey) {
-    this(survey.switches(), survey.places);
+    this(survey.places.length, survey.places);
   }
 
   SwitchLoads(int switches, int[] costed) {
@@ -78,12 +78,14 @@ public final class SwitchLoads {
   }
 
   /**
-   * Lowers what any switch takes to the reservation, if that was made for traffic that was seen.
+   * Lowers what any switch takes to so many times the reservation, if that was made for traffic
+   * that was seen.
    */
-  void limitTo(Reservation reserved) {
+  void limitTo(Reservation reserved, double times) {
     for (int at = 0; reserved.uplinkBytes() > 0 && at < counters.length; at++) {
-      counters[at] = Math.min(counters[at], Math.max(0, reserved.counters() - fixedCounters));
-      uplinkBytes[at] = Math.min(uplinkBytes[at], reserved.uplinkBytes());
+      counters[at] =
+          Math.min(counters[at], times * Math.max(0, reserved.counters() - fixedCounters));
+      uplinkBytes[at] = Math.min(uplinkBytes[at], times * reserved.uplinkBytes());
     }
   }
 

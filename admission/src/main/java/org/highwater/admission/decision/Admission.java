@@ -43,7 +43,16 @@ public final class Admission implements AutoCloseable {
    */
   private static final int STUDY_AFTER_CLOSE_MS = 2_000;
 
+  /** A request that waits for statistics waits at most this much longer than they take. */
   private static final int POLL_MS = 100;
+
+  /**
+   * Reading a large fleet's statistics takes milliseconds. While they are complete, it is done only
+   * so often as to take a fiftieth of a core, and at least once a second.
+   */
+  private static final int POLL_REST_TIMES_WORK = 50;
+
+  private static final int MAX_POLL_REST_MS = 1_000;
 
   private final AdmissionPolicy assessor;
   private final Fleet fleet;
@@ -56,6 +65,7 @@ public final class Admission implements AutoCloseable {
   private final RefreshSchedule schedule = new RefreshSchedule();
 
   private volatile Map<Integer, String> implausible = Map.of();
+  private long pollAtMs = Long.MIN_VALUE;
 
   /** Monotonic. Guarded by this. */
   private long trustedUntilMs = Long.MIN_VALUE;
@@ -144,11 +154,17 @@ public final class Admission implements AutoCloseable {
   }
 
   private void poll() {
+    long startMs = nowMs();
+    if (startMs < pollAtMs) {
+      return;
+    }
     try {
       fleet.setMergeCapacity(assessor.mergeCapacity(catalog.get()));
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
       if (whole.isPresent()) {
-        studyIfDue(believed(whole.get()));
+        double weight = weight(whole.get());
+        pollAtMs = startMs + Math.min(MAX_POLL_REST_MS, POLL_REST_TIMES_WORK * (nowMs() - startMs));
+        studyIfDue(whole.get(), weight);
         trustUntil(nowMs() + StatsCoverage.TRUSTED_MS);
       } else if (coverage.lacksSwitches()) {
         trustUntil(Long.MIN_VALUE);
@@ -173,12 +189,12 @@ public final class Admission implements AutoCloseable {
     return limit.believed();
   }
 
-  private void studyIfDue(List<TrafficStats> recentStats) {
+  private void studyIfDue(List<TrafficStats> recentStats, double weight) {
     long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
-    double weight = weight(recentStats);
+
     long startMs = nowMs();
     if (schedule.isDue(round, weight, startMs)) {
-      assessor.study(recentStats, catalog.get());
+      assessor.study(believed(recentStats), catalog.get());
       schedule.studied(weight, startMs, nowMs());
     }
   }

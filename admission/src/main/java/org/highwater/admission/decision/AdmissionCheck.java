@@ -1,5 +1,6 @@
 package org.highwater.admission.decision;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.Shortage;
@@ -19,6 +20,7 @@ import org.highwater.core.budget.Cost;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
@@ -54,7 +56,13 @@ final class AdmissionCheck {
   private final BudgetLimits limits;
   private final FilteredTraffic matching;
 
-  /** Null if it would have a measurement of its own. */
+  /** Whether it is cheaper on a measurement of its own than on one that could serve it. */
+  final boolean ownMeasurement;
+
+  /** The standing queries whose measurement could serve it. */
+  private final List<PlannedQuery> sharing;
+
+  /** What is promised to those; null if there are none. */
   private final @Nullable SwitchLoads shared;
 
   private final CostModel model;
@@ -64,16 +72,16 @@ final class AdmissionCheck {
     this(query, standing, model, limits, null, standing.survey.places, null);
   }
 
-  /** A query that is to have this envelope, whatever the survey suggests. */
-  static AdmissionCheck withEnvelope(
-      Query query, Envelope envelope, Reservations standing, CostModel model, BudgetLimits limits) {
+  /** A query that {@code others} lacks, on the measurement that it has, with a larger envelope. */
+  static AdmissionCheck ofRaised(
+      PlannedQuery raised, Reservations others, CostModel model, BudgetLimits limits) {
     return new AdmissionCheck(
-        query, standing, model, limits, null, standing.survey.places, envelope);
+        raised.query(), others, model, limits, null, others.survey.places, raised);
   }
 
   /**
    * @param like a fit of the same filter, key and measure, whose look-ups are used again; or null
-   * @param given the envelope; null to take it from the survey
+   * @param given its measurement and envelope; null to choose them
    */
   private AdmissionCheck(
       Query query,
@@ -82,7 +90,7 @@ final class AdmissionCheck {
       BudgetLimits limits,
       @Nullable AdmissionCheck like,
       int[] places,
-      @Nullable Envelope given) {
+      @Nullable PlannedQuery given) {
     this.query = query;
     this.standing = standing;
     this.model = model;
@@ -92,28 +100,58 @@ final class AdmissionCheck {
     sampling = Planner.samplingFor(query);
     if (like != null && like.sampling == sampling) {
       matching = like.matching;
+      sharing = like.sharing;
       shared = like.shared;
     } else {
-      Measurement measurement = Planner.measurementFor(query, -1, standing.plan);
+      Measurement measurement =
+          given != null ? given.measurement() : Planner.measurementFor(query, -1, standing.plan);
       matching = standing.matching(measurement);
-      shared = standing.promisedTo(measurement);
+      sharing = standing.sharing(measurement);
+      shared =
+          sharing.isEmpty() ? null : standing.promisedAt(sharing, standing.widestGrowth(sharing));
     }
     envelope =
         given != null
-            ? given
+            ? given.envelope()
             : survey.sampledInputs.leaveRoom(
                 query, matching, CpuCost.chooseSampling(query, surveyedEnvelope(), matching));
     double growth = matching.growthWithin(envelope);
     alone = model.of(query, envelope, matching, growth, survey.growth, enrolled, places);
-    added = shared == null ? alone : alone.copy().share(shared).add(shared, -1);
+    SwitchLoads joined = shared == null ? alone : addedBySharing(shared, growth, places);
+    ownMeasurement = given == null && shared != null && weight(alone) < weight(joined);
+    added = ownMeasurement ? alone : joined;
     int newLabels = standing.newLabelsOf(query);
     if (newLabels > 0) {
       added.add(CpuCost.ofLabels(survey, newLabels), 1);
     }
   }
 
+  /**
+   * A shared measurement costs what its strictest query would at its widest envelope. So a loose
+   * query with a wide envelope can add far more than it would cost alone.
+   */
+  private SwitchLoads addedBySharing(SwitchLoads shared, double growth, int[] places) {
+    double widest = standing.widestGrowth(sharing);
+    TrafficSnapshot survey = standing.survey;
+    int enrolled = standing.plan.switches();
+    SwitchLoads together =
+        growth > widest
+            ? alone.copy().share(standing.promisedAt(sharing, growth))
+            : model
+                .of(query, envelope, matching, widest, survey.growth, enrolled, places)
+                .share(shared);
+    return together.add(shared, -1);
+  }
+
+  /** The parts of a switch's counters and uplink that a load takes, added up. */
+  private double weight(SwitchLoads load) {
+    Cost cost = load.highest();
+    return (double) cost.counters() / limits.of(Budget.COUNTERS)
+        + (double) cost.uplinkBytes() / limits.of(Budget.UPLINK);
+  }
+
   private Envelope surveyedEnvelope() {
-    Envelope surveyed = matching.envelope(standing.survey.growth);
+    Envelope surveyed = matching.envelope(query.threshold(), standing.survey.growth);
     if (matching.seen) {
       return surveyed;
     }
@@ -202,11 +240,40 @@ final class AdmissionCheck {
   /** What this one query may take of the free room. */
   private double available(Budget budget, int place) {
     double ordinary = portion(false, budget, place);
-    double ofReserve = BudgetLimits.PART_OF_RESERVE * room(true, budget, place);
-    double cheap = Math.min(BudgetLimits.CHEAP_PART * limits.of(budget), ofReserve);
-    return ordinary >= cheap
-        ? ordinary
-        : Math.max(ordinary, Math.min(cheap, portion(true, budget, place)));
+    double most = BudgetLimits.CHEAP_PART * limits.of(budget);
+    if (ordinary >= most) {
+      return ordinary;
+    }
+    double besidePromises =
+        Math.min(
+            BudgetLimits.PART_OF_RESERVE * room(true, budget, place), portion(true, budget, place));
+    double ofReserve = BudgetLimits.PART_OF_RESERVE * reserveLeft(budget, place);
+    return Math.max(ordinary, Math.min(most, Math.max(besidePromises, ofReserve)));
+  }
+
+  /**
+   * Only the queries that were admitted on the reserve count against it. All others fitted beside
+   * it when they came, so a later and higher estimate of them cannot shut out a cheap query.
+   */
+  private double reserveLeft(Budget budget, int place) {
+    return Math.max(0, limits.reserve(budget) - standing.promised.ofReserve().at(budget, place));
+  }
+
+  /** Whether it fits only because some of a budget is kept for cheap queries. */
+  boolean needsReserve() {
+    for (Budget budget : Budget.COSTED) {
+      for (int place : added.places(budget)) {
+        double needed = added.at(budget, place);
+        if (needed >= 1
+            && !(budget.isPerSwitch() && isLeftOut(place))
+            && needed > portion(false, budget, place)
+            && (needed > portion(true, budget, place)
+                || needed > free(true, budget, place) - limits.reserve(budget))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private double portion(boolean cheap, Budget budget, int place) {
@@ -225,7 +292,9 @@ final class AdmissionCheck {
         double free =
             Math.max(
                 room(false, budget, place),
-                Math.min(limits.reserve(budget), room(true, budget, place)));
+                Math.max(
+                    reserveLeft(budget, place),
+                    Math.min(limits.reserve(budget), room(true, budget, place))));
         least = Math.min(least, free - added.at(budget, place));
       }
       room[budget.ordinal()] = (long) Math.max(0, least);
@@ -243,7 +312,7 @@ final class AdmissionCheck {
     double free = free(cheap, budget, place);
     if (query.measure().isDistinct()) {
       TrafficSnapshot survey = standing.survey;
-      boolean surveyed = budget.isPerSwitch() && place < survey.switches();
+      boolean surveyed = budget.isPerSwitch() && !survey.isIdle();
       double addressPairs = surveyed ? survey.addressPairs[place] : Double.POSITIVE_INFINITY;
       double pairs = holdings(cheap).pairs().at(budget, place);
       free = Math.min(free, limits.ofDistinct(budget, addressPairs) - pairs);

@@ -69,7 +69,9 @@ public final class AdmissionPolicy {
           new CapacityClaim(standing.plan.version(), fit.added.highest(), fit.roomLeft());
       Cost alone = fit.alone.highest();
       return new Verdict.Admitted(
-          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes()), claim);
+          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes(), fit.needsReserve()),
+          claim,
+          fit.ownMeasurement);
     }
     CounterOffers offers = new CounterOffers(query, fit);
     OptionalDouble epsilon = offers.epsilon();
@@ -158,8 +160,8 @@ public final class AdmissionPolicy {
     Reservations standing = standing(catalog);
     Map<Integer, Long> reserved = new HashMap<>();
     for (int place : standing.survey.places) {
-      reserved.put(
-          standing.survey.device(place), Math.round(standing.held.all().at(budget, place)));
+      long amount = Math.round(standing.held.all().at(budget, place));
+      standing.survey.devices(place).forEach(device -> reserved.put(device, amount));
     }
     return reserved;
   }

@@ -1,11 +1,9 @@
 package org.highwater.admission.decision;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -16,7 +14,6 @@ import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.cost.SwitchLoads;
 import org.highwater.admission.traffic.MatchedTraffic;
-import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.CapacityClaim;
@@ -112,13 +109,12 @@ final class EnvelopeGrowth {
       Reservations before, CostModel model, BudgetLimits limits) {
     Map<Long, Envelope> raised = new TreeMap<>();
     Reservations standing = before;
-    boolean plentiful = uplinksHaveRoom(before.survey, limits);
+
     for (PlannedQuery planned : before.plan.queries()) {
       MatchedTraffic seen = trafficOf(planned.number()).orElse(null);
       if (seen == null
           || planned.lastEpoch() != PlannedQuery.STANDING
           || before.survey.isIdle()
-          || (!plentiful && confirmed.contains(planned.number()))
           || !isTight(planned, seen)
           || seen.epoch() < retryAtEpoch.getOrDefault(planned.number(), 0L)) {
         continue;
@@ -141,25 +137,14 @@ final class EnvelopeGrowth {
         : Optional.of(new EnvelopeIncrease(raised, claim(before, standing, limits)));
   }
 
-  /**
-   * A share's reservation does not grow with its envelope, but what switches send for it does: once
-   * it is inside again, they may no longer coarsen it. So what they really send must leave room for
-   * the headroom.
-   */
-  private boolean uplinksHaveRoom(TrafficSnapshot survey, BudgetLimits limits) {
-    double most = Math.min(PLENTIFUL_PART, 1 / headroom) * limits.of(Budget.UPLINK);
-    return Arrays.stream(survey.newest)
-        .filter(Objects::nonNull)
-        .allMatch(stats -> stats.reportBytes() <= most);
-  }
-
   /** Whether half of the headroom is used up, on a logarithmic scale. */
   private boolean isTight(PlannedQuery planned, MatchedTraffic seen) {
     return seen.partOf(planned.envelope()) * Math.sqrt(headroom) > 1;
   }
 
   private Envelope wanted(PlannedQuery planned, MatchedTraffic seen, Reservations standing) {
-    Envelope surveyed = standing.matching(planned.measurement()).envelope(headroom);
+    Envelope surveyed =
+        standing.matching(planned.measurement()).envelope(planned.query().threshold(), headroom);
     double total = withHeadroom(seen.traffic().total(), surveyed.total());
     double busiest = withHeadroom(seen.traffic().busiestSwitch(), surveyed.busiestSwitch());
     return planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(surveyed.spread()));
@@ -192,8 +177,10 @@ final class EnvelopeGrowth {
       CostModel model,
       BudgetLimits limits) {
     Reservations others = standing.with(replaced(standing.plan, planned, null));
-    return AdmissionCheck.withEnvelope(planned.query(), wanted, others, model, limits).shortage(1)
-        == null;
+    AdmissionCheck check =
+        AdmissionCheck.ofRaised(
+            planned.withEnvelope(wanted, planned.changedVersion()), others, model, limits);
+    return check.shortage(1) == null && !check.needsReserve();
   }
 
   /**

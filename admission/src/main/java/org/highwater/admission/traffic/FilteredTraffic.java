@@ -1,7 +1,5 @@
 package org.highwater.admission.traffic;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -13,9 +11,13 @@ import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Threshold;
 import org.jspecify.annotations.Nullable;
 
-/** The surveyed traffic as one measurement would see it. Arrays are indexed as the survey's. */
+/**
+ * The surveyed traffic as one measurement would see it. Arrays are indexed by place, and hold the
+ * highest figure of its switches.
+ */
 public final class FilteredTraffic {
   /**
    * A pair can have many flows, but a filter can pick those that have one. Dividing by no more than
@@ -23,11 +25,21 @@ public final class FilteredTraffic {
    */
   private static final double MAX_FLOWS_A_PAIR = 2;
 
+  // The next four were chosen so that under 1% of the mix's envelopes are below the next epoch's
+  // traffic on each of six workloads. `lab study cover` measures that, and
+  // journal/envelope-coverage.md has the other choices.
+
   /** A count of pairs is taken to be low by at most so many standard errors of its sample. */
   private static final double PAIR_ERRORS = 5;
 
   /** The same for bytes or packets, whose flows' sizes have a heavy tail. */
   private static final double SUM_ERRORS = 10;
+
+  /**
+   * Even an exact sum says little of the next epoch if it has few flows, since one new flow can
+   * outweigh them all. It may grow by so many times one over the root of their number.
+   */
+  private static final double FLOW_ERRORS = 130;
 
   /** However many rows match, the flows that they missed may carry this part of the traffic. */
   private static final double MIN_MISSED = 0.6;
@@ -48,6 +60,14 @@ public final class FilteredTraffic {
 
   /** In the measure: bytes, packets or distinct pairs. */
   public final double[] mass;
+
+  /** How many times {@link #draws} all of a place's switches have together; 1 for a lone switch. */
+  public final double[] multiplicity;
+
+  /** {@link #mass} and {@link #whole}, added up over a place's switches. */
+  final double[] massSums;
+
+  final double @Nullable [] wholeSums;
 
   /** The switch's whole traffic in the measure; null for a distinct count. */
   public final double @Nullable [] whole;
@@ -83,14 +103,15 @@ public final class FilteredTraffic {
     Filter filter = measurement.filter();
     boolean unfiltered = filter.onAnyDevice().equals(Filter.ALL);
     TrafficSample sample = distinct ? survey.flowSample : survey.recordSample;
-    double[] population = distinct ? survey.flows : survey.records;
+    double[] population = distinct ? survey.switchFlows : survey.switchRecords;
     int[] rows = sample.select(filter, lists);
     this.rows = rows.length;
     seen = (rows.length > 0 || unfiltered) && survey.switchesIn(filter) > 0;
-    draws =
+    double[] switchDraws =
         survey.onlyAt(
             filter, unfiltered ? population : FilterSelectivity.of(sample, rows, population));
-    error = unfiltered ? 0 : relativeError(draws, population, sample.rowsAt);
+    draws = survey.groups.highest(switchDraws);
+    error = unfiltered ? 0 : relativeError(switchDraws, population, sample.rowsAt);
     brevity =
         distinct || unfiltered
             ? 1
@@ -108,8 +129,12 @@ public final class FilteredTraffic {
             : keys;
     keyBytes = key.bytes(v6Share);
     distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
+    double[] drawSums = survey.groups.sums(switchDraws);
+    multiplicity = new double[draws.length];
+    Arrays.setAll(multiplicity, at -> draws[at] > 0 ? drawSums[at] / draws[at] : 1);
     if (distinct) {
       whole = null;
+      wholeSums = null;
       weights = null;
       KeyFields pair =
           new KeyFields(
@@ -118,23 +143,32 @@ public final class FilteredTraffic {
               lists,
               1);
       mass = pairs(pair, measurement.filter(), new DistinctKeyCurve(sample, rows, pair, v6Share));
+      massSums = new double[mass.length];
+      Arrays.setAll(massSums, at -> mass[at] * multiplicity[at]);
     } else {
       boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
-      whole = inBytes ? survey.bytes : survey.packets;
-      mass = unfiltered ? survey.onlyAt(filter, whole) : volumes(survey, rows, inBytes);
+      double[] switchWhole = inBytes ? survey.switchBytes : survey.switchPackets;
+      whole = survey.groups.highest(switchWhole);
+      wholeSums = survey.groups.sums(switchWhole);
+      double[] switchMass =
+          unfiltered
+              ? survey.onlyAt(filter, switchWhole)
+              : volumes(switchDraws, switchWhole, meanWeight(survey, rows, inBytes));
+      mass = survey.groups.highest(switchMass);
+      massSums = survey.groups.sums(switchMass);
     }
     double sum = 0;
     double wholeSum = 0;
     double most = 0;
     double wholeMost = 0;
     double flowSum = 0;
-    for (int at = 0; at < mass.length; at++) {
-      sum += mass[at];
-      wholeSum += distinct ? 0 : requireNonNull(whole)[at];
+    for (int at : survey.places) {
+      sum += massSums[at];
+      wholeSum += wholeSums == null ? 0 : wholeSums[at];
       most = Math.max(most, mass[at]);
-      wholeMost = Math.max(wholeMost, distinct || mass[at] == 0 ? 0 : requireNonNull(whole)[at]);
-      flowSum += draws[at] * survey.flows[at] / Math.max(1, population[at]);
+      wholeMost = Math.max(wholeMost, whole == null || mass[at] == 0 ? 0 : whole[at]);
+      flowSum += drawSums[at] * (distinct ? 1 : survey.flows[at] / Math.max(1, survey.records[at]));
     }
     total = sum;
     wholeTotal = wholeSum;
@@ -154,15 +188,19 @@ public final class FilteredTraffic {
   /**
    * So many times the estimate, or the estimate with its error if that is more. For a sum that
    * error is a few large flows that the sample missed, which may all be at one switch.
+   *
+   * <p>Only a share also allows for the turnover of flows. The local thresholds of an absolute one
+   * fall as its envelope grows, so it would pay for that allowance in every epoch.
    */
-  public Envelope envelope(double growth) {
+  public Envelope envelope(Threshold threshold, double growth) {
     double most = growth * total;
     double mostAtOne = growth * busiest;
     if (error > 0 && whole == null) {
       most = Math.max(most, withCountingError(total * (1 + PAIR_ERRORS * error)));
       mostAtOne = Math.max(mostAtOne, withCountingError(busiest * (1 + PAIR_ERRORS * error)));
     } else if (error > 0) {
-      double missed = Math.max(MIN_MISSED, SUM_ERRORS * error) * total;
+      double turnover = threshold.isShare() ? FLOW_ERRORS / Math.sqrt(Math.max(1, flows)) : 0;
+      double missed = Math.max(MIN_MISSED, Math.hypot(SUM_ERRORS * error, turnover)) * total;
       most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
       mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
     }
@@ -212,12 +250,11 @@ public final class FilteredTraffic {
     return pairs;
   }
 
-  private double[] volumes(TrafficSnapshot survey, int[] rows, boolean inBytes) {
-    double meanOfAll =
-        (inBytes ? survey.allBytes : survey.allPackets) / Math.max(1, survey.allRecords);
-    double mean = meanWeight(survey.recordSample, rows, inBytes, meanOfAll);
+  private static double[] volumes(double[] draws, double[] whole, double meanWeight) {
     double[] volumes = new double[draws.length];
-    Arrays.setAll(volumes, at -> Math.min(requireNonNull(whole)[at], draws[at] * mean));
+    for (int at = 0; at < volumes.length; at++) {
+      volumes[at] = draws[at] * meanWeight < whole[at] ? draws[at] * meanWeight : whole[at];
+    }
     return volumes;
   }
 
@@ -225,8 +262,10 @@ public final class FilteredTraffic {
    * Record sizes have a heavy tail, so a sample's mean is usually too low and now and then far too
    * high. One standard error covers the first case, and the switch's exact total caps the second.
    */
-  private static double meanWeight(
-      TrafficSample sample, int[] rows, boolean inBytes, double meanOfAll) {
+  private static double meanWeight(TrafficSnapshot survey, int[] rows, boolean inBytes) {
+    TrafficSample sample = survey.recordSample;
+    double meanOfAll =
+        (inBytes ? survey.allBytes : survey.allPackets) / Math.max(1, survey.allRecords);
     double sum = meanOfAll;
     double squares = meanOfAll * meanOfAll;
     for (int row : rows) {

@@ -47,19 +47,22 @@ public final class KeyCompressionEstimate {
 
   /**
    * @param bySwitch each switch's recent statistics messages
+   * @param placeOf by switch
    */
-  KeyCompressionEstimate(List<List<TrafficStats>> bySwitch) {
+  KeyCompressionEstimate(List<List<TrafficStats>> bySwitch, int[] placeOf) {
     this(
         busiestOf(bySwitch).stream().map(KeyCompressionEstimate::rowsOf).toList(), new HashMap<>());
+    long[] flows = bySwitch.stream().mapToLong(KeyCompressionEstimate::mostFlows).toArray();
     IntStream.range(0, bySwitch.size())
         .boxed()
-        .sorted(Comparator.comparingLong(at -> -mostFlows(bySwitch.get(at))))
+        .sorted(Comparator.comparingLong(at -> -flows[at]))
         .limit(MAX_ON_THEIR_OWN)
         .forEach(
             at -> {
               List<SampledRecord> rows = rowsOf(bySwitch.get(at));
               if (rows.size() >= ENOUGH_ROWS) {
-                byPlace.put(at, new KeyCompressionEstimate(List.of(rows), Map.of()));
+                byPlace.putIfAbsent(
+                    placeOf[at], new KeyCompressionEstimate(List.of(rows), Map.of()));
               }
             });
   }

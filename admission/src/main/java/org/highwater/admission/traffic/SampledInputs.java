@@ -143,8 +143,9 @@ public final class SampledInputs {
   /** The epsilon of an answer in which the switches have spent all that they are allowed. */
   private double predicted(Query query, FilteredTraffic matching, Envelope envelope) {
     double growth = query.threshold().isShare() ? SHARE_TRAFFIC : matching.survey.growth;
-    SampledVolume matched = volume(query, query.filter(), matching.survey, matching.mass, growth);
-    SampledVolume whole = volume(query, Filter.ALL, matching.survey, matching.whole, growth);
+    SampledVolume matched =
+        volume(query, query.filter(), matching.survey, matching.massSums, growth);
+    SampledVolume whole = volume(query, Filter.ALL, matching.survey, matching.wholeSums, growth);
     ErrorBudgetAllocator allowance = new ErrorBudgetAllocator(query, envelope);
     double threshold = allowance.thresholdAtLeast(matched.estimate(), whole.estimate());
     SampledSumBound bound =

@@ -5,13 +5,14 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.AdmissionSettings.ExpectedLoad;
 import org.highwater.core.answer.DeviceSet;
@@ -25,35 +26,27 @@ import org.highwater.core.time.Epochs;
 
 /**
  * The last few epochs' traffic: exact totals of each switch's busiest recent epoch, and samples.
- * Arrays are indexed by a switch's place among those that had traffic.
+ * Public arrays are indexed by place ({@link SwitchGroups}), and hold the highest figure of its
+ * switches.
  */
 public final class TrafficSnapshot {
   /** Keeps one pass over a sample to a fraction of a millisecond. */
   private static final int MAX_ROWS = 1 << 17;
 
-  /** The shape of traffic that is expected but has not been seen: that of a backbone link. */
-  private static final double TYPICAL_PACKET_BYTES = 800;
-
-  private static final double TYPICAL_FLOW_BYTES = 50_000;
-
-  /** Two standard errors of a switch's count of its flows or pairs. */
-  private static final double SKETCH_ERROR = 1.06;
-
   /** Of the newest statistics message; -1 if the network is idle. */
   public final long epoch;
 
-  /** Each switch's newest statistics message; null where the traffic is only expected. */
+  /** The newest message of the place's switch that sends most; null for expected traffic. */
   public final TrafficStats[] newest;
 
-  /** What a switch has sent in each of its last two epochs, at least. */
+  /** What that switch has sent in each of its last two epochs, at least. */
   public final int[] lastingReportBytes;
 
-  /** Whether a switch has helper threads. */
+  /** How many helper threads a switch has. */
   public final int[] helpers;
 
   public final double[] records;
-  final double[] packets;
-  final double[] bytes;
+
   public final double[] flows;
   public final double[] addressPairs;
   public final double allRecords;
@@ -63,7 +56,17 @@ public final class TrafficSnapshot {
   /** Every place, in order. */
   public final int[] places;
 
-  /** How much of its duplicate filter each switch goes without. */
+  final SwitchGroups groups;
+
+  /** These four are indexed by switch, as are the samples. */
+  final double[] switchRecords;
+
+  final double[] switchPackets;
+  final double[] switchBytes;
+  final double[] switchFlows;
+
+  private final List<SwitchPeaks> peaks;
+
   final TrafficSample recordSample;
 
   final TrafficSample flowSample;
@@ -91,34 +94,34 @@ public final class TrafficSnapshot {
     bySwitch.removeIf(all -> all.stream().allMatch(one -> one.records() == 0));
     ExpectedLoad expected = settings.expectedLoad();
     boolean imagined = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
-    int size = imagined ? Math.max(1, enrolled.size()) : bySwitch.size();
-    newest = new TrafficStats[size];
-    lastingReportBytes = new int[size];
-    helpers = new int[size];
-    records = new double[size];
-    packets = new double[size];
-    bytes = new double[size];
-    flows = new double[size];
-    addressPairs = new double[size];
-    if (imagined) {
-      imagine(expected);
+    peaks =
+        imagined
+            ? expectedPeaks(expected, Math.max(1, enrolled.size()))
+            : bySwitch.stream().map(SwitchPeaks::of).toList();
+    groups = new SwitchGroups(peaks);
+    switchRecords = bySwitch(SwitchPeaks::records);
+    switchPackets = bySwitch(SwitchPeaks::packets);
+    switchBytes = bySwitch(SwitchPeaks::bytes);
+    switchFlows = bySwitch(SwitchPeaks::flows);
+    records = groups.highest(switchRecords);
+    flows = groups.highest(switchFlows);
+    addressPairs = groups.highest(bySwitch(SwitchPeaks::addressPairs));
+    places = IntStream.range(0, records.length).toArray();
+    newest = new TrafficStats[places.length];
+    lastingReportBytes = new int[places.length];
+    helpers = new int[places.length];
+    for (int place : places) {
+      SwitchPeaks fullest =
+          membersOf(place)
+              .max(Comparator.comparingInt(SwitchPeaks::lastingReportBytes))
+              .orElseThrow();
+      newest[place] = fullest.newest();
+      lastingReportBytes[place] = fullest.lastingReportBytes();
+      helpers[place] = membersOf(place).mapToInt(SwitchPeaks::helpers).min().orElseThrow();
     }
-    for (int at = 0; at < bySwitch.size(); at++) {
-      newest[at] = bySwitch.get(at).get(0);
-      lastingReportBytes[at] =
-          bySwitch.get(at).stream()
-              .filter(one -> !one.forecast())
-              .limit(2)
-              .mapToInt(TrafficStats::reportBytes)
-              .min()
-              .orElse(0);
-      takePeaks(at, bySwitch.get(at));
-      helpers[at] = records[at] >= TrafficStats.HELPED_RECORDS ? newest[at].helpers() : 0;
-    }
-    allRecords = Arrays.stream(records).sum();
-    allPackets = Arrays.stream(packets).sum();
-    allBytes = Arrays.stream(bytes).sum();
-    places = IntStream.range(0, size).toArray();
+    allRecords = Arrays.stream(switchRecords).sum();
+    allPackets = Arrays.stream(switchPackets).sum();
+    allBytes = Arrays.stream(switchBytes).sum();
     epoch =
         bySwitch.stream()
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
@@ -127,12 +130,29 @@ public final class TrafficSnapshot {
     recordSample = pool(bySwitch, TrafficStats::sample, false);
     flowSample = pool(bySwitch, TrafficStats::flowSample, true);
     pairCorrection = pairCorrection();
-    packing = new KeyCompressionEstimate(bySwitch);
+    packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
   }
 
+  private double[] bySwitch(ToDoubleFunction<SwitchPeaks> figure) {
+    return peaks.stream().mapToDouble(figure).toArray();
+  }
+
+  private Stream<SwitchPeaks> membersOf(int place) {
+    return Arrays.stream(groups.members[place]).mapToObj(peaks::get);
+  }
+
+  /** How many switches have traffic. */
   public int switches() {
-    return records.length;
+    return peaks.size();
+  }
+
+  /** The ids of a place's switches; none if they stand for expected traffic. */
+  public IntStream devices(int place) {
+    return membersOf(place)
+        .map(SwitchPeaks::newest)
+        .filter(Objects::nonNull)
+        .mapToInt(TrafficStats::device);
   }
 
   public boolean isIdle() {
@@ -148,14 +168,14 @@ public final class TrafficSnapshot {
     double light = 0;
     double busy = 0;
     for (int at = 0; at < switches(); at++) {
-      boolean lends = records[at] * times < TransferRates.LIGHT_RECORDS;
-      light += lends ? bytes[at] : 0;
-      busy += lends ? 0 : bytes[at];
+      boolean lends = switchRecords[at] * times < TransferRates.LIGHT_RECORDS;
+      light += lends ? switchBytes[at] : 0;
+      busy += lends ? 0 : switchBytes[at];
     }
     return TransferRates.between(light, busy);
   }
 
-  /** The id of a switch; -1 if it stands for expected traffic. */
+  /** The id of the switch that sends most at a place; -1 if it stands for expected traffic. */
   public int device(int at) {
     return at < 0 || newest[at] == null ? -1 : newest[at].device();
   }
@@ -164,19 +184,26 @@ public final class TrafficSnapshot {
   int switchesIn(Filter filter) {
     return filter.device().isEmpty()
         ? switches()
-        : (int) Arrays.stream(places).filter(at -> includes(filter, at)).count();
+        : (int) peaks.stream().filter(each -> includes(filter, each)).count();
   }
 
   /** Amounts by switch, with 0 at those that the filter leaves out. */
   double[] onlyAt(Filter filter, double[] amounts) {
     return filter.device().isEmpty()
         ? amounts
-        : Arrays.stream(places).mapToDouble(at -> includes(filter, at) ? amounts[at] : 0).toArray();
+        : IntStream.range(0, switches())
+            .mapToDouble(at -> includes(filter, peaks.get(at)) ? amounts[at] : 0)
+            .toArray();
+  }
+
+  /** Whether the filter includes any switch of a place. */
+  public boolean includes(Filter filter, int place) {
+    return filter.device().isEmpty() || membersOf(place).anyMatch(each -> includes(filter, each));
   }
 
   /** Traffic that is only expected could be at any switch. */
-  public boolean includes(Filter filter, int at) {
-    return newest[at] == null || filter.includesDevice(newest[at].device());
+  private static boolean includes(Filter filter, SwitchPeaks one) {
+    return one.newest() == null || filter.includesDevice(one.newest().device());
   }
 
   private static List<List<TrafficStats>> newestFirst(
@@ -193,52 +220,29 @@ public final class TrafficSnapshot {
     return new ArrayList<>(byDevice.values());
   }
 
-  private void takePeaks(int at, List<TrafficStats> recentStats) {
-    for (TrafficStats stats : recentStats) {
-      records[at] = Math.max(records[at], stats.records());
-      packets[at] = Math.max(packets[at], stats.packets());
-      bytes[at] = Math.max(bytes[at], stats.bytes());
-    }
-    flows[at] = sketchedPeak(recentStats, TrafficStats::flows, records[at]);
-    addressPairs[at] = sketchedPeak(recentStats, TrafficStats::addressPairs, records[at]);
-  }
-
-  /**
-   * The highest of many sketched counts is mostly the one with the largest error. So a peak is
-   * drawn towards what the exact count of records suggests, by no more than a sketch can be off.
-   */
-  private static double sketchedPeak(
-      List<TrafficStats> recentStats, ToLongFunction<TrafficStats> count, double mostRecords) {
-    LongSummaryStatistics counts = recentStats.stream().mapToLong(count).summaryStatistics();
-    double allRecords = recentStats.stream().mapToDouble(TrafficStats::records).sum();
-    double suggested = counts.getSum() * mostRecords / allRecords;
-    return Math.min(counts.getMax(), Math.max(suggested, counts.getMax() / SKETCH_ERROR));
-  }
-
   private double[] pairCorrection() {
     KeyFields pair =
         new KeyFields(List.of(KeyPart.whole(Field.SRC_IP), KeyPart.whole(Field.DST_IP)));
     DistinctKeyCurve sampled =
         new DistinctKeyCurve(flowSample, flowSample.select(Filter.ALL), pair, 1);
-    double[] corrections = new double[switches()];
+    double[] corrections = new double[places.length];
     Arrays.setAll(
         corrections, at -> Math.max(1, addressPairs[at] / Math.max(1, sampled.keysIn(flows[at]))));
     return corrections;
   }
 
-  private void imagine(ExpectedLoad expected) {
+  private static List<SwitchPeaks> expectedPeaks(ExpectedLoad expected, int switches) {
     double total = bytesPerEpoch(expected.totalBitsPerSecond());
-    double busiest = Math.max(total / switches(), bytesPerEpoch(expected.busiestBitsPerSecond()));
-    for (int at = 0; at < switches(); at++) {
-      bytes[at] = at == 0 ? busiest : Math.max(1, (total - busiest) / (switches() - 1));
-      packets[at] = records[at] = Math.ceil(bytes[at] / TYPICAL_PACKET_BYTES);
-      flows[at] = addressPairs[at] = Math.ceil(bytes[at] / TYPICAL_FLOW_BYTES);
-    }
+    double busiest = Math.max(total / switches, bytesPerEpoch(expected.busiestBitsPerSecond()));
+    return IntStream.range(0, switches)
+        .mapToDouble(at -> at == 0 ? busiest : Math.max(1, (total - busiest) / (switches - 1)))
+        .mapToObj(SwitchPeaks::expected)
+        .toList();
   }
 
   private double growthTo(ExpectedLoad expected) {
     double total = Math.max(1, allBytes);
-    double busiest = Math.max(1, Arrays.stream(bytes).max().orElse(0));
+    double busiest = Math.max(1, Arrays.stream(switchBytes).max().orElse(0));
     return Math.max(
         bytesPerEpoch(expected.totalBitsPerSecond()) / total,
         bytesPerEpoch(expected.busiestBitsPerSecond()) / busiest);
@@ -258,9 +262,13 @@ public final class TrafficSnapshot {
     double kept = Math.min(1, (double) MAX_ROWS / Math.max(1, offered));
     List<List<SampledRecord>> pooled = new ArrayList<>();
     for (List<TrafficStats> all : bySwitch) {
-      List<SampledRecord> rows = new ArrayList<>();
-      all.forEach(stats -> rows.addAll(sampleOf.apply(stats)));
-      List<SampledRecord> taken = rows.subList(0, (int) Math.ceil(kept * rows.size()));
+      int wanted =
+          (int) Math.ceil(kept * all.stream().mapToInt(one -> sampleOf.apply(one).size()).sum());
+      List<SampledRecord> taken = new ArrayList<>(wanted);
+      for (TrafficStats stats : all) {
+        List<SampledRecord> rows = sampleOf.apply(stats);
+        taken.addAll(rows.subList(0, Math.min(rows.size(), wanted - taken.size())));
+      }
       pooled.add(onceEach ? List.copyOf(new LinkedHashSet<>(taken)) : taken);
     }
     while (pooled.size() < switches()) {

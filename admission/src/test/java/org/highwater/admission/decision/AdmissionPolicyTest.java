@@ -264,18 +264,28 @@ class AdmissionPolicyTest {
   }
 
   @Test
-  void noEnvelopeGrowsWhileAnUplinkIsFull() {
-    network.carry(10_000).submit(heavy("", 0.01));
+  void aLooseQueryCannotWidenTheEnvelopeOfAStrictOnesMeasurement() {
+    Query loose = spreaders(0.25).withThreshold(2e6);
+    network.carry(400_000).submit(loose);
     Envelope first = network.envelope();
+    assertThat(network.submit(spreaders(0.25))).isTrue();
     network.answer(first.total() / 2, first.busiestSwitch() / 2);
     assertThat(network.raise()).isFalse();
 
-    network.carry(device -> network.stats(device, 30_000, device == 0 ? 1_000_000 : 0, 1));
-    network.answer(1.5 * first.total(), 1.5 * first.busiestSwitch());
+    network.carry(1_200_000).answer(1.5 * first.total(), 1.5 * first.busiestSwitch());
     assertThat(network.raise()).isFalse();
+    Verdict.Admitted inTheStorm = (Verdict.Admitted) network.assess(loose);
+    assertThat(inTheStorm.ownMeasurement()).isTrue();
+    assertThat(inTheStorm.cost().uplinkBytes()).isPositive();
+  }
 
-    network.carry(30_000).answer(1.5 * first.total(), 1.5 * first.busiestSwitch());
-    assertThat(network.raise()).isTrue();
+  @Test
+  void cheapQueriesFitWhenTheEstimateOfTheOthersHasPassedTheLimit() {
+    network.carry(50_000);
+    fill(AdmissionPolicyTest::greedy);
+    network.carry(device -> network.stats(device, 50_000, device == 5 ? 1_000_000 : 0, 1));
+    assertThat(network.submit(spreaders(0.5).withThreshold(1e5))).isTrue();
+    assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isBetween(3, 999);
   }
 
   @Test

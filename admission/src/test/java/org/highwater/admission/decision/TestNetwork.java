@@ -134,7 +134,7 @@ final class TestNetwork {
         new PlannedQuery(
             number,
             query,
-            Planner.measurementFor(query, number, plan),
+            Planner.measurementFor(query, number, admitted.ownMeasurement() ? Plan.NONE : plan),
             admitted.envelope(),
             epoch + 1,
             PlannedQuery.STANDING,

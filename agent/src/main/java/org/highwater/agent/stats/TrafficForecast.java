@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A statistics message ahead of time, scaled up from the first moments of traffic. A switch that
- * has just started, or was idle, would otherwise be unknown to admission for up to two epochs.
+ * has just started, or was idle, would otherwise be unknown to admission for up to two epochs. One
+ * whose traffic surges sends a forecast too, so that admission knows of a storm before its first
+ * epoch has closed. That epoch's traffic is what the next query's envelope must cover.
  */
 public final class TrafficForecast {
   /** The first look is not told. It shows the next one how fast new flows still arrive. */
@@ -18,6 +20,12 @@ public final class TrafficForecast {
   /** Flows that all began at once would otherwise pass for all that there will be. */
   private static final double MIN_EXPONENT = 0.5;
 
+  /** Halfway through the epoch, which leaves coordinators 2.5 s to cost the plan again. */
+  private static final int SURGE_LOOK_MS = Epochs.LENGTH_MS / 2;
+
+  /** Times the last epoch's records. It is half of the default headroom, on a logarithmic scale. */
+  private static final double SURGE = Math.sqrt(2);
+
   private static final long NONE = Long.MAX_VALUE;
 
   private boolean wanted = true;
@@ -26,6 +34,8 @@ public final class TrafficForecast {
   private long lookedMs;
   private long flows;
   private long addressPairs;
+  private long recordsLastEpoch = NONE;
+  private long surgeLookAtMs = NONE;
 
   /**
    * Starts on an epoch.
@@ -37,6 +47,11 @@ public final class TrafficForecast {
     wanted = !afterStats || firstRecordMs == NONE || (wanted && beganLate);
     firstRecordMs = NONE;
     lookedMs = 0;
+    surgeLookAtMs = Epochs.startMs(epoch) + SURGE_LOOK_MS;
+  }
+
+  public void sealed(long records) {
+    recordsLastEpoch = records;
   }
 
   public void sawRecord(long unixMs) {
@@ -49,24 +64,47 @@ public final class TrafficForecast {
    */
   public StatsMessage.@Nullable Builder due(long untilMs, Supplier<StatsMessage.Builder> soFar) {
     if (firstRecordMs == NONE) {
-      return toldAny ? null : scaled(soFar.get(), 1, 1);
+      return toldAny ? null : scaled(soFar.get(), 1, 1, 1);
+    }
+    if (!wanted) {
+      return ofSurge(untilMs, soFar);
     }
     long coveredMs = untilMs - firstRecordMs;
-    if (!wanted || coveredMs < Math.max(FIRST_LOOK_MS, TIMES_LONGER * lookedMs)) {
+    if (coveredMs < Math.max(FIRST_LOOK_MS, TIMES_LONGER * lookedMs)) {
       return null;
     }
     StatsMessage.Builder seen = soFar.get();
     double times = Math.max(1, (double) Epochs.LENGTH_MS / coveredMs);
+    double timesLastLook = (double) coveredMs / lookedMs;
     StatsMessage.Builder whole =
-        lookedMs == 0 ? null : scaled(seen, times, (double) coveredMs / lookedMs);
+        lookedMs == 0
+            ? null
+            : scaled(
+                seen,
+                times,
+                exponent(flows, seen.getFlows(), timesLastLook),
+                exponent(addressPairs, seen.getAddressPairs(), timesLastLook));
     lookedMs = coveredMs;
     flows = seen.getFlows();
     addressPairs = seen.getAddressPairs();
     return whole;
   }
 
+  private StatsMessage.Builder ofSurge(long untilMs, Supplier<StatsMessage.Builder> soFar) {
+    if (untilMs < surgeLookAtMs) {
+      return null;
+    }
+    double times =
+        Math.max(1, (double) Epochs.LENGTH_MS / (untilMs - surgeLookAtMs + SURGE_LOOK_MS));
+    surgeLookAtMs = NONE;
+    StatsMessage.Builder seen = soFar.get();
+    return times * seen.getRecords() > SURGE * recordsLastEpoch
+        ? scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT)
+        : null;
+  }
+
   private StatsMessage.Builder scaled(
-      StatsMessage.Builder seen, double times, double timesLastLook) {
+      StatsMessage.Builder seen, double times, double flowExponent, double pairExponent) {
     toldAny = true;
     return StatsMessage.newBuilder()
         .setForecast(true)
@@ -75,8 +113,8 @@ public final class TrafficForecast {
         .setRecords(Math.round(times * seen.getRecords()))
         .setPackets(Math.round(times * seen.getPackets()))
         .setBytes(Math.round(times * seen.getBytes()))
-        .setFlows(distinct(flows, seen.getFlows(), timesLastLook, times))
-        .setAddressPairs(distinct(addressPairs, seen.getAddressPairs(), timesLastLook, times))
+        .setFlows(Math.round(Math.pow(times, flowExponent) * seen.getFlows()))
+        .setAddressPairs(Math.round(Math.pow(times, pairExponent) * seen.getAddressPairs()))
         .addAllSample(seen.getSampleList())
         .addAllSampleInIf(seen.getSampleInIfList())
         .addAllFlowSample(seen.getFlowSampleList())
@@ -84,8 +122,8 @@ public final class TrafficForecast {
   }
 
   /** Heaps' law through the last two looks. Real growth slows down, so this errs high. */
-  private static long distinct(long before, long now, double timesLastLook, double times) {
+  private static double exponent(long before, long now, double timesLastLook) {
     double exponent = now == 0 ? 1 : Math.log((double) now / before) / Math.log(timesLastLook);
-    return Math.round(now * Math.pow(times, Math.max(MIN_EXPONENT, Math.min(1, exponent))));
+    return Math.max(MIN_EXPONENT, Math.min(1, exponent));
   }
 }

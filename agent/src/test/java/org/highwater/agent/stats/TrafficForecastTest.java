@@ -39,6 +39,17 @@ class TrafficForecastTest {
     assertThat(run(EPOCH + 4, true, 0)).isNotEmpty();
   }
 
+  @Test
+  void aSurgeIsToldOnceAndBeforeItsEpochCloses() {
+    run(EPOCH, false, 0);
+    forecast.sealed(40_000);
+    assertThat(run(EPOCH + 1, true, 0)).isEmpty();
+    forecast.sealed(20_000);
+    assertThat(run(EPOCH + 2, true, 0))
+        .extracting(StatsMessage.Builder::getRecords)
+        .containsExactly(50_000L);
+  }
+
   private List<StatsMessage.Builder> run(long epoch, boolean afterStats, int trafficFromMs) {
     forecast.open(epoch, afterStats);
     long firstMs = Epochs.startMs(epoch) + trafficFromMs;

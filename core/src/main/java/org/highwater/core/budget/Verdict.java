@@ -13,8 +13,13 @@ public sealed interface Verdict {
   /** What the query would add to the plan's cost. */
   Cost cost();
 
-  /** It fits, provided that its claim still holds when the log reaches it. */
-  record Admitted(Envelope envelope, CapacityClaim claim) implements Verdict {
+  /**
+   * It fits, provided that its claim still holds when the log reaches it.
+   *
+   * @param ownMeasurement whether it must not share a measurement, because that would cost more
+   */
+  record Admitted(Envelope envelope, CapacityClaim claim, boolean ownMeasurement)
+      implements Verdict {
     @Override
     public Cost cost() {
       return claim.cost();

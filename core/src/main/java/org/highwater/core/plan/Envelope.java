@@ -46,14 +46,14 @@ public record Envelope(
     return new Envelope(total, busiestSwitch, spread, epsilonPart, coarse, reserved);
   }
 
-  public Envelope withReservation(long counters, long uplinkBytes) {
+  public Envelope withReservation(long counters, long uplinkBytes, boolean fromReserve) {
     return new Envelope(
         total,
         busiestSwitch,
         spread,
         epsilonPart,
         samplesCoarsely,
-        new Reservation(counters, uplinkBytes));
+        new Reservation(counters, uplinkBytes, fromReserve));
   }
 
   /**

@@ -87,15 +87,19 @@ public final class PolicyRun {
   /** Assesses the query, and adds it to the plan if it fits. */
   public Verdict submit(Query query) {
     Verdict verdict = assess(query);
-    if (verdict instanceof Verdict.Admitted) {
-      install(query, verdict.envelope());
+    if (verdict instanceof Verdict.Admitted admitted) {
+      install(query, verdict.envelope(), admitted.ownMeasurement());
     }
     return verdict;
   }
 
   /** Adds a query whether it fits or not. */
   public void install(Query query, Envelope envelope) {
-    Plan sharedWith = policy == Policy.NO_SHARING ? Plan.NONE : catalog().plan();
+    install(query, envelope, false);
+  }
+
+  private void install(Query query, Envelope envelope, boolean ownMeasurement) {
+    Plan sharedWith = ownMeasurement || policy == Policy.NO_SHARING ? Plan.NONE : catalog().plan();
     long number = version++;
     Measurement measurement = Planner.measurementFor(query, number, sharedWith);
     queries.add(

@@ -187,12 +187,19 @@ public final class QueryState {
         new PlannedQuery(
             number,
             query,
-            Planner.measurementFor(query, submit.getLossyFilter(), number, plan),
+            Planner.measurementFor(
+                query,
+                submit.getLossyFilter(),
+                number,
+                submit.getOwnMeasurement() ? Plan.NONE : plan),
             new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch())
                 .withSpread(submit.getEnvelopeSpread())
                 .withCoarseSampling(submit.getSamplesCoarsely())
                 .withEpsilonPart(submit.getEpsilonPart())
-                .withReservation(submit.getReservedCounters(), submit.getReservedUplinkBytes()),
+                .withReservation(
+                    submit.getReservedCounters(),
+                    submit.getReservedUplinkBytes(),
+                    submit.getFromReserve()),
             Math.max(listsFromEpoch, validFromEpoch),
             PlannedQuery.STANDING,
             version,

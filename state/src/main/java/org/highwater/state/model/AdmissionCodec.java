@@ -44,6 +44,8 @@ public final class AdmissionCodec {
                 .setSamplesCoarsely(verdict.envelope().samplesCoarsely())
                 .setReservedCounters(verdict.envelope().reserved().counters())
                 .setReservedUplinkBytes(verdict.envelope().reserved().uplinkBytes())
+                .setFromReserve(verdict.envelope().reserved().fromReserve())
+                .setOwnMeasurement(verdict.ownMeasurement())
                 .setAssessedPlanVersion(verdict.claim().planVersion())
                 .addAllFreeCapacity(amounts(verdict.claim().roomLeft())));
   }

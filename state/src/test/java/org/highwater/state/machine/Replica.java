@@ -84,7 +84,7 @@ public final class Replica implements AutoCloseable {
             Cost.of(counters(countersLeft)));
     return AdmissionCodec.submit(
         QueryText.parse("SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%"),
-        new Verdict.Admitted(new Envelope(1e6, 1e5), claim),
+        new Verdict.Admitted(new Envelope(1e6, 1e5), claim, false),
         key,
         0);
   }

@@ -120,6 +120,7 @@ public final class PlanCodec {
         .setSamplesCoarsely(planned.envelope().samplesCoarsely())
         .setReservedCounters(planned.envelope().reserved().counters())
         .setReservedUplinkBytes(planned.envelope().reserved().uplinkBytes())
+        .setFromReserve(planned.envelope().reserved().fromReserve())
         .addAllKey(map(query.key(), PlanCodec::encodePart))
         .setMeasure(query.measure().kind().ordinal())
         .addAllItems(map(query.measure().items(), PlanCodec::encodePart))
@@ -192,7 +193,10 @@ public final class PlanCodec {
             .withSpread(entry.getEnvelopeSpread())
             .withCoarseSampling(entry.getSamplesCoarsely())
             .withEpsilonPart(entry.getEpsilonPart())
-            .withReservation(entry.getReservedCounters(), entry.getReservedUplinkBytes()),
+            .withReservation(
+                entry.getReservedCounters(),
+                entry.getReservedUplinkBytes(),
+                entry.getFromReserve()),
         entry.getFirstEpoch(),
         entry.getLastEpoch(),
         entry.getAddedVersion(),

@@ -120,7 +120,8 @@ class PlanCodecTest {
         new Envelope(random.nextDouble(1e15), random.nextDouble(1e12))
             .withSpread(random.nextDouble(1, 4_000))
             .withEpsilonPart(random.nextBoolean() ? 1 : random.nextDouble(0.1, 1))
-            .withReservation(random.nextInt(64_000), random.nextInt(1_000_000)),
+            .withReservation(
+                random.nextInt(64_000), random.nextInt(1_000_000), random.nextBoolean()),
         random.nextLong(1L << 40),
         random.nextBoolean() ? PlannedQuery.STANDING : random.nextLong(1L << 40),
         random.nextLong(version + 1),

@@ -1,0 +1,114 @@
+package org.highwater.admission.traffic;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Divides a fleet into a few hundred <em>places</em>, so that costing a query takes about as long
+ * for 20,000 switches as for 500. A place is one switch, or a group of switches of like size.
+ *
+ * <p>A query is costed once for each place, by the most traffic that it has at any member. The sum
+ * of those costs is at least the load of every member. It is more than that where queries enter at
+ * different members, so the switches that are likely to be the fullest have places of their own.
+ */
+final class SwitchGroups {
+  /** Up to this size a whole plan is costed in about 0.1 s without any groups. */
+  private static final int MAX_UNGROUPED = 256;
+
+  /** So many switches lead in each figure. The fullest of 4,000 was always among these. */
+  private static final int LEADERS = 48;
+
+  /** Members differ by no more than a switch does from one epoch to the next. */
+  private static final double MAX_SIZE_RATIO = 1.05;
+
+  /** No group has more than one part in so many of the fleet. It bounds the over-estimate. */
+  private static final int MIN_GROUPS = 128;
+
+  /** By place, its switches, as indexes into the list that was given. */
+  final int[][] members;
+
+  /** By switch. */
+  final int[] placeOf;
+
+  SwitchGroups(List<SwitchPeaks> switches) {
+    placeOf = new int[switches.size()];
+    BitSet alone = leaders(switches);
+    List<int[]> places = new ArrayList<>();
+    alone.stream().forEach(at -> places.add(new int[] {at}));
+    int[] rest =
+        IntStream.range(0, switches.size())
+            .filter(at -> !alone.get(at))
+            .boxed()
+            .sorted(
+                Comparator.<Integer>comparingInt(at -> switches.get(at).samplingRate())
+                    .thenComparingDouble(at -> switches.get(at).records()))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    for (int first = 0, end; first < rest.length; first = end) {
+      SwitchPeaks smallest = switches.get(rest[first]);
+      int limit = Math.min(rest.length, first + switches.size() / MIN_GROUPS);
+      end = first + 1;
+      while (end < limit && isAlike(smallest, switches.get(rest[end]))) {
+        end++;
+      }
+      places.add(Arrays.copyOfRange(rest, first, end));
+    }
+    members = places.toArray(int[][]::new);
+    for (int place = 0; place < members.length; place++) {
+      for (int at : members[place]) {
+        placeOf[at] = place;
+      }
+    }
+  }
+
+  private static BitSet leaders(List<SwitchPeaks> switches) {
+    BitSet leaders = new BitSet();
+    if (switches.size() <= MAX_UNGROUPED) {
+      leaders.set(0, switches.size());
+      return leaders;
+    }
+    for (ToDoubleFunction<SwitchPeaks> figure :
+        List.<ToDoubleFunction<SwitchPeaks>>of(
+            SwitchPeaks::records,
+            SwitchPeaks::addressPairs,
+            SwitchPeaks::lastingReportBytes,
+            SwitchPeaks::countersNeeded)) {
+      double[] values = switches.stream().mapToDouble(figure).toArray();
+      double[] sorted = values.clone();
+      Arrays.sort(sorted);
+      double runnerUp = sorted[sorted.length - 1 - LEADERS];
+      IntStream.range(0, values.length).filter(at -> values[at] > runnerUp).forEach(leaders::set);
+    }
+    return leaders;
+  }
+
+  private static boolean isAlike(SwitchPeaks smaller, SwitchPeaks larger) {
+    return smaller.samplingRate() == larger.samplingRate()
+        && larger.records() <= MAX_SIZE_RATIO * smaller.records();
+  }
+
+  /** By place, the highest amount of any member. */
+  double[] highest(double[] bySwitch) {
+    double[] highest = new double[members.length];
+    for (int at = 0; at < bySwitch.length; at++) {
+      if (bySwitch[at] > highest[placeOf[at]]) {
+        highest[placeOf[at]] = bySwitch[at];
+      }
+    }
+    return highest;
+  }
+
+  /** By place, the amounts of all members together. */
+  double[] sums(double[] bySwitch) {
+    double[] sums = new double[members.length];
+    for (int at = 0; at < bySwitch.length; at++) {
+      sums[placeOf[at]] += bySwitch[at];
+    }
+    return sums;
+  }
+}
