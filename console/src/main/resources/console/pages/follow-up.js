@@ -53,14 +53,25 @@ const standingAs = (queries, name) => [...queries.values()].find((saved) => save
 const save = (body) => request('POST', '/v1/queries', { body, headers: { 'Idempotency-Key': newIdempotencyKey() } });
 
 /** In an attack a coarser answer is better than none, so a refusal's offer is taken. The card shows what was saved. */
+function saveOffer(query, refusal) {
+  const offer = refusal.offer?.with_threshold ?? refusal.offer?.with_epsilon;
+  return offer ? save({ ...offer.query, name: query.name }) : Promise.reject(refusal);
+}
+
+/**
+ * Routers' samples resolve a rate far better than a share, whose total is itself an estimate. So where they are too few
+ * for the share, this asks for the lowest rate that they allow, at the widest epsilon that still tells keys apart.
+ */
+function saveLowestRate(query) {
+  const lowest = { ...query, threshold: { absolute: 1 }, epsilon: 0.5 };
+  return save(lowest).catch((refusal) => saveOffer(lowest, refusal));
+}
+
 async function submit(query) {
   if (attempts.get().get(query.name) === 'saving') return;
   noteAttempt(query.name, 'saving');
   try {
-    const saved = await save(query).catch((error) => {
-      const offer = error.offer?.with_threshold ?? error.offer?.with_epsilon;
-      return offer ? save({ ...offer.query, name: query.name }) : Promise.reject(error);
-    });
+    const saved = await save(query).catch((refusal) => (refusal.budget === 'accuracy' ? saveLowestRate(query) : saveOffer(query, refusal)));
     noteQuery({ ...saved, state: 'standing' });
     noteAttempt(query.name, null);
   } catch (error) {
@@ -89,7 +100,9 @@ function Breakdown({ saved, recent }) {
   const answer = useMemo(() => data && digest(data), [data]);
   if (!answer) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Waiting for its first answer">Its first epoch closes at ${epochTime(saved.first_epoch)}.<//>`;
   const units = unitsOf(saved.query.measure);
-  const share = (listed) => Math.min(1, listed.estimate / answer.total);
+  const total = data.traffic?.total ?? answer.total;
+  const share = (listed) => Math.min(1, listed.estimate / total);
+  const { threshold } = saved.query;
   return html`
     ${answer.keys.length ? html`
       <${Table} name="breakdown" columns=${[saved.query.key.join(' · '), '', 'Share>', 'Estimate>']}>
@@ -103,13 +116,13 @@ function Breakdown({ saved, recent }) {
         `)}
       <//>
     ` : html`
-      <${Empty} title=${answer.status === 'no_data' ? 'No switch has reported yet' : answer.total ? 'None stands out' : 'No matching traffic'}>
-        ${answer.total > 0 && `${units.amount(answer.total)} is spread thinly: none has much more than ${percent(saved.query.threshold.share)} of it.`}
+      <${Empty} title=${answer.status === 'no_data' ? 'No switch has reported yet' : total ? 'None stands out' : 'No matching traffic'}>
+        ${total > 0 && `Of ${units.amount(total)}, none has much more than ${threshold.share ? percent(threshold.share) : units.amount(threshold.absolute)}.`}
       <//>
     `}
     <footer class="row">
       <div class="badges"><${AnswerBadges} answer=${answer} /></div>
-      <small class="grow">at ${epochTime(answer.epoch)}${answer.total > 0 && `, of ${units.amount(answer.total)}`}${answer.keys.length > ROWS && `; ${answer.keys.length - ROWS} more are listed`}</small>
+      <small class="grow">at ${epochTime(answer.epoch)}${total > 0 && `, of ${units.amount(total)}`}${answer.keys.length > ROWS && `; ${answer.keys.length - ROWS} more are listed`}</small>
     </footer>
     <footer><${QueryText} text=${saved.text} /></footer>
   `;

@@ -58,6 +58,9 @@ public final class Authority {
   /** A year, by convention. {@code --days} overrides it. */
   private static final Duration DEFAULT_VALIDITY = Duration.ofDays(365);
 
+  /** Far coarser than any rate at which samples give a useful bound. */
+  private static final int MAX_SAMPLING_RATE = 1 << 24;
+
   /** So that a node whose clock is behind accepts a new certificate. */
   private static final Duration BACKDATING = Duration.ofHours(1);
 
@@ -118,11 +121,24 @@ public final class Authority {
     return new Authority(directory, certificate, key, validity);
   }
 
+  /** For a switch that sees every packet. */
   public Credentials issueSwitch(int id, Path into) throws IOException {
+    return issueSwitch(id, 1, into);
+  }
+
+  /**
+   * @param maxSamplingRate n, if the switch may report a router's samples of as few as 1 packet in
+   *     n
+   */
+  public Credentials issueSwitch(int id, int maxSamplingRate, Path into) throws IOException {
+    if (maxSamplingRate < 1 || maxSamplingRate > MAX_SAMPLING_RATE) {
+      throw new IllegalArgumentException("a sampling rate lies in 1-" + MAX_SAMPLING_RATE);
+    }
     if (id < 0 || id >= DeviceSet.ID_LIMIT) {
       throw new IllegalArgumentException("a switch's id lies in 0-" + (DeviceSet.ID_LIMIT - 1));
     }
-    return issue("switch", "switch-" + id, List.of(), into, KeyPurposeId.id_kp_clientAuth);
+    String role = maxSamplingRate == 1 ? "switch" : "switch-sampled-" + maxSamplingRate;
+    return issue(role, "switch-" + id, List.of(), into, KeyPurposeId.id_kp_clientAuth);
   }
 
   /**
@@ -147,13 +163,19 @@ public final class Authority {
    * Replaces one of this authority's certificates, and its key, with new ones for the same node.
    */
   public Credentials rotate(Path certificateFile) throws IOException {
+    return rotate(
+        certificateFile, NodeCertificate.read(certificateFile).identity().maxSamplingRate());
+  }
+
+  /** The same, but a switch is allowed another sampling rate. */
+  public Credentials rotate(Path certificateFile, int maxSamplingRate) throws IOException {
     NodeCertificate old = NodeCertificate.read(certificateFile);
     if (!Pem.readCertificate(certificateFile).getIssuer().equals(certificate.getSubject())) {
       throw new IOException(certificateFile + ": issued by another authority");
     }
     Path into = requireNonNull(certificateFile.toAbsolutePath().getParent());
     return switch (old.identity().role()) {
-      case SWITCH -> issueSwitch(old.identity().switchId(), into);
+      case SWITCH -> issueSwitch(old.identity().switchId(), maxSamplingRate, into);
       case COORDINATOR -> issueCoordinator(old.identity().name(), old.hosts(), into);
     };
   }

@@ -71,4 +71,15 @@ class AuthorityTest {
       return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
     }
   }
+
+  @Test
+  void onlyTheAuthorityCanLetASwitchReportSamplesAndRotationKeepsThat() throws Exception {
+    Authority authority = Authority.create(directory);
+    Path file = authority.issueSwitch(7, directory).certificate();
+    assertThat(NodeCertificate.read(file).identity().maxSamplingRate()).isEqualTo(1);
+    authority.rotate(file, 1_024);
+    authority.rotate(file);
+    assertThat(NodeCertificate.read(file).identity().maxSamplingRate()).isEqualTo(1_024);
+    assertThat(NodeCertificate.read(file).identity().switchId()).isEqualTo(7);
+  }
 }

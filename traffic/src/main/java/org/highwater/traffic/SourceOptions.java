@@ -40,7 +40,9 @@ public record SourceOptions(
    * @param trustSilence takes a silent exporter to be idle, rather than lost
    * @param samplingRate n, for flows sampled 1 in n whose exporter does not say so; 1 promises that
    *     none is sampled; 0 if it is not known
-   * @param activeTimeoutMs no record is taken to span more; 0 to believe every record's start
+   * @param activeTimeoutMs the exporters' active timeout; 0 if they must state or show it
+   * @param repeatsFlowStart every record of a flow has its first start time, so none is taken to
+   *     span more than the active timeout
    * @param maxPacketBytes promises that no IP packet at a sampled router is longer
    * @param bufferMegabytes the most that records may take while they wait for the export delay
    */
@@ -50,10 +52,11 @@ public record SourceOptions(
       boolean trustSilence,
       int samplingRate,
       int activeTimeoutMs,
+      boolean repeatsFlowStart,
       int maxPacketBytes,
       int bufferMegabytes) {
     public static final Exports DEFAULTS =
-        new Exports(List.of(), false, false, 0, 0, InputSampling.JUMBO_PACKET_BYTES, 512);
+        new Exports(List.of(), false, false, 0, 0, false, InputSampling.JUMBO_PACKET_BYTES, 512);
 
     public Exports {
       exporters = List.copyOf(exporters);
@@ -61,6 +64,8 @@ public record SourceOptions(
       require(
           activeTimeoutMs >= 0 && activeTimeoutMs < MAX_EXPORT_DELAY_MS,
           "the active timeout must be under " + MAX_EXPORT_DELAY_MS + " ms");
+      require(
+          !repeatsFlowStart || activeTimeoutMs > 0, "repeats_flow_start needs active_timeout_ms");
       require(
           maxPacketBytes >= InputSampling.STANDARD_PACKET_BYTES && maxPacketBytes <= 65_535,
           "the largest packet must have from 1500 to 65535 bytes");

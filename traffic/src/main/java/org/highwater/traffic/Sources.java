@@ -26,8 +26,11 @@ import org.highwater.traffic.live.CollectorSettings;
 public final class Sources {
   private static final int PIPE_DELAY_MS = 250;
 
-  /** An exporter's timeouts of 15 s, and 2 s for it to notice them. */
-  private static final int FLOW_DELAY_MS = 17_000;
+  /** The usual inactive timeout of routers, and the longest active timeout that the docs advise. */
+  private static final int USUAL_TIMEOUT_MS = 15_000;
+
+  /** An exporter notices a timeout at its next scan. softflowd was measured to take up to 2 s. */
+  private static final int EXPIRY_SCAN_MS = 2_000;
 
   private static final List<Prefix> THIS_HOST =
       List.of(new Prefix(false, 0, 127L << 24, 8), new Prefix(true, 0, 1, 128));
@@ -41,16 +44,23 @@ public final class Sources {
     this.clock = clock;
   }
 
+  /** Opens a source that may be sampled at any rate. */
+  public RecordSource open(String spec, SourceOptions options) throws IOException {
+    return open(spec, options, Integer.MAX_VALUE);
+  }
+
   /**
    * @param spec the path of a trace or named pipe, {@code -} for standard input, or {@code
    *     ipfix://}, {@code netflow://} or {@code sflow://} and then the {@code host:port} to listen
    *     on
+   * @param maxSamplingRate exports that are sampled more coarsely leave their epochs incomplete
    * @throws IllegalArgumentException with a line for the operator, if the options make no sense for
    *     this source
    */
-  public RecordSource open(String spec, SourceOptions options) throws IOException {
+  public RecordSource open(String spec, SourceOptions options, int maxSamplingRate)
+      throws IOException {
     if (spec.contains("://")) {
-      return listen(spec, options);
+      return listen(spec, options, maxSamplingRate);
     }
     require(
         options.exports().equals(Exports.DEFAULTS),
@@ -67,7 +77,8 @@ public final class Sources {
     return Traces.open(path, options.shiftMs(), options.edges());
   }
 
-  private RecordSource listen(String spec, SourceOptions options) throws IOException {
+  private RecordSource listen(String spec, SourceOptions options, int maxSamplingRate)
+      throws IOException {
     URI uri = URI.create(spec);
     Protocol protocol =
         switch (String.valueOf(uri.getScheme())) {
@@ -85,7 +96,7 @@ public final class Sources {
         "exports are not authenticated, so a listener on " + spec + " must name its exporters");
     require(options.shiftMs() == 0, "the times of live exports cannot be shifted");
     require(!options.edges().hasNames(), "exports name interfaces by ifIndex, which is a number");
-    CollectorSettings settings = settings(protocol, options);
+    CollectorSettings settings = settings(protocol, options, maxSamplingRate);
     Port port = ports.get(address);
     if (port == null) {
       port = new Port(new UdpListener(spec, address, clock), new ArrayList<>());
@@ -100,9 +111,14 @@ public final class Sources {
     return new UdpSource(port.listener(), settings, clock);
   }
 
-  private static CollectorSettings settings(Protocol protocol, SourceOptions options) {
+  private static CollectorSettings settings(
+      Protocol protocol, SourceOptions options, int maxSamplingRate) {
     Exports exports = options.exports();
     boolean flows = protocol == Protocol.FLOWS;
+    int flowDelayMs =
+        Math.min(
+            SourceOptions.MAX_EXPORT_DELAY_MS,
+            Math.max(USUAL_TIMEOUT_MS, exports.activeTimeoutMs()) + EXPIRY_SCAN_MS);
     return new CollectorSettings(
         protocol,
         exports.exporters().isEmpty()
@@ -110,11 +126,13 @@ public final class Sources {
             : exports.exporters().stream().map(Sources::prefix).toList(),
         options.edges(),
         exports.stampByArrival() || !flows,
-        options.exportDelayMsOr(flows ? FLOW_DELAY_MS : 0),
+        options.exportDelayMsOr(flows ? flowDelayMs : 0),
         options.exportDelayMsOr(flows ? SourceOptions.MAX_EXPORT_DELAY_MS : 0),
-        exports.activeTimeoutMs(),
+        exports.activeTimeoutMs() > 0 || options.exportDelayMs() != null,
+        exports.repeatsFlowStart() ? exports.activeTimeoutMs() : 0,
         exports.trustSilence(),
         exports.samplingRate(),
+        maxSamplingRate,
         exports.maxPacketBytes(),
         exports.bufferMegabytes() * 1_000_000L);
   }

@@ -19,7 +19,7 @@ final class UdpSource implements RecordSource {
 
   UdpSource(UdpListener listener, CollectorSettings settings, Clock clock) {
     this.listener = listener;
-    maySample = settings.samplingRate() != 1;
+    maySample = settings.samplingRate() != 1 && settings.maxSamplingRate() > 1;
     collector = new Collector(settings, counters, clock.unixMs());
     listener.add(collector);
   }

@@ -16,14 +16,17 @@ import org.highwater.traffic.live.CollectorSettings;
 abstract class DrivenCollector {
   static final InetSocketAddress ROUTER = new InetSocketAddress("192.0.2.1", 999);
 
+  InetSocketAddress router = ROUTER;
   Protocol protocol = Protocol.FLOWS;
   EdgeInterfaces edges = EdgeInterfaces.ALL;
   boolean byArrival;
   boolean trustSilence;
   int samplingRate = 1;
+  int maxSamplingRate = Integer.MAX_VALUE;
   int delayMs = 2_000;
   int longestDelayMs;
-  int activeTimeoutMs;
+  boolean timeoutStated = true;
+  int longestRecordMs;
   int bufferBytes = 1 << 20;
 
   Counters counters;
@@ -44,9 +47,11 @@ abstract class DrivenCollector {
                 byArrival,
                 delayMs,
                 Math.max(delayMs, longestDelayMs),
-                activeTimeoutMs,
+                timeoutStated,
+                longestRecordMs,
                 trustSilence,
                 samplingRate,
+                maxSamplingRate,
                 9_216,
                 bufferBytes),
             counters,
@@ -70,7 +75,7 @@ abstract class DrivenCollector {
 
   void send(long arrivalMs, byte[] datagram) {
     runUntil(arrivalMs);
-    collector.accept(ROUTER, datagram, datagram.length, arrivalMs);
+    collector.accept(router, datagram, datagram.length, arrivalMs);
     runUntil(arrivalMs);
   }
 }

@@ -8,6 +8,8 @@ import static org.highwater.traffic.Ipfix.shorts;
 import static org.highwater.traffic.Ipfix.template;
 import static org.highwater.traffic.Octets.big;
 
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -25,6 +27,9 @@ class LongFlowTest extends DrivenCollector {
   private boolean keepsFirstStart;
   private long clockAheadMs;
 
+  /** Of each epoch that was complete at the moment when it settled. */
+  private final List<Long> settledBytes = new ArrayList<>();
+
   private byte[] flow(long startMs, long endMs, long bytes) {
     Octets times = big().ints(8, startMs + clockAheadMs, endMs + clockAheadMs);
     return times.ints(4, 1, 2).ints(1, 17).ints(4, bytes / 100, bytes).bytes();
@@ -37,12 +42,17 @@ class LongFlowTest extends DrivenCollector {
     start();
     int sequence = 0;
     long exportedMs = FROM_MS;
+    long unsettled = 1;
+    settledBytes.clear();
     for (long ms = FROM_MS; ms <= untilMs; ms += 100) {
       send(ms, message(1, sequence++, TIMED, set(256, flow(ms, ms, 0))));
       if (ms - exportedMs >= timeoutMs) {
         byte[] record = flow(keepsFirstStart ? FROM_MS : exportedMs, ms, 1_000 * (ms - exportedMs));
         send(ms, message(1, sequence++, set(256, record)));
         exportedMs = ms;
+      }
+      for (; Epochs.closeMs(unsettled) <= collector.completeUntilMs(); unsettled++) {
+        settledBytes.addAll(bytesOfCompleteEpochs(unsettled, unsettled));
       }
     }
   }
@@ -63,6 +73,83 @@ class LongFlowTest extends DrivenCollector {
   void everyEpochHasTheTrueRate(@ForAll @IntRange(min = 100, max = 16_000) int timeoutMs) {
     export(timeoutMs, 80_000);
     assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
+  }
+
+  @Property(tries = 30)
+  void anUnstatedTimeoutIsLearnedFromALongFlow(
+      @ForAll @IntRange(min = 4_000, max = 16_000) int timeoutMs) {
+    timeoutStated = false;
+    export(timeoutMs, 80_000);
+    assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
+  }
+
+  /** Each epoch is judged when it settles, as a switch does, and not with hindsight. */
+  @Property(tries = 60)
+  void noUnstatedTimeoutMakesAnEpochReadTooLow(
+      @ForAll @IntRange(min = 16_000, max = 200_000) int timeoutMs) {
+    timeoutStated = false;
+    export(timeoutMs, 150_000);
+    assertThat(settledBytes).allMatch(bytes -> bytes == BYTES_AN_EPOCH);
+  }
+
+  @Test
+  void shortFlowsAloneLeaveTheSwitchOutAndSayWhatToSet() {
+    timeoutStated = false;
+    export(1_800_000, 80_000);
+    assertThat(settledBytes).isEmpty();
+    assertThat(collector.problem(5))
+        .startsWith("exporter_timeout_unknown")
+        .contains("active_timeout_ms");
+  }
+
+  @Test
+  void optionsRecordsMustStateTheActiveTimeoutAndNotOnlyTheInactive() {
+    for (int element : new int[] {36, 37}) {
+      timeoutStated = false;
+      delayMs = 17_000;
+      start();
+      send(
+          0,
+          message(1, 0, TIMED, optionsTemplate(300, 149, 2, element, 2), set(300, shorts(1, 10))));
+      for (int second = 1; second < 60; second++) {
+        send(
+            1_000L * second,
+            message(1, second, set(256, flow(1_000L * second, 1_000L * second, 0))));
+      }
+      assertThat(collector.isComplete(4)).isEqualTo(element == 36);
+    }
+  }
+
+  /** The exporter is down from 30 to 31 s. Epoch 6 holds its restart, and epoch 7 is whole. */
+  @Test
+  void anExporterThatRestartsOnAnotherPortIsBackInItsFirstWholeEpoch() {
+    export(10_000, 30_000);
+    router = new InetSocketAddress(ROUTER.getAddress(), ROUTER.getPort() + 1);
+    exportShortFlows(31_000, 70_000, 0);
+    assertThat(LongStream.rangeClosed(2, 9).filter(collector::isComplete))
+        .containsExactly(7L, 8L, 9L);
+  }
+
+  @Test
+  void anExporterThatSpeaksAfterAnotherPortsArrivalIsStillWaitedFor() {
+    delayMs = 17_000;
+    start();
+    int sequence = exportShortFlows(1_000, 30_000, 0);
+    InetSocketAddress second = new InetSocketAddress(ROUTER.getAddress(), ROUTER.getPort() + 1);
+    router = second;
+    int secondSequence = exportShortFlows(31_000, 32_000, 0);
+    router = ROUTER;
+    exportShortFlows(33_000, 33_000, sequence);
+    router = second;
+    exportShortFlows(34_000, 70_000, secondSequence);
+    assertThat(LongStream.rangeClosed(2, 9).filter(collector::isComplete)).isEmpty();
+  }
+
+  private int exportShortFlows(long fromMs, long untilMs, int sequence) {
+    for (long ms = fromMs; ms <= untilMs; ms += 1_000) {
+      send(ms, message(1, sequence++, TIMED, set(256, flow(ms, ms, 0))));
+    }
+    return sequence;
   }
 
   @Test
@@ -106,9 +193,44 @@ class LongFlowTest extends DrivenCollector {
   }
 
   @Test
+  void oneMonitorsShortTimeoutDoesNotReplaceAnothersLongOne() {
+    delayMs = 17_000;
+    start();
+    send(0, message(1, 0, TIMED, optionsTemplate(300, 149, 2, 36, 2), set(300, shorts(1, 60))));
+    send(0, message(1, 1, optionsTemplate(301, 149, 2, 36, 2), set(301, shorts(1, 10))));
+    exportShortFlows(1_000, 300_000, 2);
+    assertThat(bytesOfCompleteEpochs(0, 55)).isEmpty();
+  }
+
+  @Test
+  void aFlowThatStartsAfterItsEndIsNotCountedWholeAtItsEnd() {
+    export(10_000, 30_000);
+    send(30_000, message(2, 0, TIMED, set(256, flow(30_000, 20_000, 10_000_000))));
+    assertThat(counters.snapshot()).containsEntry("records_without_start", 1L);
+  }
+
+  /** The header's time is cut to seconds, and every 10.3 s the cut falls elsewhere. */
+  @Test
+  void netflowV9sWholeSecondsLeaveNoGapsBetweenAFlowsRecords() {
+    delayMs = 17_000;
+    start();
+    long bootMs = -1_234_567;
+    byte[] timed = set(0, shorts(256, 7, 22, 4, 21, 4, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4));
+    int sequence = 0;
+    for (long ms = 1_000, exportedMs = ms; ms <= 80_000; ms += 100) {
+      long fromMs = ms - exportedMs >= 10_300 ? exportedMs : ms;
+      Octets times = big().ints(4, fromMs - bootMs, ms - bootMs, 1, 2);
+      byte[] record = times.ints(1, 17).ints(4, 10 * (ms - fromMs), 1_000 * (ms - fromMs)).bytes();
+      send(ms, Ipfix.netflow(ms - bootMs, ms / 1_000, sequence++, timed, set(256, record)));
+      exportedMs = fromMs < ms ? ms : exportedMs;
+    }
+    assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
+  }
+
+  @Test
   void aRouterThatKeepsAFlowsFirstStartNeedsItsTimeoutStated() {
     keepsFirstStart = true;
-    activeTimeoutMs = 10_000;
+    longestRecordMs = 10_000;
     export(10_000, 80_000);
     assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
   }

@@ -158,7 +158,7 @@ class RealCapturesIT {
           }
 
           @Override
-          public void timeout(long timeoutMs) {}
+          public void timeout(long timeoutMs, boolean includesActive) {}
 
           @Override
           public void packet(RecordBatch one, int samplingRate) {

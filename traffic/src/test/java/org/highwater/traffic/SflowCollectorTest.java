@@ -45,6 +45,17 @@ class SflowCollectorTest extends DrivenCollector {
   }
 
   @Test
+  void samplesThatTheCertificateDoesNotAllowLeaveTheSwitchOutAndSayWhatToDo() {
+    maxSamplingRate = 99;
+    startSflow();
+    send(6_000, Sflow.datagram(2, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4)));
+    send(10_000, Sflow.datagram(3));
+    assertThat(collector.isComplete(1)).isFalse();
+    assertThat(collector.sampling(1).isSampled()).isFalse();
+    assertThat(collector.problem(1)).contains("--max-sampling-rate");
+  }
+
+  @Test
   void aSampleKeepsItsInputInterface() {
     startSflow();
     send(

@@ -55,6 +55,9 @@ public final class FilteredTraffic {
   /** How many do. */
   public final int rows;
 
+  /** Which do, in order; null for a measurement that takes every record of its switches. */
+  final int[] matchingRows;
+
   /** Records for a sum, flows for a distinct count. */
   public final double[] draws;
 
@@ -106,6 +109,7 @@ public final class FilteredTraffic {
     double[] population = distinct ? survey.switchFlows : survey.switchRecords;
     int[] rows = sample.select(filter, lists);
     this.rows = rows.length;
+    matchingRows = unfiltered ? null : rows;
     seen = (rows.length > 0 || unfiltered) && survey.switchesIn(filter) > 0;
     double[] switchDraws =
         survey.onlyAt(

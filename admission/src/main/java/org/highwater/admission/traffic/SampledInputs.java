@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.highwater.admission.Shortage;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.ErrorBudgetAllocator;
@@ -44,6 +45,9 @@ public final class SampledInputs {
 
   private static final int SPARE_SAMPLES = 36;
 
+  /** A switch that should have shown so many matches shows none by chance once in 150 times. */
+  private static final int MIN_EXPECTED_MATCHES = 5;
+
   /** By device: its rate now, and the worst that it has lately lost and seen. */
   private final Map<Integer, InputSampling> byDevice = new TreeMap<>();
 
@@ -78,6 +82,9 @@ public final class SampledInputs {
     if (query.measure().isDistinct() || !affects(query)) {
       return envelope;
     }
+    if (entersElsewhere(query, matching) && best(query, matching, envelope) > query.epsilon()) {
+      return envelope;
+    }
     int at = 0;
     while (at < PARTS.length - 1
         && predicted(query, matching, envelope.withEpsilonPart(PARTS[at]))
@@ -101,8 +108,8 @@ public final class SampledInputs {
       String sentence = who(query) + ", which gives no bound on a distinct count.";
       return new Shortage(Budget.ACCURACY, query.epsilon(), 1, sentence);
     }
-    double best = predicted(query, matching, envelope.withEpsilonPart(PARTS[PARTS.length - 1]));
-    if (best <= usable * query.epsilon()) {
+    double best = best(query, matching, envelope);
+    if (best <= usable * query.epsilon() || entersElsewhere(query, matching)) {
       return null;
     }
     String sentence =
@@ -115,6 +122,36 @@ public final class SampledInputs {
                 query.epsilon())
             : who(query) + ", which is too few to tell keys at this threshold.";
     return new Shortage(Budget.ACCURACY, query.epsilon(), Math.min(best, 1), sentence);
+  }
+
+  private double best(Query query, FilteredTraffic matching, Envelope envelope) {
+    return predicted(query, matching, envelope.withEpsilonPart(PARTS[PARTS.length - 1]));
+  }
+
+  /**
+   * Whether the query's traffic enters only at switches that see every packet. The merge leaves out
+   * a sampled switch that would degrade an answer to which it adds nothing, so such a query can be
+   * served. Traffic that no switch has shown yet could enter anywhere.
+   */
+  private boolean entersElsewhere(Query query, FilteredTraffic matching) {
+    DeviceSet sampled = within(query.filter());
+    if (sampled.isEmpty() || matching.matchingRows == null || matching.rows == 0) {
+      return sampled.isEmpty();
+    }
+    TrafficSnapshot survey = matching.survey;
+    TrafficSample sample = survey.recordSample;
+    for (int row : matching.matchingRows) {
+      if (survey.isAmong(sampled, sample.switchOf[row])) {
+        return false;
+      }
+    }
+    double sampledRows =
+        IntStream.range(0, survey.switches())
+            .filter(at -> survey.isAmong(sampled, at))
+            .map(at -> sample.rowsAt[at])
+            .sum();
+    double matchingPart = matching.rows / Math.max(1, sample.size - sampledRows);
+    return sampledRows * matchingPart >= MIN_EXPECTED_MATCHES;
   }
 
   /** A share of the total has every switch in its threshold, whatever its filter. */

@@ -180,6 +180,12 @@ public final class TrafficSnapshot {
     return at < 0 || newest[at] == null ? -1 : newest[at].device();
   }
 
+  /** Whether the switch with this index in the samples is one of these. */
+  boolean isAmong(DeviceSet devices, int index) {
+    TrafficStats stats = peaks.get(index).newest();
+    return stats != null && devices.contains(stats.device());
+  }
+
   /** How many of the switches that have traffic the filter includes. */
   int switchesIn(Filter filter) {
     return filter.device().isEmpty()

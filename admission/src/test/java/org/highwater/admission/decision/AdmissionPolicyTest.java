@@ -393,6 +393,19 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void aSampledSwitchHasNoSumRefusedWhoseTrafficEntersElsewhere() {
+    network.carry(device -> network.stats(device, 1_000, 0, device == 2 ? 4096 : 1));
+    String from =
+        "'key':['dst_ip'],'measure':'bytes','epsilon':0.2,'threshold':{'absolute':1e5},"
+            + "'filter':{'src_ip':['%d.0.0.0/8']}";
+    Verdict elsewhere = network.assess(query(from.formatted(5)));
+    assertThat(elsewhere).isInstanceOf(Verdict.Admitted.class);
+    assertThat(elsewhere.envelope().leavesRoomForSampling()).isFalse();
+    assertThat(network.submit(query(from.formatted(2)))).as("seen there").isFalse();
+    assertThat(network.submit(query(from.formatted(99)))).as("seen nowhere").isFalse();
+  }
+
+  @Test
   void anAnswerThatCouldNotBeListedIsRefused() {
     network.carry(2_000);
     String every = "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':100},'epsilon':0.2";

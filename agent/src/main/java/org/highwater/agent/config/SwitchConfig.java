@@ -24,10 +24,12 @@ import org.highwater.wire.tls.Identity;
  * One switch of a configuration file. docs/reference/switch-configuration.md describes every key.
  *
  * @param id the one in its certificate
+ * @param maxSamplingRate the one in its certificate
  * @param source as {@link org.highwater.traffic.Sources#open} takes it
  */
 public record SwitchConfig(
     int id,
+    int maxSamplingRate,
     Credentials tls,
     List<String> coordinators,
     String source,
@@ -45,6 +47,7 @@ public record SwitchConfig(
           "trust_silence",
           "sampling_rate",
           "active_timeout_ms",
+          "repeats_flow_start",
           "max_packet_bytes",
           "buffer_megabytes",
           "queue_records");
@@ -98,8 +101,10 @@ public record SwitchConfig(
     }
     Setting from = source.apply("from");
     boolean isFile = !from.text().equals("-") && !from.text().contains("://");
+    Identity identity = identity(credentials.get("certificate"));
     return new SwitchConfig(
-        id(credentials.get("certificate")),
+        identity.switchId(),
+        identity.maxSamplingRate(),
         new Credentials(
             root.get("tls").get("authority").readableFile(),
             credentials.get("certificate").readableFile(),
@@ -116,7 +121,7 @@ public record SwitchConfig(
         .toList();
   }
 
-  private static int id(Setting certificate) {
+  private static Identity identity(Setting certificate) {
     try (InputStream pem = Files.newInputStream(certificate.readableFile())) {
       X509Certificate parsed =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
@@ -125,7 +130,7 @@ public record SwitchConfig(
         throw certificate.wrong("belongs to the coordinator " + identity.name());
       }
       parsed.checkValidity();
-      return identity.switchId();
+      return identity;
     } catch (IOException | CertificateException e) {
       throw certificate.wrong("not a valid certificate: " + e.getMessage());
     }
@@ -144,6 +149,7 @@ public record SwitchConfig(
             source.apply("trust_silence").or(false, Setting::flag),
             source.apply("sampling_rate").integer(0, 0),
             source.apply("active_timeout_ms").integer(0, 0),
+            source.apply("repeats_flow_start").or(false, Setting::flag),
             source.apply("max_packet_bytes").integer(usual.maxPacketBytes(), 0),
             source.apply("buffer_megabytes").integer(usual.bufferMegabytes(), 0)));
   }

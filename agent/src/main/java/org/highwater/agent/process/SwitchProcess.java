@@ -95,7 +95,7 @@ public final class SwitchProcess {
           config.id(),
           config.coordinators(),
           config.tls(),
-          sources.open(config.source(), config.options()),
+          sources.open(config.source(), config.options(), config.maxSamplingRate()),
           config.revokedSerials());
     } catch (IllegalArgumentException e) {
       throw new ConfigException(file + ": source: " + e.getMessage());

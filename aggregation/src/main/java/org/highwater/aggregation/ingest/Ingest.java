@@ -17,6 +17,7 @@ import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
@@ -24,6 +25,8 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.frame.EpochTrailer;
+import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.StatsMessage;
@@ -220,12 +223,34 @@ public final class Ingest implements Connection.Listener {
     if (session.status == null) {
       throw new BadFrameException("a frame before any status");
     }
+    if (!isSamplingAllowed(session, FrameHead.read(frame).seal())) {
+      throw new BadFrameException("a sampling rate that the certificate does not allow");
+    }
     store.add(session.device, session.status.getIncarnation(), frame, true);
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
       downstream.acknowledge(session);
     }
+  }
+
+  private static boolean isSamplingAllowed(SwitchSession session, EpochTrailer seal) {
+    return seal == null || seal.samplingRate() <= session.identity.maxSamplingRate();
+  }
+
+  /**
+   * A claim of sampling has queries refused, so only an administrator's certificate can make it.
+   */
+  private static StatsMessage.Builder withAllowedSampling(
+      SwitchSession session, StatsMessage stats) {
+    int allowed = session.identity.maxSamplingRate();
+    if (stats.getSamplingRate() <= allowed) {
+      return stats.toBuilder();
+    }
+    return TrafficStatsCodec.put(InputSampling.NONE, stats.toBuilder())
+        .setProblem(
+            "it claims to see 1 packet in %d, and its certificate allows 1 in %d. A working switch never does, so revoke the certificate"
+                .formatted(stats.getSamplingRate(), allowed));
   }
 
   private void takeControl(SwitchSession session, Upstream message) {
@@ -244,7 +269,7 @@ public final class Ingest implements Connection.Listener {
       tuner.onStats(session.device, message.getStats());
       session.busy = message.getStats().getRecords() >= TrafficStats.BUSY_RECORDS;
       recentStats.accept(
-          message.getStats().toBuilder()
+          withAllowedSampling(session, message.getStats())
               .setDevice(session.device)
               .setCertificateSerial(ByteString.copyFrom(session.identity.serial().toByteArray()))
               .setClockOffsetMs(session.clockOffsetMs)

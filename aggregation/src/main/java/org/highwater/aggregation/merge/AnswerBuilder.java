@@ -44,6 +44,7 @@ final class AnswerBuilder {
    *
    * @param most no key's value is larger
    * @param bound null if there is nothing to look for
+   * @param epsilon what listing from the cutoff achieves
    */
   record Question(
       Wanted wanted,
@@ -53,7 +54,8 @@ final class AnswerBuilder {
       double threshold,
       double most,
       @Nullable Bound bound,
-      long cutoff) {
+      long cutoff,
+      double epsilon) {
     boolean needsKeys() {
       return bound != null;
     }
@@ -189,7 +191,7 @@ final class AnswerBuilder {
         basis.sampled().behind(wanted.query().query()));
   }
 
-  private static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
+  static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
     if (!planned.query().measure().isDistinct()) {
       return new Answer.Traffic(declared.mass(), declared.busiestMass());
     }
@@ -199,8 +201,15 @@ final class AnswerBuilder {
   }
 
   static Question ask(Wanted wanted, Basis basis, ErrorSummary declared) {
+    return ask(wanted, basis, declared, 1);
+  }
+
+  /**
+   * @param deltaPart the part of the query's delta with which the bound may fail
+   */
+  static Question ask(Wanted wanted, Basis basis, ErrorSummary declared, double deltaPart) {
     PlannedQuery planned = wanted.query();
-    Query query = planned.query();
+    Query query = planned.query().withDelta(deltaPart * planned.query().delta());
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
     Long total =
         switch (query.threshold().basis()) {
@@ -212,24 +221,27 @@ final class AnswerBuilder {
     if (!basis.sampled().behind(query).isEmpty()) {
       SampledSumBound bound =
           basis.sampled().bound(query, declared, bytes ? basis.bytes() : basis.packets());
+      long cutoff = bound.cutoff();
       return new Question(
-          wanted, basis, declared, total, threshold, bound.most(), bound, bound.cutoff());
+          wanted,
+          basis,
+          declared,
+          total,
+          threshold,
+          bound.most(),
+          bound,
+          cutoff,
+          bound.epsilonAt(cutoff));
     }
     if (threshold == 0 || (declared.mass() == 0 && declared.level() == 0)) {
-      return new Question(wanted, basis, declared, total, threshold, 0, null, 0);
+      return new Question(wanted, basis, declared, total, threshold, 0, null, 0, 0);
     }
     double most = declared.mass();
-    Bound bound = boundOf(planned, declared, threshold, most);
+    Bound bound = boundOf(planned, query, declared, threshold, most);
     most = bound instanceof DistinctBound distinct ? Math.floor(distinct.mostPairs()) : most;
+    ListingCutoff best = ListingCutoff.best(bound, threshold);
     return new Question(
-        wanted,
-        basis,
-        declared,
-        total,
-        threshold,
-        most,
-        bound,
-        ListingCutoff.best(bound, threshold).cutoff());
+        wanted, basis, declared, total, threshold, most, bound, best.cutoff(), best.epsilon());
   }
 
   private static Finding find(Question question, Basis basis, KeyTable observations) {
@@ -296,8 +308,7 @@ final class AnswerBuilder {
   }
 
   private static Bound boundOf(
-      PlannedQuery planned, ErrorSummary declared, double threshold, double mass) {
-    Query query = planned.query();
+      PlannedQuery planned, Query query, ErrorSummary declared, double threshold, double mass) {
     if (query.measure().isDistinct()) {
       PairSampling sampling = PairSampling.of(planned.measurement());
       return new DistinctBound(

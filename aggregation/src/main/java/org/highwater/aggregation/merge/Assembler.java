@@ -2,6 +2,7 @@ package org.highwater.aggregation.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -9,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
@@ -42,12 +45,13 @@ final class Assembler {
     /** For each participant, which of its sets of contributors the query has. */
     final List<Integer> sets = new ArrayList<>();
 
+    final List<Declaration> declarations = new ArrayList<>();
     final ErrorSummary declared = new ErrorSummary();
     long words;
   }
 
   /** Queries with the same measurement and contributors share a scan. */
-  private record ScanKey(long measurement, List<Integer> sets) {}
+  private record ScanKey(long measurement, List<Integer> sets, DeviceSet excluded) {}
 
   /**
    * @param scan the index of the scan that finds its keys; -1 if it needs none
@@ -127,6 +131,7 @@ final class Assembler {
       for (Declaration each : from.getDeclarationsList()) {
         if (wanted.containsKey(each.getQuery())) {
           Total total = totals.computeIfAbsent(each.getQuery(), query -> new Total());
+          total.declarations.add(each);
           total.sets.add(each.getContributors());
           total.declared.add(ErrorSummary.parse(each.getDeclared()));
           total.words += each.getWords();
@@ -146,16 +151,21 @@ final class Assembler {
       if (!AnswerBuilder.improves(requireNonNull(each), basis.devices())) {
         continue;
       }
-      AnswerBuilder.Question question = AnswerBuilder.ask(each, basis, total.declared);
+      AnswerBuilder.Question question = ask(each, basis, total, declarations);
+      if (!AnswerBuilder.improves(each, question.basis().devices())) {
+        continue;
+      }
       int index = -1;
       if (question.needsKeys() && total.words > 0) {
-        ScanKey key = new ScanKey(each.query().measurement().id(), total.sets);
+        DeviceSet excluded = basis.devices().minus(question.basis().devices());
+        ScanKey key = new ScanKey(each.query().measurement().id(), total.sets, excluded);
         index = indexes.computeIfAbsent(key, unused -> planned.size());
         if (index == planned.size()) {
           planned.add(Scan.newBuilder().setQuery(entry.getKey()).setCutoff(Long.MAX_VALUE));
           scanned.add(total);
         }
-        Scan.Builder scan = planned.get(index).setLevel(total.declared.level());
+        Scan.Builder scan = planned.get(index).setLevel(question.declared().level());
+        scan.setExcluded(ByteString.copyFrom(excluded.toBitSet().toByteArray()));
         scan.setCutoff(Math.min(scan.getCutoff(), question.cutoff()));
       }
       questions.add(new Asked(question, index));
@@ -188,6 +198,19 @@ final class Assembler {
         Math.min(
             Partitioner.MAX_PARTITIONS * words / Math.max(1, allWords),
             words / declarations.size() / MIN_TASK_WORDS));
+  }
+
+  private AnswerBuilder.Question ask(
+      AnswerBuilder.Wanted wanted, AnswerBuilder.Basis basis, Total total, List<Declarations> all) {
+    Function<DeviceSet, AnswerBuilder.Basis> without =
+        excluded ->
+            AnswerBuilder.Basis.of(
+                contributors(all, total.sets).stream()
+                    .filter(each -> !excluded.contains(each.device()))
+                    .toList());
+    AnswerBuilder.Question question = AnswerBuilder.ask(wanted, basis, total.declared);
+    Exclusions exclusions = merge.host.meters().exclusions;
+    return exclusions.apply(merge.request.getEpoch(), question, total.declarations, without);
   }
 
   private static List<Contributor> contributors(List<Declarations> all, List<Integer> sets) {

@@ -25,11 +25,11 @@ public final class ErrorSummary {
   /** By {@link Stratum} number; null while no switch with sampled input has declared any. */
   private long @Nullable [] sampledMass;
 
-  void add(Summary summary, int device) {
+  void add(Summary summary, int device, int samplingRate) {
     mass += Math.min(summary.mass(), Long.MAX_VALUE - mass);
     busiestMass = Math.max(busiestMass, summary.mass());
-    if (summary.inputRate() > 1) {
-      addSampledMass(Stratum.numberOf(summary.inputRate()), summary.mass());
+    if (samplingRate > 1) {
+      addSampledMass(Stratum.numberOf(samplingRate), summary.mass());
     }
     slack += summary.slack();
     variance += summary.variance();

@@ -57,8 +57,10 @@ public final class MergeDispatcher {
   public static final class Meters {
     final Counter reports;
     final Counter deferred;
+    public final Exclusions exclusions;
 
     public Meters(MeterRegistry metrics) {
+      exclusions = new Exclusions(metrics);
       reports =
           Counter.builder("highwater.reports.merged")
               .description("Reports merged here")

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.rows.Runs;
 import org.highwater.aggregation.rows.Schema;
@@ -33,7 +34,11 @@ final class RowScan {
   /** By the index of a contribution, its switch. */
   private final int[] devices;
 
-  RowScan(Schema schema, Measurement measurement, int[] devices, long seed) {
+  /** By the same index, the rate in its seal. An answer's list of sampled switches goes by that. */
+  private final int[] samplingRates;
+
+  RowScan(Schema schema, Measurement measurement, int[] devices, int[] samplingRates, long seed) {
+    this.samplingRates = samplingRates;
     index = schema.indexOf(measurement.id());
     this.schema = schema;
     sampling = measurement.measure().isDistinct() ? PairSampling.of(measurement) : null;
@@ -41,11 +46,29 @@ final class RowScan {
     this.seed = seed;
   }
 
+  private RowScan(RowScan all, int[] devices) {
+    index = all.index;
+    schema = all.schema;
+    sampling = all.sampling;
+    seed = all.seed;
+    samplingRates = all.samplingRates;
+    this.devices = devices;
+  }
+
+  /** The same readings of those contributors that pass the test. */
+  RowScan only(IntPredicate kept) {
+    return new RowScan(
+        this,
+        Arrays.stream(devices)
+            .map(id -> id != LEFT_OUT && kept.test(id) ? id : LEFT_OUT)
+            .toArray());
+  }
+
   int words(RowBatch batch) {
     return batch.words(index);
   }
 
-  ErrorSummary declared(List<RowBatch> batches) {
+  ErrorSummary declared(List<RowBatch> batches, Outliers outliers) {
     ErrorSummary declared = new ErrorSummary();
     Runs runs = new Runs(schema, index, 0, 1);
     for (RowBatch batch : batches) {
@@ -53,9 +76,11 @@ final class RowScan {
         int device = deviceOf(runs);
         if (device != LEFT_OUT) {
           declared.raiseLevel(runs.level(), device);
+          outliers.addLevel(runs.level(), device);
           Summary summary = runs.summary();
           if (summary != null) {
-            declared.add(summary, device);
+            declared.add(summary, device, samplingRates[runs.contribution()]);
+            outliers.add(summary, device);
           }
         }
       }

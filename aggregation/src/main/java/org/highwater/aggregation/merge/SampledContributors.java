@@ -41,6 +41,19 @@ final class SampledContributors {
   }
 
   /**
+   * Those that an answer rests on, but that sampled none of its traffic. Masses are known only by
+   * stratum, so a switch stays if another with a like rate sampled some.
+   */
+  DeviceSet withoutMatches(Query query, ErrorSummary declared) {
+    BitSet ids = new BitSet();
+    for (Contributor each : all) {
+      ids.set(
+          each.device(), declared.sampledMass(Stratum.numberOf(each.seal().samplingRate())) == 0);
+    }
+    return behind(query).intersect(DeviceSet.copyOf(ids));
+  }
+
+  /**
    * @param whole all contributors' bytes or packets, whichever the query measures
    */
   SampledSumBound bound(Query query, ErrorSummary declared, long whole) {

@@ -18,6 +18,7 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Declarations;
+import org.highwater.wire.message.Outlier;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
@@ -125,6 +126,8 @@ final class Scanner {
   private Declarations.Builder declarations(
       List<PlannedQuery> queries, List<Contributor> contributors, Map<Integer, Integer> indexes) {
     int slots = 1 + indexes.values().stream().mapToInt(index -> index).max().orElse(-1);
+    int[] rates = new int[slots];
+    contributors.forEach(each -> rates[indexes.get(each.device())] = each.seal().samplingRate());
     Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
     merge
         .answers
@@ -144,7 +147,11 @@ final class Scanner {
               for (PlannedQuery query : alike) {
                 RowScan rows =
                     new RowScan(
-                        merge.rows.schema(), query.measurement(), devices, merge.request.getSeed());
+                        merge.rows.schema(),
+                        query.measurement(),
+                        devices,
+                        rates,
+                        merge.request.getSeed());
                 scans.put(query.number(), rows);
                 message.addDeclarations(
                     byMeasurement
@@ -157,9 +164,26 @@ final class Scanner {
   }
 
   private Declaration.Builder declaration(RowScan rows) {
-    return Declaration.newBuilder()
-        .setDeclared(rows.declared(requireNonNull(batches)).toBytes())
-        .setWords(batches.stream().mapToLong(rows::words).sum());
+    Outliers outliers = new Outliers();
+    Declaration.Builder declaration =
+        Declaration.newBuilder()
+            .setDeclared(rows.declared(batches, outliers).toBytes())
+            .setWords(batches.stream().mapToLong(rows::words).sum());
+    for (int device : outliers.devices()) {
+      declaration.addOutliers(
+          Outlier.newBuilder()
+              .setDevice(device)
+              .setOwn(rows.only(id -> id == device).declared(batches, new Outliers()).toBytes())
+              .setOthers(
+                  rows.only(id -> id != device).declared(batches, new Outliers()).toBytes()));
+    }
+    return declaration;
+  }
+
+  private RowScan rowsOf(Scan scan) {
+    RowScan rows = scans.get(scan.getQuery());
+    BitSet excluded = BitSet.valueOf(scan.getExcluded().asReadOnlyByteBuffer());
+    return excluded.isEmpty() ? rows : rows.only(id -> !excluded.get(id));
   }
 
   /** Sketches each shard of a group for its reducer. */
@@ -182,9 +206,7 @@ final class Scanner {
       Scan scan = request.getScans(index);
       int partition = partitionIn(request, scan, shard);
       if (partition < scan.getPartitions()) {
-        Sketch sketch =
-            requireNonNull(scans.get(scan.getQuery()))
-                .sketch(requireNonNull(batches), scan, partition);
+        Sketch sketch = rowsOf(scan).sketch(batches, scan, partition);
         parts.add(Merge.part(index, sketch.toBytes()));
       }
     }
@@ -207,7 +229,7 @@ final class Scanner {
     for (Part each : candidates.getPartsList()) {
       Scan scan = request.getScans(each.getScan());
       MessageSplitter counts =
-          requireNonNull(scans.get(scan.getQuery()))
+          rowsOf(scan)
               .count(
                   requireNonNull(batches),
                   scan,

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.merge.Exclusions;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
@@ -37,6 +38,7 @@ final class FleetRegistry implements Fleet {
   private final Clock clock;
   private final LongSupplier clusterTimeMs;
   private final Tuner tuner;
+  private final Exclusions exclusions;
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
@@ -44,7 +46,8 @@ final class FleetRegistry implements Fleet {
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
 
-  FleetRegistry(Clock clock, LongSupplier clusterTimeMs, Tuner tuner) {
+  FleetRegistry(Clock clock, LongSupplier clusterTimeMs, Tuner tuner, Exclusions exclusions) {
+    this.exclusions = exclusions;
     this.tuner = tuner;
     this.clock = clock;
     this.clusterTimeMs = clusterTimeMs;
@@ -153,7 +156,9 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public Map<Integer, String> implausible() {
-    return tuner.implausible();
+    Map<Integer, String> all = exclusions.namedAt(Epochs.at(clusterTimeMs()));
+    tuner.implausible().forEach((id, why) -> all.merge(id, why, (one, other) -> one + " " + other));
+    return all;
   }
 
   @Override

@@ -88,7 +88,8 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
-    roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
+    MergeDispatcher.Meters mergeMeters = new MergeDispatcher.Meters(metrics);
+    roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner, mergeMeters.exclusions);
     watermark = new EpochWatermark(log, store);
     holdings = new ReportLocations(store);
     ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
@@ -103,7 +104,7 @@ public final class ReportNode {
             owner,
             clock,
             mesh::clusterTimeMs,
-            new MergeDispatcher.Meters(metrics));
+            mergeMeters);
     merges = new MergeDispatcher(host);
     scheduler =
         new MergeScheduler(

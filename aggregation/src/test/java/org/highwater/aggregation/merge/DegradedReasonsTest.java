@@ -24,8 +24,8 @@ class DegradedReasonsTest {
 
   @Test
   void aSwitchIsNotNamedForBeingTheBusiest() {
-    declared.add(new Summary(9_000, 900, 0, 0, 0), 1);
-    declared.add(new Summary(1_000, 100, 0, 0, 0), 2);
+    declared.add(new Summary(9_000, 900, 0, 0, 0), 1, 1);
+    declared.add(new Summary(1_000, 100, 0, 0, 0), 2, 1);
 
     assertThat(why(Measure.BYTES)).doesNotContain("switch 1", "switch 2");
   }
@@ -33,7 +33,7 @@ class DegradedReasonsTest {
   @Test
   void oneWithFarMoreOfTheErrorThanOfTheTrafficIs() {
     for (int device = 0; device < 10; device++) {
-      declared.add(new Summary(1_000, device == 7 ? 9_000 : 100, 0, 0, 0), device);
+      declared.add(new Summary(1_000, device == 7 ? 9_000 : 100, 0, 0, 0), device, 1);
     }
 
     assertThat(why(Measure.BYTES)).contains("switch 7 declared 91% of the error");

@@ -249,7 +249,7 @@ class MergeTest {
           .forEach(
               device -> {
                 declared.raiseLevel(levels[device], device);
-                declared.add(summaryOf(device), device);
+                declared.add(summaryOf(device), device, 1);
               });
       Map<Key, Long> observed = new HashMap<>();
       Map<Key, Map<Long, Set<Integer>>> senders = new HashMap<>();

@@ -69,6 +69,18 @@ public final class CertCommand {
     @Option(names = "--days", paramLabel = "N", description = "How long it is valid.")
     int days = 365;
 
+    @Option(
+        names = "--max-sampling-rate",
+        paramLabel = "N",
+        description =
+            "Lets a switch report a router's samples of as few as 1 packet in N. Without it, a new"
+                + " switch must see every packet, and a rotated one keeps its rate.")
+    Integer maxSamplingRate;
+
+    int maxSamplingRateOr(int otherwise) {
+      return maxSamplingRate == null ? otherwise : maxSamplingRate;
+    }
+
     Authority load() throws IOException {
       if (days < 1) {
         throw new CommandException(ExitCode.USAGE, "--days must be at least 1");
@@ -122,7 +134,7 @@ public final class CertCommand {
         refuseToReplace(into.resolve("switch-" + id + ".pem"));
       }
       for (int id : ids) {
-        show(authority.issueSwitch(id, into).certificate());
+        show(authority.issueSwitch(id, signer.maxSamplingRateOr(1), into).certificate());
       }
       return 0;
     }
@@ -152,7 +164,8 @@ public final class CertCommand {
       for (Path file : files) {
         NodeCertificate old = NodeCertificate.read(file);
         byte[] pem = Files.readAllBytes(file);
-        show(authority.rotate(file).certificate());
+        int rate = signer.maxSamplingRateOr(old.identity().maxSamplingRate());
+        show(authority.rotate(file, rate).certificate());
         Files.write(file.resolveSibling(old.identity().name() + "-" + serial(old) + ".old"), pem);
       }
       return 0;
@@ -175,13 +188,14 @@ public final class CertCommand {
 
   private static void show(Path file) throws IOException {
     NodeCertificate certificate = NodeCertificate.read(file);
+    int rate = certificate.identity().maxSamplingRate();
     String line =
         String.join(
             "  ",
             certificate.identity().name(),
             "serial " + serial(certificate),
             "expires " + certificate.expires(),
-            String.join(",", certificate.hosts()));
+            rate > 1 ? "samples of 1 in up to " + rate : String.join(",", certificate.hosts()));
     System.out.println(line.strip());
   }
 

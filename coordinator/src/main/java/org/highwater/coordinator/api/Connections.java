@@ -1,18 +1,23 @@
 package org.highwater.coordinator.api;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -22,10 +27,10 @@ import org.highwater.wire.link.PortGuard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the API's connections, and the bytes that are held for them: requests' bodies, and replies
- * that their clients have yet to read. Connections that have shown no token have a limit of their
- * own. When a limit is reached, the token or the address that holds the most loses its oldest
- * connection, so a flood does not keep anyone else out.
+ * Bounds the API's connections, and the bytes that are held for them: requests' bodies, pipelined
+ * requests, and replies that their clients have yet to read. Connections that have shown no token
+ * have a limit of their own. When a limit is reached, the token or the address that holds the most
+ * loses its oldest connection, so a flood does not keep anyone else out.
  */
 final class Connections {
   private static final int MAX_WITHOUT_TOKEN = 2_048;
@@ -40,6 +45,11 @@ final class Connections {
 
   /** Requests that a client may send ahead of their replies. */
   private static final int MAX_PIPELINED = 16;
+
+  /**
+   * Vert.x's limit on a request's headers. A request that waits is charged as if it had them all.
+   */
+  private static final int MAX_HEADER_BYTES = HttpServerOptions.DEFAULT_MAX_HEADER_SIZE;
 
   /** Everyone without a token counts as one holder of bytes. */
   private static final String ANONYMOUS = "";
@@ -111,6 +121,10 @@ final class Connections {
     private String holder = ANONYMOUS;
     private FairShare.@Nullable Claim place;
     private int pipelined;
+
+    /** For the bytes of requests that wait behind another, which Vert.x keeps meanwhile. */
+    private final List<FairShare.Claim> waitingBytes = new ArrayList<>();
+
     private boolean closing;
     private Runnable abandon = () -> {};
 
@@ -119,7 +133,9 @@ final class Connections {
     }
 
     private boolean begin() {
-      pipelined--;
+      if (--pipelined == 0) {
+        releaseWaitingBytes();
+      }
       PortGuard.renew(socket);
       if (!closing && !socket.isWritable()) {
         close("not_reading");
@@ -188,9 +204,34 @@ final class Connections {
       }
       if (closing) {
         ReferenceCountUtil.release(message);
-      } else {
-        context.fireChannelRead(message);
+        return;
       }
+      long bytes = 0;
+      if (message instanceof HttpRequest request) {
+        bytes = (long) request.uri().length() + MAX_HEADER_BYTES;
+      } else if (message instanceof HttpContent piece && piece.content().isReadable()) {
+        bytes = (long) piece.content().readableBytes() + Exchange.CHUNK_COST_BYTES;
+        message = onHeap(piece);
+      }
+      context.fireChannelRead(message);
+      if (pipelined > 0 && bytes > 0 && socket.isOpen()) {
+        waitingBytes.add(hold(bytes));
+      }
+    }
+
+    /**
+     * Vert.x never frees the direct buffers that it has queued for a connection that then closes.
+     */
+    private HttpContent onHeap(HttpContent piece) {
+      HttpContent copy = piece.replace(Unpooled.copiedBuffer(piece.content()));
+      copy.setDecoderResult(piece.decoderResult());
+      piece.release();
+      return copy;
+    }
+
+    private void releaseWaitingBytes() {
+      waitingBytes.forEach(FairShare.Claim::release);
+      waitingBytes.clear();
     }
 
     @Override
@@ -198,6 +239,7 @@ final class Connections {
       if (place != null) {
         place.release();
       }
+      releaseWaitingBytes();
       abandon.run();
       context.fireChannelInactive();
     }

@@ -25,7 +25,7 @@ final class Exchange {
   private static final int SMALL_BODY_DIGITS = 4;
 
   /** What holding a piece of a body costs beside its bytes. */
-  private static final int CHUNK_COST_BYTES = 128;
+  static final int CHUNK_COST_BYTES = 128;
 
   private final HttpServerRequest request;
   private final Connections.Client client;

@@ -765,6 +765,7 @@ components:
         total: {type: number}
         busiest_switch: {type: number}
         unit: {enum: [bytes, packets, pairs]}
+        covers_sampled_input: {type: boolean, description: "If false, matching traffic at a switch with sampled input is outside the envelope."}
         from_epoch: {type: integer, description: "The first epoch for which it holds. Not in the 201, which states the first envelope."}
     Cost:
       type: object

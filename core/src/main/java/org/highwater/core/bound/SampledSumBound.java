@@ -15,6 +15,12 @@ import org.highwater.core.query.Threshold;
  * is used. docs/accuracy.md has the proof.
  */
 public final class SampledSumBound implements Bound {
+  /**
+   * The part of delta that is kept for an answer which leaves out the switches with no matching
+   * sample. That choice depends on the samples, so both bounds must hold at once.
+   */
+  public static final double EXCLUSION_PART = 0.25;
+
   /** The part of delta for the ranges of totals. The rest is for the keys. */
   private static final double RANGES_PART = 0.25;
 
@@ -57,7 +63,7 @@ public final class SampledSumBound implements Bound {
     most = Math.max(1, Math.ceil(matched.atMost(logOdds)));
 
     int sizes = matched.mayHaveJumbos() ? 2 : 1;
-    double delta = (1 - RANGES_PART) * query.delta() / (1 + sizes * strata);
+    double delta = (1 - RANGES_PART - EXCLUSION_PART) * query.delta() / (1 + sizes * strata);
     double epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON);
     double tightest = Double.POSITIVE_INFINITY;
     for (int kept = 0; kept <= strata; kept++) {

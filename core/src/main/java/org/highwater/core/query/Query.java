@@ -40,4 +40,8 @@ public record Query(
   public Filter effectiveFilter() {
     return filter.withLabelsOf(key).withLabelsOf(measure.items());
   }
+
+  public Query withDelta(double other) {
+    return new Query(name, key, measure, filter, threshold, epsilon, other);
+  }
 }

@@ -25,6 +25,7 @@ import org.highwater.lab.traffic.Workload;
  *
  * @param kinds dealt like a deck of cards, so that each comes once before any comes twice
  * @param live whether traffic reaches the switches through pipes and sockets, some of them flawed
+ * @param attack whether an attacker floods the API and misuses a switch's key all the while
  */
 public record Chaos(
     Path directory,
@@ -36,7 +37,8 @@ public record Chaos(
     List<FaultKind> kinds,
     int faults,
     boolean isolate,
-    boolean live) {
+    boolean live,
+    boolean attack) {
 
   /** A storm a minute. With the next constant, a third of the epochs are storms. */
   private static final int STORM_EVERY_EPOCHS = 12;
@@ -58,6 +60,10 @@ public record Chaos(
     if (coordinators < 3) {
       throw new IllegalArgumentException("faults need at least 3 coordinators");
     }
+    if (attack && isolate) {
+      throw new IllegalArgumentException(
+          "--isolate puts the switches' port out of an attacker's reach");
+    }
     for (FaultKind kind : kinds) {
       if (!kind.isPossible(isolate)) {
         throw new IllegalArgumentException(kind + " needs --isolate, as root");
@@ -70,9 +76,7 @@ public record Chaos(
     Workload workload = withStorms();
     RecordFiles files = new RecordFiles(directory.resolve("record"));
     LabSpec spec =
-        new LabSpec(
-                directory,
-                new SwitchTraffic.Generated(workload, live ? Input.FLAWED_LIVE : Input.DIRECT))
+        new LabSpec(directory, new SwitchTraffic.Generated(workload, input()))
             .coordinators(coordinators)
             .switchesPerProcess(switchesPerProcess)
             .isolate(isolate)
@@ -87,6 +91,9 @@ public record Chaos(
                 Target.read(directory.resolve("cluster.json")), workload, live, queries, files)) {
       Thread cleaner = new Thread(() -> abandon(cluster, disks));
       Runtime.getRuntime().addShutdownHook(cleaner);
+      if (attack) {
+        clients.addAttacker(directory);
+      }
       // Admission sizes its envelopes by recent traffic, so it is shown a whole epoch first.
       sleepUntilClose(live ? EPOCHS_TO_EXPORTS_STATS : 2);
       clients.start();
@@ -97,6 +104,13 @@ public record Chaos(
       Runtime.getRuntime().removeShutdownHook(cleaner);
     }
     return files;
+  }
+
+  private Input input() {
+    if (!live) {
+      return Input.DIRECT;
+    }
+    return attack ? Input.FLAWED_LIVE_WITH_HELD_FLOWS : Input.FLAWED_LIVE;
   }
 
   private void inject(

@@ -2,6 +2,7 @@ package org.highwater.lab.chaos;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.attack.Attacker;
 import org.highwater.lab.history.AnswerName;
 import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.RecordFiles;
@@ -50,6 +52,9 @@ public final class Clients implements AutoCloseable {
   private final List<AnswerName> seen = Collections.synchronizedList(new ArrayList<>());
   private volatile boolean finishing;
 
+  /** Null if there is none. */
+  private Attacker attacker;
+
   private interface Step {
     void run() throws InterruptedException;
   }
@@ -84,6 +89,9 @@ public final class Clients implements AutoCloseable {
                     System.currentTimeMillis(),
                     ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage())));
     operators.submitAll(LIMIT);
+    if (attacker != null) {
+      repeat(0, attacker::round);
+    }
     repeat(
         1_000,
         () -> {
@@ -91,6 +99,11 @@ public final class Clients implements AutoCloseable {
             operators.churn();
           }
         });
+  }
+
+  /** Call before {@link #start}. The attacks go on until the record ends. */
+  public void addAttacker(Path lab) throws IOException {
+    attacker = new Attacker(lab, target.token(), workload.switches(), recording::add);
   }
 
   /** Cancels every query, and reads the whole history once more from every coordinator. */
@@ -117,7 +130,15 @@ public final class Clients implements AutoCloseable {
     for (Future<?> loop : loops) {
       rethrowIfEnded(loop);
     }
-    files.write(new Run(workload.toString(), seed, target.coordinators(), startMs, endMs, live));
+    files.write(
+        new Run(
+            workload.toString(),
+            seed,
+            target.coordinators(),
+            startMs,
+            endMs,
+            live,
+            attacker != null));
   }
 
   @Override
@@ -128,6 +149,9 @@ public final class Clients implements AutoCloseable {
       threads.awaitTermination(10, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+    if (attacker != null) {
+      attacker.close();
     }
     recording.close();
   }

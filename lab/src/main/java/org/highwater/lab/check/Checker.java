@@ -29,6 +29,7 @@ public final class Checker {
     new MajorityChecks(history, conditions, findings).run();
     new OutageChecks(history, conditions, findings).run();
     new EnvelopeChecks(history, conditions, findings).run();
+    new AttackChecks(history, conditions, findings).run();
     new TruthChecks(history, conditions, findings).run(oracleEpochs);
 
     VerdictText report = new VerdictText(history, conditions, findings, outcomes);

@@ -49,7 +49,9 @@ final class Conditions {
   Conditions(History history) {
     this.history = history;
     this.prompt = enrolled(id -> !history.run.live() || LiveFeed.isPromptAndWhole(id));
-    this.exported = enrolled(id -> history.run.live() && LiveFeed.isExportedAndWhole(id));
+    this.exported =
+        enrolled(
+            id -> history.run.live() && LiveFeed.isExportedAndWhole(id, history.run.attacked()));
     this.events = Workload.parse(history.run.workload()).events();
     for (Fault fault : history.faults) {
       for (String coordinator : fault.coordinators()) {
@@ -136,7 +138,7 @@ final class Conditions {
 
   private DeviceSet enrolled(IntPredicate wanted) {
     BitSet ids = new BitSet();
-    history.run.enrolled().stream().filter(wanted).forEach(ids::set);
+    history.run.honest().stream().filter(wanted).forEach(ids::set);
     return DeviceSet.copyOf(ids);
   }
 

@@ -153,7 +153,7 @@ final class EnvelopeChecks {
     return Demand.of(
         traffic,
         epoch,
-        history.run.enrolled(),
+        history.run.honest(),
         queries.stream().map(AcknowledgedQuery::query).toList());
   }
 

@@ -38,9 +38,14 @@ public enum Promise {
   EXPLAINED(
       5, "a 201 states its envelope, a 422 its budget, and degraded a wider bound and figure"),
   REFUSAL(5, "a refused query is never saved"),
+  SAMPLES(5, "a sum that a sampled switch cannot serve is refused, with an offer"),
+  FALSE_CLAIMS(5, "a switch's false traffic or sampling rate has no cheap query refused"),
   BUDGETS(5, "no switch reports over 64,000 counters or 2 Mbps"),
   RECOVERY(0, "no process ends by itself, and a coordinator is ready within 60 s of a repair"),
   HEARTBEAT(0, "without faults, a stream never goes a second without a comment"),
+  TOKEN_FIRST(0, "a request with no token gets its 401 before its body is read"),
+  REVOCATION(0, "a revoked key is refused everywhere, and no hash secret that it saw stays in use"),
+  WIRE_VERSION(0, "a switch that speaks another version of the wire is not served"),
   REPLIES(0, "every status is one that the contract allows, and errors are problem documents");
 
   private final int number;

@@ -56,7 +56,7 @@ record VerdictText(
         """,
         run.seed(),
         run.coordinators().size(),
-        run.enrolled().size(),
+        run.honest().size(),
         (run.endMs() - run.startMs()) / 1000,
         count(history.faults),
         load.getAverage(),

@@ -66,6 +66,13 @@ final class ChaosCommand implements Callable<Integer> {
       description = "Feed switches through pipes and IPFIX over UDP, with some bad records.")
   boolean live;
 
+  @Option(
+      names = "--attack",
+      description =
+          "Flood the API and misuse a switch's key meanwhile. With --live, one router also holds"
+              + " flows back.")
+  boolean attack;
+
   @Option(names = "--workload", paramLabel = "SPEC", description = "Default: " + TRAFFIC + ".")
   String workload;
 
@@ -115,7 +122,8 @@ final class ChaosCommand implements Callable<Integer> {
             chosen,
             faults == null ? chosen.size() : faults,
             isolate,
-            live);
+            live,
+            attack);
     return CheckCommand.check(chaos.run(System.err::println), oracle);
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Heartbeat.class),
   @JsonSubTypes.Type(Entry.Body.class),
   @JsonSubTypes.Type(Entry.Crash.class),
+  @JsonSubTypes.Type(Entry.Attack.class),
   @JsonSubTypes.Type(Entry.Load.class)
 })
 public sealed interface Entry {
@@ -84,6 +85,24 @@ public sealed interface Entry {
 
   /** A process had ended, though no fault ended it. */
   record Crash(String process, long atMs) implements Entry {}
+
+  /** An attack on one coordinator, and what came of it. */
+  record Attack(Kind kind, String coordinator, long fromMs, long untilMs, JsonNode outcome)
+      implements Entry {
+    /** What was tried. */
+    public enum Kind {
+      /** A request with no token, whose body never comes. */
+      UNFINISHED_BODY,
+      OTHER_WIRE_VERSION,
+      /** A cheap query is explained while a switch claims absurd traffic and sampling. */
+      FALSE_STATISTICS,
+      REVOKED_KEY,
+      /** Whether a hash secret that a revoked key saw is still in use. */
+      STOLEN_SECRET,
+      /** A query is explained that the samples of one switch are too few for. */
+      QUERY_BEYOND_SAMPLES
+    }
+  }
 
   /** The load average of the clients' machine. It excuses nothing, but helps to explain. */
   record Load(long atMs, double average) implements Entry {}

@@ -22,6 +22,7 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Attack;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Crash;
@@ -41,6 +42,7 @@ public final class History {
   public final Map<String, List<Sighting>> streams = new TreeMap<>();
   public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
   public final List<Crash> crashes = new ArrayList<>();
+  public final List<Attack> attacks = new ArrayList<>();
   public final List<Load> loads = new ArrayList<>();
   public final List<String> unreadable = new ArrayList<>();
 
@@ -132,6 +134,8 @@ public final class History {
       take(body);
     } else if (entry instanceof Crash crash) {
       crashes.add(crash);
+    } else if (entry instanceof Attack attack) {
+      attacks.add(attack);
     } else if (entry instanceof Load load) {
       loads.add(load);
     }

@@ -11,10 +11,27 @@ import org.highwater.lab.traffic.Workload;
  * @param coordinators the voters' names
  * @param endMs when the clients stopped waiting for answers and revisions
  * @param live whether it reached the switches through flawed live feeds
+ * @param attacked whether an attacker played one more switch, which has no traffic
  */
 public record Run(
-    String workload, long seed, List<String> coordinators, long startMs, long endMs, boolean live) {
+    String workload,
+    long seed,
+    List<String> coordinators,
+    long startMs,
+    long endMs,
+    boolean live,
+    boolean attacked) {
+  /** The id of the switch that the attacker played, if there was one. */
+  public int attacker() {
+    return Workload.parse(workload).switches();
+  }
+
+  /** The switches that have traffic. */
+  public DeviceSet honest() {
+    return DeviceSet.parse("0-" + (attacker() - 1));
+  }
+
   public DeviceSet enrolled() {
-    return DeviceSet.parse("0-" + (Workload.parse(workload).switches() - 1));
+    return attacked ? DeviceSet.parse("0-" + attacker()) : honest();
   }
 }

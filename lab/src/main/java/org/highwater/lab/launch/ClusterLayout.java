@@ -43,6 +43,9 @@ record ClusterLayout(
     return URI.create(member.api()).getHost();
   }
 
+  /** Any switch of the lab can be given a router's samples, as coarse as routers commonly send. */
+  private static final int MAX_SAMPLING_RATE = 65_536;
+
   /** Makes an authority, and a certificate for every node. */
   void issueCertificates(Path tls) throws IOException {
     Authority authority = Authority.create(tls);
@@ -53,7 +56,7 @@ record ClusterLayout(
         .forEach(
             id -> {
               try {
-                authority.issueSwitch(id, tls);
+                authority.issueSwitch(id, MAX_SAMPLING_RATE, tls);
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }

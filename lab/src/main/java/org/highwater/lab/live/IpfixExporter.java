@@ -11,6 +11,7 @@ public final class IpfixExporter {
   private static final int LONGEST_RECORD = 76;
   private static final int V4_TEMPLATE = 256;
   private static final int V6_TEMPLATE = 257;
+  private static final int OPTIONS_TEMPLATE = 258;
 
   /** Each element's number and length, after the addresses. */
   private static final int[] FIELDS = {7, 2, 11, 2, 4, 1, 6, 2, 2, 8, 1, 8, 152, 8, 153, 8};
@@ -31,6 +32,17 @@ public final class IpfixExporter {
     beginSet(2);
     putTemplate(V4_TEMPLATE, 8, 12, 4);
     putTemplate(V6_TEMPLATE, 27, 28, 16);
+    flush();
+  }
+
+  /** Sends an options record with element 36, flowActiveTimeout, for the observation domain. */
+  public void sendActiveTimeout(int seconds) throws IOException {
+    flush();
+    beginSet(3);
+    putShorts(OPTIONS_TEMPLATE, 2, 1, 149, 2, 36, 2);
+    beginSet(OPTIONS_TEMPLATE);
+    putShorts(1, seconds);
+    records++;
     flush();
   }
 

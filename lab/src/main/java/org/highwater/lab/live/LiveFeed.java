@@ -28,6 +28,9 @@ public final class LiveFeed {
   /** A router exports a flow this long after its last packet. */
   private static final int INACTIVE_TIMEOUT_MS = 10_000;
 
+  /** No generated record spans more than an epoch. */
+  private static final int ACTIVE_TIMEOUT_SECONDS = Epochs.LENGTH_MS / 1000;
+
   private static final int STEP_MS = 2;
 
   private static final int FLAW_EVERY_EPOCHS = 12;
@@ -38,6 +41,9 @@ public final class LiveFeed {
   /** Its router sends a record with a template that cannot be read. */
   private static final int UNREADABLE_SET_SWITCH = 2;
 
+  /** Its router can be made to hold back every record of several packets, and state no timeout. */
+  private static final int HELD_FLOWS_SWITCH = 4;
+
   private interface Output {
     Datagrams open() throws IOException;
   }
@@ -45,8 +51,10 @@ public final class LiveFeed {
   private final int id;
   private final RecordSource traffic;
   private final boolean flawed;
+  private final boolean holdsFlows;
 
-  private LiveFeed(int id, RecordSource traffic, boolean flawed) {
+  private LiveFeed(int id, RecordSource traffic, boolean flawed, boolean heldFlows) {
+    holdsFlows = heldFlows && id == HELD_FLOWS_SWITCH;
     this.id = id;
     this.traffic = traffic;
     this.flawed = flawed;
@@ -63,12 +71,13 @@ public final class LiveFeed {
   }
 
   /** Whether even a flawed feed lets this switch be in a revision of every answer. */
-  public static boolean isExportedAndWhole(int id) {
-    return isExported(id) && id != UNREADABLE_SET_SWITCH;
+  public static boolean isExportedAndWhole(int id, boolean heldFlows) {
+    return isExported(id) && id != UNREADABLE_SET_SWITCH && !(heldFlows && id == HELD_FLOWS_SWITCH);
   }
 
-  public static RecordSource open(int id, RecordSource traffic, boolean flawed) throws IOException {
-    LiveFeed feed = new LiveFeed(id, traffic, flawed);
+  public static RecordSource open(int id, RecordSource traffic, boolean flawed, boolean heldFlows)
+      throws IOException {
+    LiveFeed feed = new LiveFeed(id, traffic, flawed, heldFlows);
     return isExported(id) ? feed.exported() : feed.piped();
   }
 
@@ -80,7 +89,8 @@ public final class LiveFeed {
     }
     Exports usual = Exports.DEFAULTS;
     Exports unsampled =
-        new Exports(List.of(), false, false, 1, 0, usual.maxPacketBytes(), usual.bufferMegabytes());
+        new Exports(
+            List.of(), false, false, 1, 0, false, usual.maxPacketBytes(), usual.bufferMegabytes());
     RecordSource source =
         new Sources(Clock.SYSTEM)
             .open(
@@ -130,6 +140,9 @@ public final class LiveFeed {
     long untilMs = System.currentTimeMillis() - delayMs;
     traffic.skipTo(untilMs);
     exporter.sendTemplates();
+    if (!holdsFlows) {
+      exporter.sendActiveTimeout(ACTIVE_TIMEOUT_SECONDS);
+    }
     RecordBatch batch = new RecordBatch();
     long flawEpoch = flawed ? Epochs.at(untilMs) + FLAW_EVERY_EPOCHS : Long.MAX_VALUE;
     for (traffic.read(batch); batch.size > 0; traffic.read(batch)) {
@@ -140,7 +153,11 @@ public final class LiveFeed {
           untilMs = System.currentTimeMillis() - delayMs;
         }
         long epoch = Epochs.at(batch.timeMs[row]);
-        if (epoch >= flawEpoch) {
+        if (holdsFlows) {
+          if (batch.packets[row] == 1) {
+            exporter.add(batch, row, batch.timeMs[row]);
+          }
+        } else if (epoch >= flawEpoch) {
           flawEpoch = epoch + FLAW_EVERY_EPOCHS;
           addWithFlaw(exporter, batch, row);
         } else {

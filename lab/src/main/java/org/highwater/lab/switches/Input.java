@@ -6,5 +6,7 @@ public enum Input {
   /** Through pipes and sockets. */
   LIVE,
   /** The same, with records that are stamped wrongly or cannot be read. */
-  FLAWED_LIVE
+  FLAWED_LIVE,
+  /** The same, and one router holds flows back for longer than the run lasts. */
+  FLAWED_LIVE_WITH_HELD_FLOWS
 }

@@ -59,7 +59,12 @@ public final class LabSwitch {
       Input input = Input.valueOf(options.getOrDefault("--input", Input.DIRECT.name()));
       return input == Input.DIRECT
           ? workload::source
-          : id -> LiveFeed.open(id, workload.source(id), input == Input.FLAWED_LIVE);
+          : id ->
+              LiveFeed.open(
+                  id,
+                  workload.source(id),
+                  input != Input.LIVE,
+                  input == Input.FLAWED_LIVE_WITH_HELD_FLOWS);
     }
     if (options.containsKey("--script")) {
       return id -> new ScriptedSource(Path.of(options.get("--script")), id);

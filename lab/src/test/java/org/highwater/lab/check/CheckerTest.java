@@ -11,6 +11,7 @@ import java.util.List;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry;
 import org.highwater.lab.history.Entry.Ask;
+import org.highwater.lab.history.Entry.Attack;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Heartbeat;
@@ -223,6 +224,30 @@ class CheckerTest {
     assertThat(check().broken()).containsOnlyKeys(Promise.EXACT_TOTAL, Promise.BOUND);
   }
 
+  @Test
+  void attacksThatGetThrough() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    attack(Attack.Kind.UNFINISHED_BODY, "{'status_line': null}");
+    attack(Attack.Kind.OTHER_WIRE_VERSION, "{'served': true}");
+    attack(Attack.Kind.FALSE_STATISTICS, "{'detail': 'Switch 2 sees only 1 packet in 9'}");
+    attack(Attack.Kind.REVOKED_KEY, "{'served': true}");
+    attack(Attack.Kind.STOLEN_SECRET, "{'in_use': true}");
+    attack(Attack.Kind.QUERY_BEYOND_SAMPLES, "{'verdict': 'fits'}");
+    var broken = check().broken();
+    assertThat(broken)
+        .containsOnlyKeys(
+            Promise.TOKEN_FIRST,
+            Promise.WIRE_VERSION,
+            Promise.FALSE_CLAIMS,
+            Promise.REVOCATION,
+            Promise.SAMPLES);
+    assertThat(broken.get(Promise.REVOCATION)).hasSize(2);
+  }
+
+  private void attack(Attack.Kind kind, String outcome) {
+    entries.add(new Attack(kind, "a", CLOSE_MS, CLOSE_MS + 1, json(outcome)));
+  }
+
   private void loseTheMajorityUntil(long endMs) {
     faults.add(new Fault(1, "kill-all", CLOSE_MS - 6_000, endMs, COORDINATORS, null, null));
     COORDINATORS.forEach(coordinator -> call(Ask.READY, coordinator, "", endMs, 200, "{}"));
@@ -248,7 +273,8 @@ class CheckerTest {
     for (Fault fault : faults) {
       files.append(fault);
     }
-    files.write(new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, CLOSE_MS + 40_000, live));
+    files.write(
+        new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, CLOSE_MS + 40_000, live, false));
     return Checker.check(files, Integer.MAX_VALUE);
   }
 

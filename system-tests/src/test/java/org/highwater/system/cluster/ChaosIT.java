@@ -22,10 +22,24 @@ class ChaosIT {
     List<FaultKind> kinds =
         List.of(FaultKind.PAUSE_LEADER, FaultKind.PAUSE_SWITCH, FaultKind.EMPTY_DISK);
     Workload traffic = Workload.of(Profile.DEMO, 1).withSwitches(5).withLoad(0.25);
-    Chaos chaos = new Chaos(directory, 1, 3, traffic, 4, 25, kinds, kinds.size(), false, false);
+    Chaos chaos =
+        new Chaos(directory, 1, 3, traffic, 4, 25, kinds, kinds.size(), false, false, false);
 
     Verdict verdict = Checker.check(chaos.run(line -> {}), Integer.MAX_VALUE);
 
     assertThat(verdict.passed()).as(verdict.report()).isTrue();
+  }
+
+  @Test
+  void everyPromiseHoldsWhileAnAttackerFloodsTheApiAndMisusesASwitchsKey() throws Exception {
+    List<FaultKind> kinds = List.of(FaultKind.PAUSE_SWITCH);
+    Workload traffic = Workload.of(Profile.DEMO, 1).withSwitches(5).withLoad(0.25);
+    Chaos chaos = new Chaos(directory, 1, 3, traffic, 4, 25, kinds, 1, false, false, true);
+
+    Verdict verdict = Checker.check(chaos.run(line -> {}), Integer.MAX_VALUE);
+
+    assertThat(verdict.passed()).as(verdict.report()).isTrue();
+    assertThat(verdict.report())
+        .doesNotContainPattern("untested +5? (SAMPLES|FALSE_CLAIMS|TOKEN_FIRST|REVOCATION|WIRE_V)");
   }
 }

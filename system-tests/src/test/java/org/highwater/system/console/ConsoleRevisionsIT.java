@@ -3,6 +3,7 @@ package org.highwater.system.console;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.highwater.client.SavedQuery;
 import org.highwater.language.QueryText;
 import org.highwater.system.traffic.FlowCache;
@@ -13,8 +14,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * The console of a network whose only switch waits for flow exports, so every first answer is
- * empty.
+ * The console of a network whose only switch listens to a router. With flow exports every first
+ * answer is empty, and with samples every answer is an estimate.
  */
 class ConsoleRevisionsIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -44,6 +45,29 @@ class ConsoleRevisionsIT {
       browser.go("fleet");
       browser.awaitText(".facts", "for its exports");
       browser.awaitText("main", "All is well");
+      assertThat(browser.scriptErrors()).isEmpty();
+    }
+  }
+
+  /** A flood of 20 Gbit/s with three vectors, of which the least has a tenth. */
+  @Test
+  @Timeout(180)
+  void followUpsOnSamplesShowEveryVectorOfAFlood() throws Exception {
+    try (Browser browser = new Browser();
+        LiveLab lab = new LiveLab(directory, 1)) {
+      lab.startSampledSwitch(2, 7, 11);
+      SavedQuery floods =
+          lab.client.submit(QueryText.parse("SELECT dst_ip/24 HAVING bytes > 10 Gbps WITHIN 20%"));
+      browser.open(lab.cluster.apis().get(0) + "/#token=" + lab.cluster.token());
+      browser.go("queries/" + floods.id());
+      browser.awaitText(".keys", "203.0.113.0/24");
+      browser.clickButton("Follow up");
+      for (String port : List.of("1011", "1007", "1002")) {
+        browser.awaitText(".breakdown", port);
+      }
+      browser.await("four answers", () -> browser.texts(".follow-ups .badges").size() == 4);
+      browser.screenshot("follow-up-on-samples");
+      assertThat(browser.texts(".follow-ups .badges")).noneMatch(text -> text.contains("degraded"));
       assertThat(browser.scriptErrors()).isEmpty();
     }
   }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.highwater.client.Request;
 import org.highwater.lab.launch.Cluster;
@@ -29,6 +30,7 @@ class MonitoringIT {
   private static final Path CONFIG = DEPLOY.resolve("prometheus/prometheus.yml");
   private static final String TOKEN_FILE = "highwater-viewer.token";
   private static final Pattern METRIC = Pattern.compile("\\b(?:highwater|jvm|process)_\\w+");
+  private static final Pattern LABEL_VALUES = Pattern.compile("label_values\\((.+), (\\w+)\\)");
   private static final byte[] NO_INPUT = {};
 
   @TempDir Path directory;
@@ -91,6 +93,18 @@ class MonitoringIT {
               .replace("$key", "0.0.0.1")
               .replace("$top", "10")
               .replaceAll("\\$__\\w+", "1m"));
+    }
+    JsonNode dashboard =
+        new JsonMapper().readTree(DEPLOY.resolve("grafana/highwater-traffic.json").toFile());
+    for (JsonNode variable : dashboard.at("/templating/list")) {
+      if (variable.path("type").asText().equals("query")) {
+        Matcher values = LABEL_VALUES.matcher(variable.path("query").asText());
+        assertThat(values.matches()).as("%s", variable).isTrue();
+        String series = values.group(1).replace("$query", "hosts");
+        prometheus.await(
+            "/api/v1/label/" + values.group(2) + "/values?match%5B%5D=" + Request.escape(series),
+            reply -> !reply.path("data").isEmpty());
+      }
     }
     URLConnection answers =
         cluster.apis().get(0).resolve("/v1/answers/metrics").toURL().openConnection();

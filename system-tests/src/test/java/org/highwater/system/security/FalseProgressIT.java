@@ -15,6 +15,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
+import org.highwater.lab.attack.HostileSwitch;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -25,6 +26,8 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
+import org.highwater.lab.attack.Flood;
+import org.highwater.lab.attack.HostileSwitch;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.Examples;
 import org.highwater.system.support.Reader;
@@ -108,6 +111,40 @@ class FloodIT {
           "GET /metrics HTTP/1.1\r\nHost: a\r\n\r\n".repeat(pipelined).getBytes(US_ASCII);
       endure(api, requests, FloodIT::anOperatorIsServed);
     }
+  }
+
+  /** The first request never ends, so the second's body has nobody to read it. */
+  @Test
+  void anEndlessBodyBehindAnotherRequestIsNotKept() throws Exception {
+    String requests =
+        "GET /v1/answers/stream HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n"
+            + "POST /v1/queries HTTP/1.1\r\nHost: a\r\nContent-Length: 2000000000\r\n\r\n";
+    long sentBytes = 0;
+    try (SocketChannel socket = SocketChannel.open(api)) {
+      socket.write(ByteBuffer.wrap(requests.formatted(viewersToken()).getBytes(US_ASCII)));
+      socket.configureBlocking(false);
+      ByteBuffer chunk = ByteBuffer.allocateDirect(1 << 16);
+      for (long endMs = System.currentTimeMillis() + 3_000; System.currentTimeMillis() < endMs; ) {
+        sentBytes += socket.write(chunk.clear());
+      }
+    } catch (IOException reset) {
+      // That bounds it too.
+    }
+    assertThat(sentBytes).as("no more than the kernel's buffers hold").isLessThan(32 << 20);
+    assertThat(anOperatorIsServed()).isTrue();
+  }
+
+  @Test
+  void bodiesBehindRepliesThatAreNeverRead() throws Exception {
+    byte[] first = "GET /metrics HTTP/1.1\r\nHost: a\r\n\r\n".repeat(10).getBytes(US_ASCII);
+    byte[] post = unfinishedPost("hw_false");
+    byte[] both = ByteBuffer.allocate(first.length + post.length).put(first).put(post).array();
+    endure(api, both, FloodIT::anOperatorIsServed);
+  }
+
+  @Test
+  void longRequestLinesThatNeverEnd() throws Exception {
+    endure(api, ("GET /" + "a".repeat(32_000)).getBytes(US_ASCII), FloodIT::anOperatorIsServed);
   }
 
   @Test

@@ -14,25 +14,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.HashSecrets;
+import org.highwater.core.plan.Measurement;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
+import org.highwater.lab.attack.HostileSwitch;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.Examples;
 import org.highwater.language.QueryText;
 import org.highwater.system.support.Reader;
 import org.highwater.system.support.Shell;
 import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
@@ -149,8 +155,63 @@ class StolenKeyIT {
 
     revoke(stolen);
     sums.answer(sums.nextEpoch());
-    assertThat(status().at("/switches/implausible")).isEmpty();
+    assertThat(status().at("/switches/implausible").has("2")).isFalse();
     assertThat(client.devices().get(2).has("stats")).isFalse();
+  }
+
+  @Test
+  void aClaimOfSamplingThatTheCertificateDoesNotAllowBlocksNoQuery() throws Exception {
+    try (HostileSwitch liar = new HostileSwitch(issueSwitch(3), port)) {
+      PlanUpdate plan = liar.wholePlan();
+      long epoch = Epochs.at(System.currentTimeMillis()) + 1;
+      StatsMessage.Builder stats =
+          StatsMessage.newBuilder().setEpoch(epoch).setRecords(5).setPackets(5).setBytes(5_000);
+      liar.send(Upstream.newBuilder().setStats(stats.setSamplingRate(1_024)));
+      Shell.await(
+          "its study", () -> liar.isServed() && status().at("/capacity/epoch").asLong() >= epoch);
+      for (Query query : ordinaryQueries()) {
+        JsonNode verdict = client.explain(query);
+        assertThat(verdict.path("verdict").asText()).as("%s", verdict).isEqualTo("fits");
+      }
+      liar.send(HostileSwitch.status().setPlanVersion(plan.getVersion()));
+      Shell.await(
+          "the switch to be named",
+          () -> client.devices().get(3).path("problem").asText().contains("1 packet in 1024"));
+
+      EpochTrailer seal = new EpochTrailer(plan.getVersion(), plan.getBaseVersion(), 0, 0, 1_024);
+      assertThat(liar.isClosedAfter(frame(epoch, seal, frames -> {}))).isTrue();
+    }
+  }
+
+  @Test
+  void aSwitchThatDeclaresAnAbsurdErrorIsLeftOutAndNamed() throws Exception {
+    long epoch = distinct.nextEpoch() + 1;
+    try (HostileSwitch liar = new HostileSwitch(issueSwitch(3), port)) {
+      PlanUpdate plan = liar.wholePlan();
+      EpochTrailer seal =
+          new EpochTrailer(plan.getVersion(), plan.getBaseVersion(), 1, 1, 1)
+              .withSecret(PlanCodec.secrets(plan).inForce(epoch).version());
+      liar.send(frame(epoch, seal, frames -> declareAbsurdErrors(plan, frames)));
+      for (Reader reader : List.of(sums, distinct)) {
+        Answer answer = reader.answer(epoch);
+        assertThat(answer.status()).as("%s", answer).isEqualTo(Answer.Status.OK);
+        assertThat(answer.contributors()).hasToString("0");
+      }
+    }
+    assertThat(status().at("/switches/implausible/3").asText()).contains("declared an error");
+  }
+
+  private static void declareAbsurdErrors(PlanUpdate plan, FrameBuilder frames) {
+    for (var entry : plan.getEntriesList()) {
+      Measurement measurement = PlanCodec.decode(entry).measurement();
+      boolean lossy = PairSampling.of(measurement) == PairSampling.LOSSY;
+      if (measurement.measure().isDistinct()) {
+        Summary nothing = Summary.ofPairs(0, 0, 0, lossy);
+        frames.add(measurement.id(), new BlockBuilder(), PairSampling.MAX_LEVEL, nothing);
+      } else {
+        frames.add(measurement.id(), new BlockBuilder(), 1, new Summary(1, 1L << 50, 0, 0, 0));
+      }
+    }
   }
 
   @Test
@@ -255,12 +316,16 @@ class StolenKeyIT {
 
   /** The one frame of a switch that saw no traffic in this epoch. */
   private static byte[] idleEpoch(long epoch, PlanUpdate plan, HashSecrets.Secret secret) {
+    EpochTrailer seal = new EpochTrailer(plan.getVersion(), plan.getBaseVersion(), 0, 0, 1);
+    return frame(epoch, seal.withSecret(secret.version()), frames -> {});
+  }
+
+  private static byte[] frame(long epoch, EpochTrailer seal, Consumer<FrameBuilder> addBlocks) {
     byte[][] sealed = new byte[1][];
     FrameBuilder builder = new FrameBuilder((at, message, isSealed) -> sealed[0] = message);
     builder.open(epoch);
-    builder.seal(
-        new EpochTrailer(plan.getVersion(), plan.getBaseVersion(), 0, 0, 1)
-            .withSecret(secret.version()));
+    addBlocks.accept(builder);
+    builder.seal(seal);
     return sealed[0];
   }
 

@@ -12,6 +12,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.answer.Answer;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
+import org.highwater.lab.attack.HostileSwitch;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.Examples;
 import org.highwater.system.support.Reader;

@@ -12,9 +12,11 @@ import java.util.List;
 import org.highwater.client.ProblemException;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.live.IpfixExporter;
+import org.highwater.language.QueryText;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -28,6 +30,7 @@ class AwkwardInputIT {
   private static final int LONG_FLOWS = 1;
   private static final int UNREADABLE = 2;
   private static final int SAMPLED = 3;
+  private static final int SLOW_ROUTER = 4;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path dir;
@@ -39,10 +42,10 @@ class AwkwardInputIT {
   @BeforeAll
   @Timeout(120)
   static void run() throws Exception {
-    lab = new LiveLab(dir, 4);
-    int[] ports = {0, freePort(), freePort(), freePort()};
+    lab = new LiveLab(dir, 5);
+    int[] ports = {0, freePort(), freePort(), freePort(), freePort()};
     Process piped = lab.startSwitch(PIPE, "from: '-', export_delay_ms: 1500");
-    for (int id : List.of(LONG_FLOWS, UNREADABLE)) {
+    for (int id : List.of(LONG_FLOWS, UNREADABLE, SLOW_ROUTER)) {
       lab.startSwitch(id, "from: 'ipfix://127.0.0.1:" + ports[id] + "', sampling_rate: 1");
     }
     lab.startSwitch(SAMPLED, "from: 'sflow://127.0.0.1:" + ports[SAMPLED] + "'");
@@ -56,6 +59,8 @@ class AwkwardInputIT {
                 piped.getOutputStream(), 20, 20, ms -> ms == strayAtMs ? ms + 20_000 : ms));
     lab.feed(() -> Routers.longFlow(plain, 8, 8, startMs, () -> {}));
     lab.feed(() -> Routers.longFlow(mixed, 9, 9, startMs, mixed::sendFlowByMacAddress));
+    IpfixExporter slow = new IpfixExporter(Routers.from("127.0.0.1", ports[SLOW_ROUTER]));
+    lab.feed(() -> Routers.longFlow(slow, 7, 7, startMs, 1_800_000, () -> {}));
     lab.feed(() -> Routers.sflow(Routers.from("127.0.0.1", ports[SAMPLED]), 0, 12));
 
     long first = lab.awaitSwitches();
@@ -100,6 +105,26 @@ class AwkwardInputIT {
   @Test
   void aLongFlowReadsAsItsTrueRate() {
     assertRate(LONG_FLOWS, 8);
+  }
+
+  @Test
+  void aRouterThatHoldsAFlowForHalfAnHourIsMissingAndSaysWhatToSet() {
+    assertThat(with(SLOW_ROUTER)).isEmpty();
+    assertThat(lab.client.devices().get(SLOW_ROUTER).path("problem").asText())
+        .contains("active_timeout_ms");
+  }
+
+  @Test
+  void aSampledSwitchNeitherRefusesNorDegradesASumWhoseTrafficItNeverSees() throws Exception {
+    SavedQuery small =
+        lab.client.submit(
+            QueryText.parse(
+                "SELECT dst_ip WHERE dst_ip = 203.0.113.20 HAVING SUM(bytes) > 100 Mbps WITHIN 10%"));
+    Answer answer = lab.await(small, small.firstEpoch(), DeviceSet.parse("" + PIPE));
+    assertThat(answer.status()).as("%s", answer).isEqualTo(Answer.Status.OK);
+    assertThat(answer.missing().contains(SAMPLED)).isTrue();
+    Answer.ListedKey key = key(answer, "203.0.113.20");
+    assertThat(20 * GIGABIT).isBetween(key.lower(), key.upper());
   }
 
   @Test

@@ -93,6 +93,14 @@ public final class LiveLab implements AutoCloseable {
     return process;
   }
 
+  /** Starts switch 0 on sFlow at 1 in 1,024, of h Gbit/s from port 1000 + h to 203.0.113.h. */
+  public void startSampledSwitch(int... hosts) throws IOException, InterruptedException {
+    int port = freePort();
+    startSwitch(0, "from: 'sflow://127.0.0.1:" + port + "'");
+    feed(() -> Routers.sflow(Routers.from("127.0.0.1", port), 0, hosts));
+    sleepUntil(Epochs.closeMs(awaitSwitches()) + 2_500);
+  }
+
   /** Runs a program whose output is another's input. */
   void pipe(Process reader, String name, String... command) throws IOException {
     Process writer =

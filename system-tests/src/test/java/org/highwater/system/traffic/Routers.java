@@ -71,12 +71,23 @@ final class Routers {
   static void longFlow(
       IpfixExporter exporter, int host, int gigabits, long fromMs, LiveLab.Feeder also)
       throws IOException, InterruptedException {
+    longFlow(exporter, host, gigabits, fromMs, ACTIVE_TIMEOUT_MS, also);
+  }
+
+  static void longFlow(
+      IpfixExporter exporter,
+      int host,
+      int gigabits,
+      long fromMs,
+      int timeoutMs,
+      LiveLab.Feeder also)
+      throws IOException, InterruptedException {
     long exportedMs = fromMs;
     for (long ms = System.currentTimeMillis(); ; ms += 100) {
       sleepUntil(ms);
       exporter.sendTemplates();
       exporter.add(flow(99, ms, 1_000), 0, ms);
-      if (ms - exportedMs >= ACTIVE_TIMEOUT_MS) {
+      if (ms - exportedMs >= timeoutMs) {
         exporter.add(flow(host, ms, 125_000L * gigabits * (ms - exportedMs)), 0, exportedMs);
         exportedMs = ms;
       }
@@ -104,7 +115,7 @@ final class Routers {
     }
   }
 
-  /** Packets sampled at random, 1 in 1,024. Host h gets h Gbit/s. */
+  /** Packets sampled at random, 1 in 1,024. Host h gets h Gbit/s, from port 1000 + h. */
   static void sflow(Datagrams output, double loss, int... hosts)
       throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom();
@@ -121,6 +132,7 @@ final class Routers {
     long startMs = System.currentTimeMillis();
     for (int at = 0; at < hosts.length; at++) {
       flows[at] = flow(hosts[at], 0, 0);
+      flows[at].header[0] = Header.of(false, 1_000 + hosts[at], 4444, 17, 0);
     }
     for (long ms = 0; ; ms += 2) {
       sleepUntil(startMs + ms);

@@ -31,6 +31,10 @@ public interface ExportSink {
   /** At most so many packet samples were lost since the stream's previous datagram. */
   void loseSamples(Counter why, long samples);
 
-  /** The exporter says that it holds a flow for up to this long. */
-  void timeout(long timeoutMs);
+  /**
+   * The exporter says that it holds a flow for up to this long.
+   *
+   * @param includesActive false if it has stated only its inactive timeout
+   */
+  void timeout(long timeoutMs, boolean includesActive);
 }

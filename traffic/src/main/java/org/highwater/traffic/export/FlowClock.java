@@ -10,6 +10,8 @@ import org.highwater.traffic.ipfix.Template;
 final class FlowClock {
   private static final long NTP_TO_UNIX_SECONDS = 2_208_988_800L;
 
+  private static final int HEADER_STEP_MS = 1_000;
+
   private long exportMs;
 
   /** When uptime was 0, or 0 if that is not known. */
@@ -19,10 +21,14 @@ final class FlowClock {
     exportMs = exportSeconds * 1000;
   }
 
-  /** The header has whole seconds, so NetFlow's times can be up to a second early. */
+  /**
+   * The header has whole seconds, so it places the boot only to within a second. The estimate moves
+   * only as far as a header forces it to. Otherwise one flow's records would overlap or leave gaps.
+   */
   void beginNetflow(long exportSeconds, long uptimeMs) {
     exportMs = exportSeconds * 1000;
-    bootMs = exportMs - uptimeMs;
+    long earliestMs = exportMs - uptimeMs;
+    bootMs = Math.max(earliestMs, Math.min(bootMs, earliestMs + HEADER_STEP_MS - 1));
   }
 
   void learn(Template options, byte[] bytes, int at) {
@@ -67,7 +73,12 @@ final class FlowClock {
     } else if (!template.has(Element.DURATION_MS)) {
       return ExportSink.NO_TIME;
     }
-    return Math.max(0, durationMs);
+    return plausible(durationMs);
+  }
+
+  /** A start that lies after the end, by more than rounding to seconds explains, says nothing. */
+  static long plausible(long durationMs) {
+    return durationMs < -HEADER_STEP_MS ? ExportSink.NO_TIME : Math.max(0, durationMs);
   }
 
   private static long absoluteStartMs(Template template, byte[] bytes, int at) {

@@ -5,6 +5,9 @@ import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u32;
 
 import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -14,7 +17,6 @@ import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
-import org.jspecify.annotations.Nullable;
 
 /**
  * IPFIX (RFC 7011) or NetFlow v9 (RFC 3954) from one observation domain. Its records are flows, or
@@ -37,15 +39,21 @@ final class FlowStream implements ExportStream {
   private boolean carriedFlows;
   private boolean carriedPackets;
 
-  /** The longest timeout in the last datagram that stated any. Options can be an hour apart. */
-  private long timeoutMs;
+  /**
+   * By options template, the longest timeout in the last set that stated any. Options can be an
+   * hour apart, and a router's monitors may each have a template.
+   */
+  private final Map<Integer, Long> timeoutsMs = new HashMap<>();
+
+  private long longestTimeoutMs;
+
+  private boolean statedActiveTimeout;
 
   // Of the datagram being read.
   private int flows;
   private int options;
   private boolean counted;
   private boolean traffic;
-  private long statedTimeoutMs;
 
   FlowStream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
     this.one = one;
@@ -71,11 +79,11 @@ final class FlowStream implements ExportStream {
         version == NetflowV5Stream.VERSION
             ? NetflowV5Stream.engine(datagram)
             : u32(datagram, header - 4);
-    return new StreamId(sender.getAddress(), version << 16 | sender.getPort(), domain);
+    return new StreamId(sender.getAddress(), sender.getPort(), version, domain);
   }
 
   static int version(StreamId id) {
-    return (int) (id.session() >>> 16);
+    return (int) id.session();
   }
 
   @Override
@@ -84,15 +92,13 @@ final class FlowStream implements ExportStream {
     options = 0;
     counted = true;
     traffic = false;
-    statedTimeoutMs = 0;
     if (u16(datagram, 0) == NETFLOW) {
       readNetflow(datagram, length, sink);
     } else {
       readIpfix(datagram, length, sink);
     }
-    timeoutMs = statedTimeoutMs > 0 ? statedTimeoutMs : timeoutMs;
-    if (timeoutMs > 0) {
-      sink.timeout(timeoutMs);
+    if (longestTimeoutMs > 0) {
+      sink.timeout(longestTimeoutMs, statedActiveTimeout);
     }
     return traffic;
   }
@@ -137,7 +143,7 @@ final class FlowStream implements ExportStream {
         throw new MalformedInputException(at, "a set does not fit its message");
       }
       if (id >= Templates.FIRST_DATA_SET) {
-        readRecords(templates.get(id), datagram, body, setEnd, sink);
+        readRecords(id, datagram, body, setEnd, sink);
       } else if (netflow && id <= 1) {
         templates.readNetflow(id == 1, datagram, body, setEnd);
       } else if (!netflow && (id == 2 || id == 3)) {
@@ -147,8 +153,8 @@ final class FlowStream implements ExportStream {
     }
   }
 
-  private void readRecords(
-      @Nullable Template template, byte[] bytes, int start, int end, ExportSink sink) {
+  private void readRecords(int templateId, byte[] bytes, int start, int end, ExportSink sink) {
+    Template template = templates.get(templateId);
     if (template == null) {
       counted = false;
       sink.lose(Counter.SETS_WITHOUT_TEMPLATE);
@@ -159,6 +165,7 @@ final class FlowStream implements ExportStream {
       // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
       sink.lose(Counter.SETS_UNUSABLE);
     }
+    long statedTimeoutMs = 0;
     int at = start;
     while (at + template.shortestRecord() <= end) {
       int next = template.locate(bytes, at, end);
@@ -166,6 +173,7 @@ final class FlowStream implements ExportStream {
         options++;
         rates.learn(template, bytes, at);
         clock.learn(template, bytes, at);
+        statedActiveTimeout |= template.value(Element.ACTIVE_TIMEOUT, bytes, at) > 0;
         long seconds =
             Math.max(
                 template.value(Element.ACTIVE_TIMEOUT, bytes, at),
@@ -179,6 +187,10 @@ final class FlowStream implements ExportStream {
         }
       }
       at = next;
+    }
+    if (statedTimeoutMs > 0) {
+      timeoutsMs.put(templateId, statedTimeoutMs);
+      longestTimeoutMs = Collections.max(timeoutsMs.values());
     }
   }
 

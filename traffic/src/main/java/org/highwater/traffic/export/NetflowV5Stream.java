@@ -71,7 +71,7 @@ final class NetflowV5Stream implements ExportStream {
           u32(datagram, at + 16),
           u32(datagram, at + 20));
       one.setLastInIf(input);
-      sink.flow(one, Math.max(0, last - first), rate);
+      sink.flow(one, FlowClock.plausible(last - first), rate);
     }
     return count > 0;
   }

@@ -46,7 +46,7 @@ final class SflowStream implements ExportStream {
 
   static StreamId identify(InetSocketAddress sender, byte[] datagram, int length) {
     Xdr xdr = new Xdr(datagram, length);
-    return new StreamId(sender.getAddress(), readAgent(xdr), xdr.u32());
+    return new StreamId(sender.getAddress(), 0, readAgent(xdr), xdr.u32());
   }
 
   private static long readAgent(Xdr xdr) {

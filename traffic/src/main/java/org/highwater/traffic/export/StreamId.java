@@ -5,11 +5,16 @@ import java.net.InetAddress;
 /**
  * Tells one exporter's streams apart.
  *
- * @param session for flows, the version and source port, to which templates are scoped; for sFlow,
- *     the agent's address, folded
+ * @param port for flows, the source port, to which templates are scoped; 0 for sFlow
+ * @param session for flows, the protocol's version; for sFlow, the agent's address, folded
  * @param domain the observation domain, source id or sub-agent
  */
-public record StreamId(InetAddress sender, long session, long domain) {
+public record StreamId(InetAddress sender, int port, long session, long domain) {
+  public boolean differsOnlyInPort(StreamId other) {
+    return port != other.port
+        && equals(new StreamId(other.sender, port, other.session, other.domain));
+  }
+
   @Override
   public String toString() {
     return sender.getHostAddress() + " (domain " + domain + ")";

@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * open epoch is <i>settled</i> once the export delay has passed and every exporter has been heard
  * since, because only an exporter's next sequence number shows that its last datagram was not lost.
  *
+ * <p>A flow that an exporter still holds leaves no trace, so an epoch is complete only if the
+ * exporter's active timeout is known: from the operator, from its options records, or from the
+ * {@link ActiveTimeoutDetector}.
+ *
  * <p>A listening thread calls {@link #accept} and {@link #drained}; the switch's calls the rest.
  */
 public final class Collector {
@@ -68,6 +72,7 @@ public final class Collector {
   private long nowMs;
   private long previousMs;
   private @Nullable Object sender;
+  private Exporter exporter;
 
   public Collector(CollectorSettings settings, Counters counters, long startMs) {
     this.settings = settings;
@@ -123,16 +128,27 @@ public final class Collector {
           settings.trustSilence()
               ? exporters.anyCarriedTraffic()
               : exporters.allHeardSince(dueMs());
-      if (!vouchedFor) {
+      StreamId unknown = exporterWithUnknownTimeout();
+      if (!vouchedFor || unknown != null) {
         if (untilMs < Epochs.closeMs(openEpoch) + settings.longestDelayMs() + PATIENCE_MS) {
           return;
         }
-        counters.add(Counter.EXPORTER_SILENCES);
-        log.note(Counter.EXPORTER_SILENCES, "an exporter", untilMs);
-        ledger.markIncomplete(openEpoch, openEpoch, Counter.EXPORTER_SILENCES);
+        Counter why = vouchedFor ? Counter.EXPORTER_TIMEOUT_UNKNOWN : Counter.EXPORTER_SILENCES;
+        counters.add(why);
+        log.note(why, vouchedFor ? unknown : "an exporter", untilMs);
+        ledger.markIncomplete(openEpoch, openEpoch, why);
       }
       openEpoch++;
     }
+  }
+
+  /** Null if there is none, or if the open epoch is lost anyway and so need not wait for it. */
+  private StreamId exporterWithUnknownTimeout() {
+    if (settings.timeoutStated() || ledger.gap(openEpoch) != null) {
+      return null;
+    }
+    return exporters.withUnknownTimeout(
+        settings.trustSilence() ? Long.MIN_VALUE : dueMs() - Exporters.GONE_AFTER_MS);
   }
 
   /** Gives records in the order of their epochs, and roughly in time order within one. */
@@ -192,16 +208,18 @@ public final class Collector {
 
   private void read(StreamId id, byte[] datagram, int length) {
     sender = id;
-    Exporter exporter = exporters.find(id, nowMs);
+    exporter = exporters.find(id, nowMs);
     if (exporter == null) {
       lose(Counter.DATAGRAMS_TOO_MANY_EXPORTERS);
       return;
     }
     previousMs = exporter.heardMs;
     exporter.heardMs = nowMs;
+    exporter.superseded = false;
     lastHeardMs = nowMs;
     if (exporter.stream.read(datagram, length, sink) && !exporter.carriesTraffic) {
       exporter.carriesTraffic = true;
+      exporters.supersedeOthers(id);
       lose(Counter.EXPORTER_ARRIVALS);
     }
   }
@@ -232,6 +250,7 @@ public final class Collector {
    * come as late, so no epoch is complete until twice that time has passed without another.
    */
   private void tooLate(long ageMs) {
+    exporter.showedTimeout = false;
     counters.add(Counter.RECORDS_LATE);
     log.note(Counter.RECORDS_LATE, nowMs, () -> lateAdvice(ageMs));
     long untilMs = nowMs + Math.min(2 * ageMs, LONGEST_ABSENCE_MS);
@@ -268,6 +287,9 @@ public final class Collector {
     }
     long startMs = endMs - durationMs;
     followAge(nowMs - startMs);
+    if (!exporter.showedTimeout && nowMs - startMs <= delayMs) {
+      exporter.showedTimeout = exporter.detector.observe(one, startMs, endMs);
+    }
     if (Epochs.at(startMs) < openEpoch) {
       if (nowMs - startMs > delayMs) {
         tooLate(nowMs - startMs);
@@ -291,6 +313,9 @@ public final class Collector {
     }
     if (rate > 1 && settings.samplingRate() == 1) {
       return Counter.RECORDS_UNEXPECTEDLY_SAMPLED;
+    }
+    if (rate > settings.maxSamplingRate()) {
+      return Counter.RECORDS_SAMPLING_NOT_ALLOWED;
     }
     long packets = one.packets[0];
     boolean oversized =
@@ -341,13 +366,14 @@ public final class Collector {
   private final class Sink implements ExportSink {
     @Override
     public void flow(RecordBatch one, long durationMs, int statedRate) {
+      exporter.carriesFlows = true;
       if (durationMs == NO_TIME && one.packets[0] > 1) {
         lose(Counter.RECORDS_WITHOUT_START);
         return;
       }
       long endMs = settings.stampByArrival() ? arrivalMs() : one.timeMs[0];
       long longestMs =
-          settings.activeTimeoutMs() > 0 ? settings.activeTimeoutMs() : LONGEST_ABSENCE_MS;
+          settings.longestRecordMs() > 0 ? settings.longestRecordMs() : LONGEST_ABSENCE_MS;
       take(one, endMs, Math.max(0, Math.min(durationMs, longestMs)), statedRate);
     }
 
@@ -370,7 +396,8 @@ public final class Collector {
     }
 
     @Override
-    public void timeout(long timeoutMs) {
+    public void timeout(long timeoutMs, boolean includesActive) {
+      exporter.statedTimeout = includesActive;
       followAge(timeoutMs);
       if (timeoutMs > delayMs) {
         tooLate(timeoutMs);

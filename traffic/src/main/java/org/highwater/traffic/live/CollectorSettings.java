@@ -10,8 +10,10 @@ import org.highwater.traffic.export.Protocol;
  *
  * @param delayMs how long after an epoch's close its records may still come
  * @param longestDelayMs up to this, the delay follows an exporter that turns out to be slower
- * @param activeTimeoutMs no record is taken to span more; 0 to believe every record's start
+ * @param timeoutStated whether the operator has said how long the exporters hold a flow
+ * @param longestRecordMs no record is taken to span more; 0 to believe every record's start
  * @param samplingRate for records whose exporter states none, or 0
+ * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
  */
 public record CollectorSettings(
     Protocol protocol,
@@ -20,8 +22,10 @@ public record CollectorSettings(
     boolean stampByArrival,
     int delayMs,
     int longestDelayMs,
-    int activeTimeoutMs,
+    boolean timeoutStated,
+    int longestRecordMs,
     boolean trustSilence,
     int samplingRate,
+    int maxSamplingRate,
     int largestPacketBytes,
     long bufferBytes) {}

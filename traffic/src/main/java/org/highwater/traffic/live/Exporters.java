@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Exporters {
   static final int MAX_STREAMS = 64;
 
-  /** One silent for this long is taken to be gone, as after a restart from another port. */
+  /** One silent for this long is taken to be gone. It is four times the longest usual timeout. */
   static final int GONE_AFTER_MS = 60_000;
 
   static final class Exporter {
@@ -22,8 +22,26 @@ final class Exporters {
     /** A stream of nothing but options or counters is not waited for. */
     boolean carriesTraffic;
 
+    /** Packet samples are exported as they pass, so only flows need a known timeout. */
+    boolean carriesFlows;
+
+    /** Whether its options records have stated an active timeout. */
+    boolean statedTimeout;
+
+    /** Whether the detector has seen it apply an active timeout that can be waited for. */
+    boolean showedTimeout;
+
+    final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
+
+    /** Whether it has been silent since its domain began to export from another port. */
+    boolean superseded;
+
     private Exporter(ExportStream stream) {
       this.stream = stream;
+    }
+
+    private boolean isAwaitedAt(long timeMs) {
+      return carriesTraffic && !superseded && heardMs > timeMs - GONE_AFTER_MS;
     }
   }
 
@@ -44,6 +62,26 @@ final class Exporters {
     return exporter;
   }
 
+  /**
+   * Takes a new stream for the restart of any that differ from it only in their source port. One of
+   * those that is alive after all is waited for again from its next datagram.
+   */
+  void supersedeOthers(StreamId successor) {
+    byId.forEach((id, exporter) -> exporter.superseded |= id.differsOnlyInPort(successor));
+  }
+
+  /** A stream heard after this time that may hold a flow for any length of time; null if none. */
+  StreamId withUnknownTimeout(long afterMs) {
+    for (Map.Entry<StreamId, Exporter> entry : byId.entrySet()) {
+      Exporter each = entry.getValue();
+      boolean counts = each.carriesFlows && !each.superseded;
+      if (counts && each.heardMs > afterMs && !each.statedTimeout && !each.showedTimeout) {
+        return entry.getKey();
+      }
+    }
+    return null;
+  }
+
   boolean anyCarriedTraffic() {
     return byId.values().stream().anyMatch(exporter -> exporter.carriesTraffic);
   }
@@ -52,7 +90,7 @@ final class Exporters {
   boolean allHeardSince(long sinceMs) {
     boolean any = false;
     for (Exporter exporter : byId.values()) {
-      if (exporter.carriesTraffic && exporter.heardMs > sinceMs - GONE_AFTER_MS) {
+      if (exporter.isAwaitedAt(sinceMs)) {
         if (exporter.heardMs < sinceMs) {
           return false;
         }

@@ -46,15 +46,23 @@ public final class LossLog {
           "no sampling rate of the form 1 in n is known; export it, or set sampling_rate"
               + " (1 if unsampled)";
       case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
+      case RECORDS_SAMPLING_NOT_ALLOWED ->
+          "the exporter samples more coarsely than this switch's certificate allows; renew that"
+              + " with 'highwater cert rotate --max-sampling-rate N'";
       case RECORDS_OVERSIZED -> "a sampled packet is longer than max_packet_bytes; raise that";
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
-      case RECORDS_WITHOUT_START -> "a flow's rate is unknown without its start time; export that";
+      case RECORDS_WITHOUT_START ->
+          "a flow's rate is unknown without a start before its end; export that";
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES -> "not heard after an epoch's end; see trust_silence";
       case EXPORTER_ARRIVALS -> "the input has just begun; epochs count from its first whole one";
+      case EXPORTER_TIMEOUT_UNKNOWN ->
+          "the exporter has neither stated its active timeout nor been seen to apply one, so it may"
+              + " be holding back a long flow. Set its timeouts to 15 s or less, and give the active"
+              + " one as active_timeout_ms";
       default -> "traffic may have been missed, so this switch sits out the epochs affected";
     };
   }

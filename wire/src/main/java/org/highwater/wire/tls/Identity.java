@@ -9,16 +9,24 @@ import javax.net.ssl.SSLSession;
 
 /**
  * Who a certificate speaks for. Its subject is {@code CN=switch-<id>,OU=switch} or {@code
- * CN=<name>,OU=coordinator}.
+ * CN=<name>,OU=coordinator}. A switch that may report a router's samples of 1 packet in n has
+ * {@code OU=switch-sampled-<n>}.
+ *
+ * @param maxSamplingRate the largest n that a switch may claim; 1 if it must see every packet
  */
-public record Identity(Role role, String name, BigInteger serial) {
+public record Identity(Role role, String name, BigInteger serial, int maxSamplingRate) {
   private static final Pattern SUBJECT =
-      Pattern.compile("CN=(switch-(?:0|[1-9][0-9]{0,6})),OU=switch|CN=([\\w.-]+),OU=coordinator");
+      Pattern.compile(
+          "CN=(switch-(?:0|[1-9][0-9]{0,6})),OU=switch(?:-sampled-([1-9][0-9]{0,8}))?|CN=([\\w.-]+),OU=coordinator");
 
   /** The two kinds of node. */
   public enum Role {
     SWITCH,
     COORDINATOR
+  }
+
+  public Identity(Role role, String name, BigInteger serial) {
+    this(role, name, serial, 1);
   }
 
   public static Identity of(SSLSession session) throws SSLPeerUnverifiedException {
@@ -31,9 +39,10 @@ public record Identity(Role role, String name, BigInteger serial) {
     if (!match.matches()) {
       throw new SSLPeerUnverifiedException("neither a switch nor a coordinator: " + subject);
     }
+    int maxSamplingRate = match.group(2) == null ? 1 : Integer.parseInt(match.group(2));
     return match.group(1) != null
-        ? new Identity(Role.SWITCH, match.group(1), certificate.getSerialNumber())
-        : new Identity(Role.COORDINATOR, match.group(2), certificate.getSerialNumber());
+        ? new Identity(Role.SWITCH, match.group(1), certificate.getSerialNumber(), maxSamplingRate)
+        : new Identity(Role.COORDINATOR, match.group(3), certificate.getSerialNumber());
   }
 
   /** Only for a switch. */

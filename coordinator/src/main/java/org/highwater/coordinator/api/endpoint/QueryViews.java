@@ -106,7 +106,8 @@ public final class QueryViews {
     json.putObject("envelope")
         .put("total", envelope.total())
         .put("busiest_switch", envelope.busiestSwitch())
-        .put("unit", unit);
+        .put("unit", unit)
+        .put("covers_sampled_input", envelope.leavesRoomForSampling());
     ObjectNode amounts = json.putObject("cost");
     long[] byBudget = cost.toArray();
     for (int budget = 0; budget < byBudget.length; budget++) {

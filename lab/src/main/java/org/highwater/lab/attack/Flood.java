@@ -1,4 +1,4 @@
-package org.highwater.system.security;
+package org.highwater.lab.attack;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Opens connections to a port as fast as one thread can, sends the same bytes on each, and reads
  * nothing. It keeps the newest ones open, and goes on until it is closed.
  */
-final class Flood implements AutoCloseable {
+public final class Flood implements AutoCloseable {
   private final InetSocketAddress port;
   private final byte[] bytes;
   private final int kept;
@@ -23,14 +23,14 @@ final class Flood implements AutoCloseable {
   private final Thread thread = new Thread(this::run, "flood");
   private volatile boolean closed;
 
-  Flood(InetSocketAddress port, byte[] bytes, int kept) {
+  public Flood(InetSocketAddress port, byte[] bytes, int kept) {
     this.port = port;
     this.bytes = bytes;
     this.kept = kept;
     thread.start();
   }
 
-  int attempts() {
+  public int attempts() {
     return attempts.get();
   }
 
@@ -66,8 +66,12 @@ final class Flood implements AutoCloseable {
   }
 
   @Override
-  public void close() throws InterruptedException {
+  public void close() {
     closed = true;
-    thread.join();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -1,4 +1,4 @@
-package org.highwater.system.security;
+package org.highwater.lab.attack;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
@@ -23,20 +23,20 @@ import org.highwater.wire.tls.WireVersion;
  * One blocking connection to a coordinator's port, made with a real certificate. It speaks the
  * switches' protocol by hand, so a test can send whatever the holder of a stolen key could.
  */
-final class HostileSwitch implements AutoCloseable {
-  static final long INCARNATION = 42;
+public final class HostileSwitch implements AutoCloseable {
+  public static final long INCARNATION = 42;
   private static final int PATIENCE_MS = 30_000;
 
   private final SSLSocket socket;
 
-  HostileSwitch(Credentials credentials, InetSocketAddress port) throws IOException {
+  public HostileSwitch(Credentials credentials, InetSocketAddress port) throws IOException {
     this(credentials, port, WireVersion.NAME);
   }
 
   /**
    * @param versions the wire versions that it offers in the handshake, if any
    */
-  HostileSwitch(Credentials credentials, InetSocketAddress port, String... versions)
+  public HostileSwitch(Credentials credentials, InetSocketAddress port, String... versions)
       throws IOException {
     // Only the JDK's TLS gives a plain socket; Netty would pick the native one.
     SslContext tls =
@@ -55,28 +55,28 @@ final class HostileSwitch implements AutoCloseable {
   }
 
   /** An ordinary status of a switch that has no plan yet, and takes this coordinator as home. */
-  static SwitchStatus.Builder status() {
+  public static SwitchStatus.Builder status() {
     return SwitchStatus.newBuilder()
         .setIncarnation(INCARNATION)
         .setHome(true)
         .setUnixMs(System.currentTimeMillis());
   }
 
-  void send(SwitchStatus.Builder status) throws IOException {
+  public void send(SwitchStatus.Builder status) throws IOException {
     send(Upstream.newBuilder().setStatus(status));
   }
 
-  void send(Upstream.Builder message) throws IOException {
+  public void send(Upstream.Builder message) throws IOException {
     send(Messages.control(message.build()));
   }
 
-  void send(byte[] message) throws IOException {
+  public void send(byte[] message) throws IOException {
     ByteBuffer framed = ByteBuffer.allocate(Integer.BYTES + message.length);
     socket.getOutputStream().write(framed.putInt(message.length).put(message).array());
   }
 
   /** Waits for the coordinator's next message. */
-  Downstream receive() throws IOException {
+  public Downstream receive() throws IOException {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     byte[] message = new byte[in.readInt()];
     in.readFully(message);
@@ -84,7 +84,7 @@ final class HostileSwitch implements AutoCloseable {
   }
 
   /** Asks for the whole plan, as a switch that has just started does. */
-  PlanUpdate wholePlan() throws IOException {
+  public PlanUpdate wholePlan() throws IOException {
     while (true) {
       send(status());
       Downstream news = receive();
@@ -95,7 +95,7 @@ final class HostileSwitch implements AutoCloseable {
   }
 
   /** Whether the coordinator answers an ordinary status. It throws if nothing happens at all. */
-  boolean isServed() throws IOException {
+  public boolean isServed() throws IOException {
     try {
       send(status());
       receive();
@@ -107,7 +107,7 @@ final class HostileSwitch implements AutoCloseable {
     }
   }
 
-  boolean isClosedAfter(byte[] message) {
+  public boolean isClosedAfter(byte[] message) {
     try {
       send(message);
     } catch (IOException reset) {
@@ -117,7 +117,7 @@ final class HostileSwitch implements AutoCloseable {
   }
 
   /** Keeps talking, so that it is not closed for silence. */
-  boolean isClosedWhileBehaving() {
+  public boolean isClosedWhileBehaving() {
     long deadline = System.nanoTime() + PATIENCE_MS * 1_000_000L;
     try {
       while (System.nanoTime() - deadline < 0) {

@@ -1,0 +1,140 @@
+package org.highwater.aggregation.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EpochTrailer;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.Summary;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three switches each report 1,000 bytes of one key exactly. The fourth is the one in question. */
+class ExclusionsTest {
+  private static final long EPOCH = 20;
+  private static final long ID = 3;
+  private static final int ODD = 3;
+  private static final String SHARE =
+      "'measure': 'bytes', 'threshold': {'share': 0.1, 'of': 'matched'}";
+
+  private Catalog catalog;
+  private LocalMerge merge;
+
+  private void start(String measure, int participants) {
+    String json = "{'name': 'q', 'key': ['src_ip'], 'epsilon': 0.2, " + measure + "}";
+    Query query = QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
+    Measurement measurement =
+        new Measurement(ID, query.filter(), query.key(), query.measure(), false);
+    PlannedQuery planned =
+        new PlannedQuery(ID, query, measurement, new Envelope(1e4, 5e3), EPOCH, EPOCH, 1, 1);
+    Plan plan = new Plan(1, 1, 0, 7, ODD + 1, List.of(planned));
+    catalog = new Catalog(plan, DeviceSet.parse("0-" + ODD), List.of(), Set.of());
+    merge = new LocalMerge(EPOCH, catalog, participants, 1);
+    for (int device = 0; device < ODD; device++) {
+      long mass = query.measure().isDistinct() ? 0 : 1_000;
+      report(device, 1, mass, 1, new Summary(mass, 0, 0, 0, 0));
+    }
+  }
+
+  /**
+   * @param amount is reported for a key of its own at the odd switch, whatever the summary says
+   * @param scale the quantum of a sum, or the sampling level of a distinct count
+   */
+  private void report(int device, int samplingRate, long amount, long scale, Summary summary) {
+    FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(device, frame));
+    frames.open(EPOCH);
+    BlockBuilder block = new BlockBuilder();
+    if (amount > 0) {
+      KeyLayout layout = new KeyLayout(catalog.plan().activeIn(EPOCH).get(0).query().key());
+      block.addV4(layout, (device == ODD ? 2L : 1L) << 32, 0, amount);
+    }
+    frames.add(ID, block, scale, summary);
+    frames.seal(
+        new EpochTrailer(1, 1, 0, 0, samplingRate)
+            .withSecret(catalog.plan().secrets().newest().version()));
+  }
+
+  private static void assertOkWithoutTheOddSwitch(Answer answer) {
+    assertThat(answer.status()).isEqualTo(Answer.Status.OK);
+    assertThat(answer.missing()).hasToString("" + ODD);
+    assertThat(answer.total()).isEqualTo(3_000);
+    assertThat(answer.keys())
+        .containsExactly(new Answer.ListedKey(List.of("0.0.0.1"), 3e3, 3e3, 3e3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void anyFigureThatRuinsTheBoundLeavesItsSwitchOutWithItsKeys(int participants) {
+    for (Summary absurd :
+        List.of(
+            new Summary(900, 1L << 50, 0, 0, 0),
+            new Summary(900, 0, 1e20, 0, 0),
+            new Summary(900, 0, 0, 200, 0),
+            new Summary(900, 0, 1, 0, 200, 0))) {
+      start(SHARE, participants);
+      report(ODD, 1, 900, 1, absurd);
+      assertOkWithoutTheOddSwitch(merge.merge().get(0));
+      assertThat(merge.merge()).as("a revision").isEmpty();
+    }
+  }
+
+  @Test
+  void soDoesALoneSamplingLevel() {
+    start("'measure': {'distinct': ['dst_ip']}, 'threshold': {'absolute': 2000}", 2);
+    report(ODD, 1, 0, PairSampling.MAX_LEVEL, Summary.ofPairs(0, 0, 0, false));
+    Answer answer = merge.merge().get(0);
+    assertThat(answer.status()).isEqualTo(Answer.Status.OK);
+    assertThat(answer.missing()).hasToString("" + ODD);
+  }
+
+  @Test
+  void aSwitchStaysWithMostOfTheTrafficOrAFloodOrASlightlyLargeError() {
+    for (Summary honest :
+        List.of(
+            new Summary(4_000, 4_000, 0, 0, 0),
+            new Summary(1 << 20, 1 << 20, 0, 0, 0),
+            new Summary(900, 250, 0, 0, 0))) {
+      start(SHARE, 2);
+      report(ODD, 1, 900, 1, honest);
+      Answer answer = merge.merge().get(0);
+      assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+      assertThat(answer.missing().isEmpty()).isTrue();
+    }
+  }
+
+  @Test
+  void aSampledSwitchIsLeftOutOnlyIfItSampledNoneOfTheTraffic() {
+    start(SHARE, 2);
+    report(ODD, 1_024, 900, 1, new Summary(0, 0, 0, 0, 0));
+    assertOkWithoutTheOddSwitch(merge.merge().get(0));
+
+    start(SHARE, 2);
+    report(ODD, 1_024, 65_536, 1, new Summary(65_536, 0, 0, 0, 0));
+    Answer answer = merge.merge().get(0);
+    assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+    assertThat(answer.sampled()).hasToString("" + ODD);
+  }
+
+  @Test
+  void aRevisionKeepsTheSwitchesOfTheAnswerBefore() {
+    start(SHARE, 2);
+    report(ODD, 1, 900, 1, new Summary(900, 1L << 50, 0, 0, 0));
+    assertThat(merge.merge(DeviceSet.parse("" + ODD)).get(0).contributors()).hasToString("" + ODD);
+    assertThat(merge.merge().get(0).missing().isEmpty()).isTrue();
+  }
+}

@@ -1,0 +1,71 @@
+package org.highwater.traffic.live;
+
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.SourceOptions;
+
+/**
+ * Finds evidence that an exporter has a short active timeout (RFC 5470, section 5.1.1): two records
+ * of one flow that have the same length, the second of which begins where the first ended. Short
+ * flows are no evidence, since they look the same whatever the timeout is.
+ *
+ * <p>It follows a few hundred flows in a direct-mapped table of 6 kB. A flow keeps its slot until
+ * its next record is overdue, so that a busy exporter cannot displace every flow before then.
+ */
+final class ActiveTimeoutDetector {
+  /** Any one flow is enough, and on a real link most long records are followed by another. */
+  private static final int SLOTS = 256;
+
+  /** No router has an inactive timeout under a second, so a shorter gap did not end the flow. */
+  private static final int MAX_GAP_MS = 999;
+
+  /** Exporters scan their caches in steps. With {@code expint=1}, softflowd's are 2 s long. */
+  private static final int LENGTH_TOLERANCE_MS = 2_000;
+
+  /** Shorter records all agree within the tolerance, so their agreement would show nothing. */
+  private static final int MIN_LENGTH_MS = 2 * LENGTH_TOLERANCE_MS;
+
+  private final long[] flows = new long[SLOTS];
+  private final long[] endsMs = new long[SLOTS];
+  private final long[] lengthsMs = new long[SLOTS];
+
+  /** Takes the batch's first record, and says whether it completes the evidence. */
+  boolean observe(RecordBatch one, long startMs, long endMs) {
+    long lengthMs = endMs - startMs;
+    if (lengthMs < MIN_LENGTH_MS) {
+      return false;
+    }
+    long flow = fingerprint(one);
+    int slot = Math.floorMod(flow, SLOTS);
+    boolean same = flows[slot] == flow && lengthsMs[slot] > 0;
+    long gapMs = startMs - endsMs[slot];
+    if (same
+        && Math.abs(gapMs) <= MAX_GAP_MS
+        && Math.abs(lengthMs - lengthsMs[slot]) <= LENGTH_TOLERANCE_MS) {
+      return true;
+    }
+    boolean overdue = endMs - endsMs[slot] > SourceOptions.MAX_EXPORT_DELAY_MS;
+    if (lengthsMs[slot] == 0 || overdue || (same && gapMs >= -MAX_GAP_MS)) {
+      flows[slot] = flow;
+      endsMs[slot] = endMs;
+      lengthsMs[slot] = lengthMs;
+    }
+    return false;
+  }
+
+  /** TCP flags are left out, since they differ between the records of one flow. */
+  private static long fingerprint(RecordBatch one) {
+    long header = one.header[0];
+    long hash =
+        Header.of(
+            Header.isV6(header),
+            Header.srcPort(header),
+            Header.dstPort(header),
+            Header.proto(header),
+            0);
+    hash = Hashing.mix(Hashing.mix(hash, one.srcHigh[0]), one.srcLow[0]);
+    hash = Hashing.mix(Hashing.mix(hash, one.dstHigh[0]), one.dstLow[0]);
+    return Hashing.mix(hash, one.inIf[0]);
+  }
+}
