@@ -39,8 +39,9 @@ public final class RaftNode implements AutoCloseable {
     votes = new VotePolicy(server.name(), minLog, context.clock());
     contact = new QuorumContact(context.replica()::applied, context.clock());
     followers = new FollowerTracker(server, contact);
-    dispatcher = new RaftRequestDispatcher(server, stateMachine, votes, contact, followers);
     RaftTransport transport = new RaftTransport(server, votes, followers);
+    dispatcher =
+        new RaftRequestDispatcher(server, stateMachine, transport, votes, contact, followers);
     server.start(members, stateMachine, transport.getRpcType(), transport.asParameters());
   }
 

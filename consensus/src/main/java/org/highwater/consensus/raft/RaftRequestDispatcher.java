@@ -30,6 +30,7 @@ import org.highwater.core.time.Clock;
 final class RaftRequestDispatcher implements AutoCloseable {
   private final RatisServer server;
   private final RatisStateMachine stateMachine;
+  private final RaftTransport transport;
   private final VotePolicy votes;
   private final QuorumContact contact;
   private final FollowerTracker followers;
@@ -46,11 +47,13 @@ final class RaftRequestDispatcher implements AutoCloseable {
   RaftRequestDispatcher(
       RatisServer server,
       RatisStateMachine stateMachine,
+      RaftTransport transport,
       VotePolicy votes,
       QuorumContact contact,
       FollowerTracker followers) {
     this.server = server;
     this.stateMachine = stateMachine;
+    this.transport = transport;
     this.votes = votes;
     this.contact = contact;
     this.followers = followers;
@@ -74,9 +77,7 @@ final class RaftRequestDispatcher implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> heartbeat(Heartbeat heartbeat) throws IOException {
-    return server
-        .rpc()
-        .appendEntriesAsync(heartbeat.request())
+    return deliver(heartbeat.request())
         .thenApply(
             reply -> {
               boolean accepted = reply.getResult() != AppendResult.NOT_LEADER;
@@ -97,7 +98,7 @@ final class RaftRequestDispatcher implements AutoCloseable {
                 ? TermIndex.valueOf(request.getPreviousLog())
                 : TermIndex.valueOf(lastEntry(request)));
     CompletableFuture<AppendEntriesReplyProto> stored =
-        server.rpc().appendEntriesAsync(request).thenCombine(earlierAppends, (now, then) -> now);
+        deliver(request).thenCombine(earlierAppends, (now, then) -> now);
     earlierAppends = stored;
     return stored
         .whenComplete(
@@ -111,6 +112,14 @@ final class RaftRequestDispatcher implements AutoCloseable {
                 reply.getResult() == AppendResult.SUCCESS
                     ? server.announce(term, last).thenApply(sent -> reply.toByteArray())
                     : CompletableFuture.completedFuture(reply.toByteArray()));
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestProto request)
+      throws IOException {
+    if (request.getLeaderTerm() >= server.info().getCurrentTerm()) {
+      transport.abandonElection();
+    }
+    return server.rpc().appendEntriesAsync(request);
   }
 
   private static LogEntryProto lastEntry(AppendEntriesRequestProto request) {
@@ -136,6 +145,9 @@ final class RaftRequestDispatcher implements AutoCloseable {
         request.getServerRequest().getRequestorId().toStringUtf8(),
         request.getPreVote(),
         LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry())));
+    if (!request.getPreVote() && request.getCandidateTerm() > server.info().getCurrentTerm()) {
+      transport.abandonElection();
+    }
     RequestVoteReplyProto reply = server.rpc().requestVote(request);
     votes.backoff().onTerm(reply.getTerm(), clock.monotonicMs());
     return server

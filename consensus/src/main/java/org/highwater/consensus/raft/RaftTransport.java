@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -57,6 +59,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private final VotePolicy votes;
   private final FollowerTracker followers;
 
+  /** What Ratis's election threads are waiting for. */
+  private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
+
   RaftTransport(RatisServer server, VotePolicy votes, FollowerTracker followers) {
     this.server = server;
     this.votes = votes;
@@ -81,8 +86,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             call(request.getServerRequest(), MessageKind.VOTE, request.toByteArray()));
     votes.checkReply(endsMs);
     if (request.getPreVote() && reply.getServerReply().getSuccess()) {
-      // Ratis gives each request a thread of its own, and interrupts it when the round is over.
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(votes.tieBreakMs(log, askedMs)));
+      await(
+          new CompletableFuture<>()
+              .completeOnTimeout(reply, votes.tieBreakMs(log, askedMs), TimeUnit.MILLISECONDS));
     }
     // Ratis distrusts votes from empty logs. The voter's minimum log does that job exactly.
     return reply.toBuilder().clearLastEntry().build();
@@ -95,18 +101,36 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
         call(request.getServerRequest(), MessageKind.TIMEOUT_NOW, request.toByteArray()));
   }
 
+  /**
+   * Ends this node's round of voting, if it has one. Call it before giving Ratis a request that
+   * makes this node a follower. Ratis replies to such a request only when the round is over, and a
+   * round that waits for a node that is cut off would last for a whole election timeout.
+   */
+  void abandonElection() {
+    for (CompletableFuture<?> each : awaited) {
+      each.completeExceptionally(new IOException("another node is ahead in the election"));
+    }
+  }
+
   private byte[] call(RaftRpcRequestProto header, MessageKind kind, byte[] body)
       throws IOException {
+    return await(
+        server
+            .callPeer(header.getReplyId().toStringUtf8(), kind, body)
+            .orTimeout(VotePolicy.VOTING_WINDOW_MS, TimeUnit.MILLISECONDS));
+  }
+
+  private <T> T await(CompletableFuture<T> result) throws IOException {
+    awaited.add(result);
     try {
-      return server
-          .callPeer(header.getReplyId().toStringUtf8(), kind, body)
-          .orTimeout(VotePolicy.VOTING_WINDOW_MS, TimeUnit.MILLISECONDS)
-          .get();
+      return result.get();
     } catch (ExecutionException e) {
       throw new IOException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException();
+    } finally {
+      awaited.remove(result);
     }
   }
 

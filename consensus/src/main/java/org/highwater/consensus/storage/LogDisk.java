@@ -151,7 +151,7 @@ public final class LogDisk {
             : historyLine().map(line -> line.group(1)).orElse(expected);
     if (!format.equals(expected)) {
       throw new IOException(
-          ("%s holds a log of format %s, and this release reads only format %s. Nothing was changed."
+          ("%s holds a log of format %s, and this release reads only format %s. The log was not changed."
                   + " Run \"highwater backup save\" with the release that wrote it, and restore that into a new cluster: see \"Upgrade to another format\" in the runbook")
               .formatted(root, format, expected));
     }
