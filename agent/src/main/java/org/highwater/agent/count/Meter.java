@@ -318,7 +318,7 @@ public final class Meter {
     sums.close(rules.thresholds);
     frames.seal(
         outOfRange || budget.isOverrun() || !quality.complete()
-            ? EpochTrailer.ABSTAIN
+            ? EpochTrailer.PARTIAL
             : new EpochTrailer(
                 plan.version(),
                 plan.baseVersion(),
@@ -332,7 +332,7 @@ public final class Meter {
   /** Declines an epoch that was never opened. */
   public void abstain(long skippedEpoch) {
     frames.open(skippedEpoch);
-    frames.seal(EpochTrailer.ABSTAIN);
+    frames.seal(EpochTrailer.PARTIAL);
   }
 
   /** About the epoch that was just sealed. */

@@ -15,8 +15,8 @@ public final class ErrorSummary {
   private long busiestMass;
   private double slack;
   private double variance;
-  private int gateCode;
-  private int floorCode;
+  private int recordThresholdCode;
+  private int evictionThresholdCode;
   private int startLevel;
   private int level;
   private int coarsestDevice = -1;
@@ -33,8 +33,8 @@ public final class ErrorSummary {
     }
     slack += summary.slack();
     variance += summary.variance();
-    gateCode = Math.max(gateCode, summary.gateCode());
-    floorCode = Math.max(floorCode, summary.floorCode());
+    recordThresholdCode = Math.max(recordThresholdCode, summary.recordThresholdCode());
+    evictionThresholdCode = Math.max(evictionThresholdCode, summary.evictionThresholdCode());
     startLevel = Math.max(startLevel, summary.startLevel());
     blame(summary.slack() + Math.sqrt(summary.variance()), device);
   }
@@ -47,8 +47,8 @@ public final class ErrorSummary {
     }
     slack += others.slack;
     variance += others.variance;
-    gateCode = Math.max(gateCode, others.gateCode);
-    floorCode = Math.max(floorCode, others.floorCode);
+    recordThresholdCode = Math.max(recordThresholdCode, others.recordThresholdCode);
+    evictionThresholdCode = Math.max(evictionThresholdCode, others.evictionThresholdCode);
     startLevel = Math.max(startLevel, others.startLevel);
     level = Math.max(level, others.level);
     blame(others.coarsest, others.coarsestDevice);
@@ -68,7 +68,7 @@ public final class ErrorSummary {
   ByteString toBytes() {
     ByteSink sink = new ByteSink().varint(mass).varint(busiestMass);
     sink.fixed(Double.doubleToLongBits(slack), 8).fixed(Double.doubleToLongBits(variance), 8);
-    sink.varint(gateCode).varint(floorCode).varint(startLevel).varint(level);
+    sink.varint(recordThresholdCode).varint(evictionThresholdCode).varint(startLevel).varint(level);
     sink.varint(coarsestDevice + 1L).fixed(Double.doubleToLongBits(coarsest), 8);
     for (int number = 0; sampledMass != null && number < Stratum.LIMIT; number++) {
       sink.varint(sampledMass[number]);
@@ -83,8 +83,8 @@ public final class ErrorSummary {
     read.busiestMass = source.varint();
     read.slack = Double.longBitsToDouble(source.fixed(8));
     read.variance = Double.longBitsToDouble(source.fixed(8));
-    read.gateCode = (int) source.varint();
-    read.floorCode = (int) source.varint();
+    read.recordThresholdCode = (int) source.varint();
+    read.evictionThresholdCode = (int) source.varint();
     read.startLevel = (int) source.varint();
     read.level = (int) source.varint();
     read.coarsestDevice = (int) source.varint() - 1;
@@ -120,7 +120,11 @@ public final class ErrorSummary {
   }
 
   public SumNoise noise() {
-    return new SumNoise(slack, variance, LogScale.value(gateCode), LogScale.value(floorCode));
+    return new SumNoise(
+        slack,
+        variance,
+        LogScale.value(recordThresholdCode),
+        LogScale.value(evictionThresholdCode));
   }
 
   /** The highest sampling level of any block. */

@@ -33,8 +33,8 @@ final class Outliers {
 
   private final TopTwo slack = new TopTwo();
   private final TopTwo variance = new TopTwo();
-  private final TopTwo gateCode = new TopTwo();
-  private final TopTwo floorCode = new TopTwo();
+  private final TopTwo recordThresholdCode = new TopTwo();
+  private final TopTwo evictionThresholdCode = new TopTwo();
   private final TopTwo level = new TopTwo();
 
   void addLevel(int value, int device) {
@@ -44,8 +44,8 @@ final class Outliers {
   void add(Summary summary, int device) {
     slack.add((double) summary.slack(), device);
     variance.add(summary.variance(), device);
-    gateCode.add(summary.gateCode(), device);
-    floorCode.add(summary.floorCode(), device);
+    recordThresholdCode.add(summary.recordThresholdCode(), device);
+    evictionThresholdCode.add(summary.evictionThresholdCode(), device);
   }
 
   /** At most five, and in a large fleet seldom any. */
@@ -53,7 +53,7 @@ final class Outliers {
     Stream<TopTwo> linear =
         Stream.of(slack, variance).filter(top -> top.first > MAX_RATIO * top.second);
     Stream<TopTwo> coded =
-        Stream.of(gateCode, floorCode)
+        Stream.of(recordThresholdCode, evictionThresholdCode)
             .filter(
                 top ->
                     LogScale.value((int) top.first) > MAX_RATIO * LogScale.value((int) top.second));

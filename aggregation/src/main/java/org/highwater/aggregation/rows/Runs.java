@@ -103,7 +103,10 @@ public final class Runs {
     words[at] = summary.mass();
     words[at + 1] = summary.slack();
     words[at + 2] = Double.doubleToRawLongBits(summary.variance());
-    int codes = summary.startLevel() << 16 | summary.floorCode() << 8 | summary.gateCode();
+    int codes =
+        summary.startLevel() << 16
+            | summary.evictionThresholdCode() << 8
+            | summary.recordThresholdCode();
     words[at + 3] = (long) summary.inputRate() << 32 | codes;
   }
 

@@ -47,7 +47,7 @@ public final class Contribution {
 
   /** Whether it is known that this can never be in an answer. */
   boolean isExcused() {
-    return damaged || (seal != null && seal.abstains());
+    return damaged || (seal != null && seal.isPartial());
   }
 
   public boolean isDamaged() {

@@ -45,7 +45,7 @@ class EpochWatermarkTest implements AnswerLog {
     windowStart(120, 120);
     FrameBuilder late = new FrameBuilder((epoch, frame, last) -> store.add(1, 1, frame, true));
     late.open(101);
-    late.seal(EpochTrailer.ABSTAIN);
+    late.seal(EpochTrailer.PARTIAL);
     windowStart(120, 120);
 
     assertThat(windowStart(124, 124)).isEqualTo(100);

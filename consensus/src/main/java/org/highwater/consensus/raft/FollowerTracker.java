@@ -111,7 +111,7 @@ public final class FollowerTracker {
     for (Read read; (read = reads.peek()) != null; reads.remove()) {
       if (!leading || read.term() != term) {
         read.result().completeExceptionally(new IOException("no longer the leader"));
-      } else if (heard >= read.askedNanos()) {
+      } else if (heard > read.askedNanos()) {
         read.result().complete(read.index());
       } else {
         break;

@@ -112,7 +112,7 @@ final class Node {
     return reply.orTimeout(Cluster.PATIENCE_MS, TimeUnit.MILLISECONDS);
   }
 
-  /** Completes with the note's place in the notebook, from 1. */
+  /** Completes with the note's place in the state, from 1. */
   CompletableFuture<Integer> append(String note, int ballastBytes, long timeoutMs) {
     return ask("append " + note + " " + ballastBytes + " " + timeoutMs).thenApply(Integer::valueOf);
   }

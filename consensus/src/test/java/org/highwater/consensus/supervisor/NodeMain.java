@@ -21,7 +21,7 @@ import org.highwater.wire.tls.Credentials;
 
 /** The log in a process of its own. Takes one request a line, and ends with its input. */
 final class NodeMain {
-  private final RecordingState notebook = new RecordingState();
+  private final RecordingState state = new RecordingState();
   private final RatisLog log;
   private volatile boolean muted;
 
@@ -35,7 +35,7 @@ final class NodeMain {
             members(args[2]),
             credentials,
             this::refuses);
-    log = RatisLog.start(settings, notebook, new SimpleMeterRegistry(), Clock.SYSTEM);
+    log = RatisLog.start(settings, state, new SimpleMeterRegistry(), Clock.SYSTEM);
   }
 
   /** While muted, each request to the leader ends its connection. All other traffic goes on. */
@@ -64,9 +64,9 @@ final class NodeMain {
         byte[] command = Arrays.copyOf(note, note.length + Integer.parseInt(words[3]));
         yield log.append(command, millis(words[4])).thenApply(place -> new String(place, UTF_8));
       }
-      case "count" -> log.catchUp(millis(words[2])).thenApply(done -> "" + notebook.size());
+      case "count" -> log.catchUp(millis(words[2])).thenApply(done -> "" + state.size());
       case "read" ->
-          log.catchUp(millis(words[2])).thenApply(done -> String.join(",", notebook.notes()));
+          log.catchUp(millis(words[2])).thenApply(done -> String.join(",", state.notes()));
       default -> CompletableFuture.completedFuture(answer(words));
     };
   }
@@ -74,10 +74,10 @@ final class NodeMain {
   private String answer(String[] words) throws IOException {
     switch (words[1]) {
       case "members" -> log.reconcile(members(words[2]));
-      case "jam" -> notebook.jam(Boolean.parseBoolean(words[2]));
+      case "jam" -> state.jam(Boolean.parseBoolean(words[2]));
       case "mute" -> muted = Boolean.parseBoolean(words[2]);
       case "yield" -> log.yieldLead();
-      case "backup" -> notebook.saveTo(Path.of(words[2]));
+      case "backup" -> state.saveTo(Path.of(words[2]));
       case "leader" -> {
         return log.leader().orElse("");
       }

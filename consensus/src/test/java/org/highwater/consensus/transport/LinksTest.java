@@ -100,7 +100,7 @@ class LinksTest implements LinkServer.PeerObserver {
   }
 
   @Test
-  void givingUpOnAConnectionIsNotTakenForDeath() throws Exception {
+  void givingUpOnAConnectionIsNotTakenForAnExit() throws Exception {
     try (Links links = connect(coordinator("client"), address)) {
       links.sendMark(new byte[] {1}).join();
       greetings.acquire(ChannelKind.values().length);
@@ -126,21 +126,23 @@ class LinksTest implements LinkServer.PeerObserver {
     }
   }
 
-  /** After a freeze, a lane's own thread finds it silent while another drops all of the lanes. */
+  /**
+   * After a freeze, a channel's own thread finds it silent while another drops all of the channels.
+   */
   @Test
-  void aLaneCanBeAbortedWhileItsOwnThreadClosesIt() throws Exception {
-    PeerAuthorizer trust = PeerAuthorizer.of(coordinator("client"), serial -> false);
+  void aChannelCanBeAbortedWhileItsOwnThreadClosesIt() throws Exception {
+    PeerAuthorizer authorizer = PeerAuthorizer.of(coordinator("client"), serial -> false);
     InetSocketAddress target = Addresses.resolve(address.get("server").iterator().next());
     IOException cause = new IOException("silent");
     EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {
       for (int i = 0; i < 100; i++) {
-        ChannelClient lane = new ChannelClient("server", ChannelKind.BULK, trust, 1);
-        lane.open(loops.next(), target);
-        until(() -> lane.ready() || lane.fault() != null);
-        Future<?> closing = loops.next().submit(() -> lane.abort(cause));
+        ChannelClient channel = new ChannelClient("server", ChannelKind.BULK, authorizer, 1);
+        channel.open(loops.next(), target);
+        until(() -> channel.ready() || channel.fault() != null);
+        Future<?> closing = loops.next().submit(() -> channel.abort(cause));
         for (int tries = 0; !closing.isDone() && tries < 1_000; tries++) {
-          lane.abort(cause);
+          channel.abort(cause);
         }
         closing.get();
       }

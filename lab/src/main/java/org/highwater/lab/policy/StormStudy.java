@@ -43,8 +43,8 @@ public final class StormStudy {
     long busiestMass;
     double slack;
     double variance;
-    int gateCode;
-    int floorCode;
+    int recordThresholdCode;
+    int evictionThresholdCode;
     int startLevel;
     int level;
     double bytes;
@@ -206,8 +206,10 @@ public final class StormStudy {
           own.busiestMass = Math.max(own.busiestMass, summary.mass());
           own.slack += (double) oneIn * summary.slack();
           own.variance += oneIn * summary.variance();
-          own.gateCode = Math.max(own.gateCode, summary.gateCode());
-          own.floorCode = Math.max(own.floorCode, summary.floorCode());
+          own.recordThresholdCode =
+              Math.max(own.recordThresholdCode, summary.recordThresholdCode());
+          own.evictionThresholdCode =
+              Math.max(own.evictionThresholdCode, summary.evictionThresholdCode());
           own.startLevel = Math.max(own.startLevel, summary.startLevel());
         }
       }
@@ -231,7 +233,10 @@ public final class StormStudy {
             };
     SumNoise noise =
         new SumNoise(
-            own.slack, own.variance, LogScale.value(own.gateCode), LogScale.value(own.floorCode));
+            own.slack,
+            own.variance,
+            LogScale.value(own.recordThresholdCode),
+            LogScale.value(own.evictionThresholdCode));
     PairSampling sampling = PairSampling.of(planned.measurement());
     Bound bound =
         query.measure().isDistinct()

@@ -17,7 +17,9 @@ import org.highwater.state.model.StoredQuery;
 
 /** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */
 public final class AlertState {
-  private static final int MAX_RULES_OF_AN_OPERATOR = 100;
+
+  /** Bounds the state and the deliveries that one operator can cause. Chosen by hand. */
+  private static final int MAX_RULES_PER_OPERATOR = 100;
 
   private final Map<String, AlertDestination> destinations = new ConcurrentSkipListMap<>();
   private final Map<Long, AlertRule> rules = new ConcurrentSkipListMap<>();
@@ -113,10 +115,10 @@ public final class AlertState {
         return rule;
       }
     }
-    if (!token.getUnlimited() && owned.size() >= MAX_RULES_OF_AN_OPERATOR) {
+    if (!token.getUnlimited() && owned.size() >= MAX_RULES_PER_OPERATOR) {
       throw new CommandRejectedException(
           Code.OVER_QUOTA,
-          token.getOwner() + " may have at most " + MAX_RULES_OF_AN_OPERATOR + " alert rules");
+          token.getOwner() + " may have at most " + MAX_RULES_PER_OPERATOR + " alert rules");
     }
     long firstEpoch = Math.max(nextEpoch, query.planned().firstEpoch());
     lastNumber++;

@@ -15,9 +15,13 @@ import org.highwater.state.message.AnswerHead;
 
 /** Answers as they travel through the log: rendered once, by their merge, and compressed. */
 public final class AnswerBatchCodec {
-  /** A bundle ends with the answer that takes its JSON past this size. */
+
+  /** A batch ends with the answer that takes its JSON past this size. Chosen by hand. */
   private static final int FULL_BYTES = 1 << 20;
 
+  /**
+   * The fastest level. It takes answers to a quarter of their size (journal/answer-delivery.md).
+   */
   private static final int ZSTD_LEVEL = 1;
 
   private AnswerBatchCodec() {}
@@ -45,16 +49,16 @@ public final class AnswerBatchCodec {
   }
 
   public static List<AnswerBatch> pack(List<Answer> answers) {
-    List<AnswerBatch> bundles = new ArrayList<>();
+    List<AnswerBatch> batches = new ArrayList<>();
     for (int next = 0; next < answers.size(); ) {
-      AnswerBatch.Builder bundle = AnswerBatch.newBuilder();
+      AnswerBatch.Builder batch = AnswerBatch.newBuilder();
       Map<String, Integer> sets = new LinkedHashMap<>();
       ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
       while (next < answers.size() && json.size() < FULL_BYTES) {
         Answer answer = answers.get(next++);
         byte[] rendered = AnswerJson.write(answer);
         json.writeBytes(rendered);
-        bundle.addHeads(
+        batch.addHeads(
             AnswerHead.newBuilder()
                 .setQuery(answer.query())
                 .setEpoch(answer.epoch())
@@ -64,18 +68,18 @@ public final class AnswerBatchCodec {
                 .setJsonBytes(rendered.length));
       }
       byte[] packed = Zstd.compress(json.toByteArray(), ZSTD_LEVEL);
-      bundles.add(
-          bundle
+      batches.add(
+          batch
               .addAllContributorSets(sets.keySet())
               .setCompressedJson(UnsafeByteOperations.unsafeWrap(packed))
               .build());
     }
-    return bundles;
+    return batches;
   }
 
   /** Every answer's JSON, back to back in the order of the heads. */
-  static byte[] unpack(AnswerBatch bundle) {
-    int size = bundle.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum();
-    return Zstd.decompress(bundle.getCompressedJson().toByteArray(), size);
+  static byte[] unpack(AnswerBatch batch) {
+    int size = batch.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum();
+    return Zstd.decompress(batch.getCompressedJson().toByteArray(), size);
   }
 }

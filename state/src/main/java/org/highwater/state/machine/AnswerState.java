@@ -31,12 +31,20 @@ import org.jspecify.annotations.Nullable;
  * thread may call the public methods.
  */
 public final class AnswerState {
-  /** An epoch stays open to revisions for this long after its close, and after its last answer. */
-  private static final long SETTLE_MS = 61_000;
 
-  /** So that a tick from a clock that is wildly wrong can neither settle nor drop much. */
+  /**
+   * An epoch stays open to revisions for this long after its close, and after its last answer. The
+   * contract needs 40 s, and the rest is a margin that was chosen by hand.
+   */
+  private static final long REVISABLE_MS = 61_000;
+
+  /**
+   * A tick from a clock that is wildly wrong can neither finalize nor drop more than this. Chosen
+   * by hand.
+   */
   private static final int EPOCHS_PER_TICK = 4;
 
+  /** Bounds one read of a stream from disk, to about four epochs of 500 queries. Chosen by hand. */
   private static final int KEYS_PER_READ = 2_048;
 
   /** Which answers a stream wants. */
@@ -173,19 +181,19 @@ public final class AnswerState {
     List<StreamEvent> events = new ArrayList<>();
     Changes changes = new Changes();
     Map<String, DeviceSet> sets = new HashMap<>();
-    for (AnswerBatch bundle : publish.getBatchesList()) {
+    for (AnswerBatch batch : publish.getBatchesList()) {
       byte[] unpacked = null;
       int end = 0;
-      for (AnswerHead head : bundle.getHeadsList()) {
+      for (AnswerHead head : batch.getHeadsList()) {
         int start = end;
         end += head.getJsonBytes();
         DeviceSet contributors =
             sets.computeIfAbsent(
-                bundle.getContributorSets(head.getContributors()), DeviceSet::parse);
+                batch.getContributorSets(head.getContributors()), DeviceSet::parse);
         StoredQuery query = queries.find(head.getQuery()).orElse(null);
         if (query != null && revisions.accept(query.planned(), head, contributors)) {
-          // Only now, since a repeated merge's copy is usually turned down whole.
-          unpacked = unpacked == null ? AnswerBatchCodec.unpack(bundle) : unpacked;
+          // Only now, since a repeated merge's copy is usually rejected whole.
+          unpacked = unpacked == null ? AnswerBatchCodec.unpack(batch) : unpacked;
           byte[] json = Arrays.copyOfRange(unpacked, start, end);
           long position = lastPosition + events.size() + 1;
           byte[] key = Keys.of(head.getEpoch(), head.getQuery(), head.getRevision());
@@ -203,16 +211,16 @@ public final class AnswerState {
   }
 
   /** Closes epochs to revisions, but never one that still lacks an answer. */
-  void settle(Plan plan, long nowMs) {
-    long limit = Math.min(Epochs.at(nowMs - SETTLE_MS), revisions.firstUnpublishedEpoch(plan));
-    long settled = revisions.settledBelowEpoch();
-    limit = Math.min(limit, Math.max(highestEpoch + 1, settled + EPOCHS_PER_TICK));
-    revisions.settleBelow(firstWrittenSince(nowMs - SETTLE_MS, settled, limit));
+  void finalizeEpochs(Plan plan, long nowMs) {
+    long limit = Math.min(Epochs.at(nowMs - REVISABLE_MS), revisions.firstUnpublishedEpoch(plan));
+    long finalized = revisions.finalizedBelowEpoch();
+    limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
+    revisions.finalizeBelow(firstWrittenSince(nowMs - REVISABLE_MS, finalized, limit));
   }
 
-  /** Drops the settled epochs that closed, and got their last answer, before this time. */
+  /** Drops the finalized epochs that closed, and got their last answer, before this time. */
   void expire(long beforeMs) {
-    long limit = Math.min(Epochs.at(beforeMs), revisions.settledBelowEpoch());
+    long limit = Math.min(Epochs.at(beforeMs), revisions.finalizedBelowEpoch());
     long spared = spans.keySet().stream().skip(EPOCHS_PER_TICK).findFirst().orElse(limit);
     oldestEpoch = firstWrittenSince(beforeMs, oldestEpoch, Math.min(limit, spared));
     Map<Long, EpochSpan> expired = spans.headMap(oldestEpoch);
@@ -231,7 +239,7 @@ public final class AnswerState {
 
   /** A lost cluster may have published earlier epochs, so this one never will. */
   void restartAt(long epoch) {
-    revisions.settleBelow(epoch);
+    revisions.finalizeBelow(epoch);
     oldestEpoch = Math.max(oldestEpoch, epoch);
   }
 

@@ -12,7 +12,11 @@ import org.highwater.state.store.Tables;
 
 /** Who changed what, or tried to. Any thread may call the public methods. */
 public final class AuditLog {
+
+  /** About six days of a query added and one cancelled each second. Chosen by hand. */
   private static final long ENTRIES_KEPT = 1_000_000;
+
+  /** Old entries are dropped a hundredth at a time. */
   private static final long DROP_EVERY = 10_000;
 
   private final Tables store;

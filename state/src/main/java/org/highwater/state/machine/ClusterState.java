@@ -27,32 +27,35 @@ import org.highwater.state.store.Tables;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state that the log's commands build. The log's thread applies; any thread may read, and sees
- * only what is committed, though perhaps not all of it yet.
+ * The replicated state machine (Schneider, 1990): every coordinator applies the same commands in
+ * the same order, and so has the same queries, answers and tokens. The log's thread applies. Any
+ * thread may read, and sees only what is committed, though perhaps not all of it yet.
  */
 public final class ClusterState implements ReplicatedState {
   public static final int BACKUP_FORMAT = 1;
 
+  /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
+
   private static final byte[] NO_REPLY = {};
 
   private final Tables store;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Counter kept;
-  private final Counter turnedDown;
+  private final Counter rejected;
   private final Timer applying;
   private final Timer saving;
-  private volatile StateParts books;
+  private volatile StateParts parts;
   private volatile Catalog catalog = Catalog.EMPTY;
 
   public ClusterState(Tables store, MeterRegistry metrics) {
     this.store = store;
-    books = new StateParts(Snapshot.getDefaultInstance(), store);
+    parts = new StateParts(Snapshot.getDefaultInstance(), store);
     kept =
         Counter.builder("highwater.answers.published")
             .description("Answers and revisions that the log kept")
             .register(metrics);
-    turnedDown =
+    rejected =
         Counter.builder("highwater.answers.rejected")
             .description("Proposed answers that came second, or outside their query's lifetime")
             .register(metrics);
@@ -76,42 +79,42 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public QueryState queries() {
-    return books.queries;
+    return parts.queries;
   }
 
   /** The switches that have a name, by rising id. */
   public Map<Integer, String> deviceNames() {
-    return books.cluster.deviceNames();
+    return parts.cluster.deviceNames();
   }
 
   public AnswerState answers() {
-    return books.answers;
+    return parts.answers;
   }
 
   public TokenState tokens() {
-    return books.tokens;
+    return parts.tokens;
   }
 
   public AuditLog audit() {
-    return books.audit;
+    return parts.audit;
   }
 
   public AlertState alerts() {
-    return books.alerts;
+    return parts.alerts;
   }
 
   /** Why commands cannot be applied, if they cannot. */
-  public Optional<String> trouble() {
-    return store.trouble();
+  public Optional<String> writeError() {
+    return store.writeError();
   }
 
   /** The oldest epoch that any query lacks an answer for; {@code Long.MAX_VALUE} if none will. */
   public long firstUnpublishedEpoch() {
-    return books.answers.revisions.firstUnpublishedEpoch(catalog.plan());
+    return parts.answers.revisions.firstUnpublishedEpoch(catalog.plan());
   }
 
   public long firstUnpublishedEpoch(long number) {
-    StateParts current = books;
+    StateParts current = parts;
     return current
         .queries
         .find(number)
@@ -120,7 +123,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public @Nullable Published latest(long query, long epoch) {
-    return books.answers.revisions.latest(query, epoch);
+    return parts.answers.revisions.latest(query, epoch);
   }
 
   /** Calls the listener whenever there may be new answers, on the log's thread: keep it short. */
@@ -129,7 +132,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public synchronized Backup backup() {
-    return books.backup();
+    return parts.backup();
   }
 
   @Override
@@ -145,37 +148,37 @@ public final class ClusterState implements ReplicatedState {
   }
 
   private byte[] apply(Command command) {
-    if (!books.isFormed()) {
+    if (!parts.isFormed()) {
       if (!command.hasForm()) {
         return new CommandRejectedException(Outcome.Code.CONFLICT, "not formed yet")
             .outcome()
             .toByteArray();
       }
-      books = StateParts.formed(command.getForm(), command.getTimestampMs(), store);
+      parts = StateParts.formed(command.getForm(), command.getTimestampMs(), store);
       refreshCatalog();
     }
-    books.timeMs = Math.max(books.timeMs, command.getTimestampMs());
+    parts.timeMs = Math.max(parts.timeMs, command.getTimestampMs());
     switch (command.getKindCase()) {
       case FORM -> {}
       case PUBLISH -> publish(command.getPublish(), command.getTimestampMs());
       case ALERTS_DELIVERED ->
-          command.getAlertsDelivered().getProgressList().forEach(books.alerts::delivered);
+          command.getAlertsDelivered().getProgressList().forEach(parts.alerts::delivered);
       case TICK -> {
-        books.tick(command.getTimestampMs(), command.getTick().getRetentionMs());
+        parts.tick(command.getTimestampMs(), command.getTick().getRetentionMs());
         refreshCatalog();
       }
       case RAISE_ENVELOPES -> {
-        new RequestApplier(books).raiseEnvelopes(command);
+        new RequestApplier(parts).raiseEnvelopes(command);
         refreshCatalog();
       }
       case ROTATE_SECRET -> {
-        new RequestApplier(books).rotateSecret(command);
+        new RequestApplier(parts).rotateSecret(command);
         refreshCatalog();
       }
       // Skipping it would leave this replica different from the others.
       case KIND_NOT_SET -> throw new IllegalStateException("a command of a newer version: upgrade");
       default -> {
-        Outcome outcome = new RequestApplier(books).apply(command);
+        Outcome outcome = new RequestApplier(parts).apply(command);
         refreshCatalog();
         return outcome.toByteArray();
       }
@@ -183,13 +186,13 @@ public final class ClusterState implements ReplicatedState {
     return NO_REPLY;
   }
 
-  private void publish(Publish publish, long stampMs) {
-    int count = books.answers.publish(publish, books.queries, stampMs);
+  private void publish(Publish publish, long timestampMs) {
+    int count = parts.answers.publish(publish, parts.queries, timestampMs);
     if (count > 0) {
       listeners.forEach(Runnable::run);
     }
     kept.increment(count);
-    turnedDown.increment(
+    rejected.increment(
         publish.getBatchesList().stream().mapToInt(AnswerBatch::getHeadsCount).sum() - count);
   }
 
@@ -200,7 +203,7 @@ public final class ClusterState implements ReplicatedState {
     store.checkpointTo(directory);
     try (FileOutputStream file = new FileOutputStream(directory.resolve(SNAPSHOT_FILE).toFile());
         FileChannel folder = FileChannel.open(directory)) {
-      file.write(books.save().toByteArray());
+      file.write(parts.save().toByteArray());
       file.getFD().sync();
       folder.force(true);
     }
@@ -211,7 +214,7 @@ public final class ClusterState implements ReplicatedState {
   public synchronized void loadFrom(Path directory) throws IOException {
     Snapshot snapshot = Snapshot.parseFrom(Files.readAllBytes(directory.resolve(SNAPSHOT_FILE)));
     store.loadCheckpoint(directory);
-    books = new StateParts(snapshot, store);
+    parts = new StateParts(snapshot, store);
     refreshCatalog();
     listeners.forEach(Runnable::run);
   }
@@ -219,16 +222,16 @@ public final class ClusterState implements ReplicatedState {
   /** Nothing that the lost history may have given out is given out again with a new meaning. */
   @Override
   public synchronized void beginHistory(long unixMs) {
-    if (books.isFormed()) {
-      books.queries.rebase(unixMs);
-      books.answers.skipPositions(unixMs);
+    if (parts.isFormed()) {
+      parts.queries.rebase(unixMs);
+      parts.answers.skipPositions(unixMs);
       refreshCatalog();
     }
   }
 
   /** Keeps the old object if nothing changed, since a new one sets others to work. */
   private void refreshCatalog() {
-    Catalog fresh = books.isFormed() ? books.cluster.catalog(books.queries.plan()) : Catalog.EMPTY;
+    Catalog fresh = parts.isFormed() ? parts.cluster.catalog(parts.queries.plan()) : Catalog.EMPTY;
     if (!fresh.equals(catalog)) {
       catalog = fresh;
     }

@@ -2,7 +2,7 @@ package org.highwater.state.machine;
 
 import org.highwater.state.message.Outcome;
 
-/** A book's "no", thrown before it has changed anything. */
+/** Rejects a command. It is thrown before the command has changed anything. */
 final class CommandRejectedException extends RuntimeException {
   private final transient Outcome outcome;
 

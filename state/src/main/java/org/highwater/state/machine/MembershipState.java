@@ -19,7 +19,9 @@ import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.SavedMember;
 
-/** Who belongs: coordinators, switches, and the certificates that no longer do. */
+/**
+ * The cluster's coordinators, its enrolled switches and their names, and the revoked certificates.
+ */
 public final class MembershipState {
   private final SortedMap<String, SavedMember> members = new TreeMap<>();
   private final SortedSet<BigInteger> revokedSerials = new TreeSet<>();

@@ -23,12 +23,16 @@ import org.highwater.state.model.StoredList;
 /**
  * The prefix lists. A change adds a version, which takes effect at the start of an epoch that is
  * late enough for every switch to have it. The version before stays until no answer by it can
- * change. The {@link QueryState} owns this book, since lists are part of the plan. Any thread may
+ * change. The {@link QueryState} owns this object, since lists are part of the plan. Any thread may
  * call the public methods.
  */
 public final class PrefixListState {
-  /** For an owner with a quota, so that one cannot take every list that there can be. */
-  private static final int MAX_LISTS_AN_OWNER = 8;
+
+  /**
+   * For an owner with a quota, so that one cannot take every list that there can be. Chosen by
+   * hand.
+   */
+  private static final int MAX_LISTS_PER_OWNER = 8;
 
   /**
    * When a change is made, and to how large a cluster.
@@ -90,11 +94,11 @@ public final class PrefixListState {
     if (standing.isEmpty()
         && !token.getUnlimited()
         && all().stream().filter(list -> list.owner().equals(owner)).count()
-            >= MAX_LISTS_AN_OWNER) {
+            >= MAX_LISTS_PER_OWNER) {
       throw new CommandRejectedException(
-          Code.OVER_QUOTA, owner + " has " + MAX_LISTS_AN_OWNER + " prefix lists already");
+          Code.OVER_QUOTA, owner + " has " + MAX_LISTS_PER_OWNER + " prefix lists already");
     }
-    requireRoom(next.stream().map(StoredList::version).toList(), Epochs.at(when.nowMs()));
+    requireWithinLimits(next.stream().map(StoredList::version).toList(), Epochs.at(when.nowMs()));
     versions = List.copyOf(next);
     return true;
   }
@@ -117,7 +121,7 @@ public final class PrefixListState {
     return Math.max(Math.max(Epochs.at(sentMs - 1) + 1, when.earliestEpoch()), afterOthers);
   }
 
-  private static void requireRoom(List<ListVersion> all, long epoch) {
+  private static void requireWithinLimits(List<ListVersion> all, long epoch) {
     List<ListVersion> standing = all.stream().filter(ListVersion::isStanding).toList();
     requireAtMost(
         standing.size(),
@@ -189,15 +193,15 @@ public final class PrefixListState {
    * @throws IllegalArgumentException if one is damaged
    */
   static PrefixListState restored(List<SavedList> saved, long firstEpoch) {
-    PrefixListState book =
+    PrefixListState restored =
         new PrefixListState(
             saved.stream()
                 .filter(list -> list.getLastEpoch() == PlannedQuery.STANDING)
                 .map(list -> list.toBuilder().setFirstEpoch(firstEpoch).build())
                 .toList());
-    requireRoom(book.planned(), firstEpoch);
-    book.planned().forEach(list -> requireNonNull(list.content()).entries());
-    return book;
+    requireWithinLimits(restored.planned(), firstEpoch);
+    restored.planned().forEach(list -> requireNonNull(list.content()).entries());
+    return restored;
   }
 
   void replaceBy(PrefixListState other) {

@@ -34,16 +34,21 @@ import org.highwater.state.model.StoredQuery;
 
 /** The queries, and the plan that follows from them. Any thread may call the public methods. */
 public final class QueryState {
-  /** A lost cluster may have given out ids that this state never saw. None may be reused. */
+
+  /**
+   * A lost cluster may have given out ids that this state never saw, and none may be reused. This
+   * is 115 days of one new query a second.
+   */
   private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
 
+  /** Bounds the memory for idempotency keys that got a 422. Chosen by hand. */
   private static final int MAX_REFUSED_KEYS = 10_000;
 
-  /** A query's first epoch starts within 10 s of its acknowledgement. */
+  /** The contract's 10 s from an acknowledgement to the first epoch, less a margin for clocks. */
   private static final long LATEST_START_MS = 9_500;
 
-  /** Thousands of ordinary queries, or dozens with the longest filters. */
-  private static final long MAX_BYTES_OF_AN_OWNER = 4 << 20;
+  /** Thousands of ordinary queries, or dozens with the longest filters. Chosen by hand. */
+  private static final long MAX_BYTES_PER_OWNER = 4 << 20;
 
   private record RetryKey(String owner, String idempotencyKey) {
     static RetryKey of(Receipt receipt) {
@@ -100,7 +105,7 @@ public final class QueryState {
   }
 
   /** Whether a refusal that rests on this version of the plan may be out of date. */
-  public boolean hasFreedRoomSince(long planVersion) {
+  public boolean hasFreedCapacitySince(long planVersion) {
     return byNumber.values().stream()
         .anyMatch(query -> !query.isStanding() && query.planned().changedVersion() > planVersion);
   }
@@ -122,11 +127,11 @@ public final class QueryState {
     return new QuotaUse(queries, share);
   }
 
-  /** Why this token may not add a query that books this share; empty if it may. */
-  public Optional<String> quotaObjection(Token token, double share) {
+  /** Why this token may not add a query that parts this share; empty if it may. */
+  public Optional<String> quotaViolation(Token token, double share) {
     return token.getUnlimited()
         ? Optional.empty()
-        : quotaUseOf(token.getOwner()).objection(token, share);
+        : quotaUseOf(token.getOwner()).violation(token, share);
   }
 
   Plan plan() {
@@ -148,7 +153,7 @@ public final class QueryState {
     }
     boolean refusedBefore = refused.containsKey(RetryKey.of(receipt));
     if (submit.getRefused() && !refusedBefore) {
-      if (hasFreedRoomSince(submit.getAssessedPlanVersion())) {
+      if (hasFreedCapacitySince(submit.getAssessedPlanVersion())) {
         throw new CommandRejectedException(Code.CAPACITY_CHANGED, "room has been freed");
       }
       refused.put(RetryKey.of(receipt), receipt);
@@ -166,11 +171,11 @@ public final class QueryState {
                   requireNonNull(refused.get(RetryKey.of(receipt))).getExceededBudget())
               .build());
     }
-    Optional<String> objection = quotaObjection(token, receipt.getShare());
-    if (objection.isPresent()) {
-      throw new CommandRejectedException(Code.OVER_QUOTA, objection.get());
+    Optional<String> violation = quotaViolation(token, receipt.getShare());
+    if (violation.isPresent()) {
+      throw new CommandRejectedException(Code.OVER_QUOTA, violation.get());
     }
-    if (!token.getUnlimited() && bytesKeptFor(token.getOwner()) > MAX_BYTES_OF_AN_OWNER) {
+    if (!token.getUnlimited() && bytesKeptFor(token.getOwner()) > MAX_BYTES_PER_OWNER) {
       throw new CommandRejectedException(
           Code.OVER_QUOTA,
           token.getOwner()
@@ -308,9 +313,9 @@ public final class QueryState {
     }
   }
 
-  void rotateSecret(long secret, long earliestEpoch, long settledBelowEpoch, long nowMs) {
+  void rotateSecret(long secret, long earliestEpoch, long finalizedBelowEpoch, long nowMs) {
     raiseVersion(nowMs);
-    rotation.rotate(secret, version, earliestEpoch, settledBelowEpoch);
+    rotation.rotate(secret, version, earliestEpoch, finalizedBelowEpoch);
     setPlan(plan.queries());
   }
 
@@ -318,11 +323,11 @@ public final class QueryState {
    * Takes out of the plan the cancelled queries and former lists whose answers can no longer
    * change.
    */
-  void retireBelow(long settledBelowEpoch, long nowMs) {
+  void retireBelow(long finalizedBelowEpoch, long nowMs) {
     LongStream.concat(
             plan.queries().stream().mapToLong(PlannedQuery::lastEpoch),
             plan.lists().stream().mapToLong(ListVersion::lastEpoch))
-        .filter(last -> last < settledBelowEpoch)
+        .filter(last -> last < finalizedBelowEpoch)
         .max()
         .ifPresent(
             last -> {

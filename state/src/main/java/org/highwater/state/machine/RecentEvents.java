@@ -6,7 +6,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest events, in bounded memory, so that live streams never wait for the disk. */
 final class RecentEvents {
+
+  /** About 16 epochs of 500 queries. This and the limit on bytes were chosen by hand. */
   private static final int SLOTS = 1 << 13;
+
   private static final long MAX_BYTES = 24 << 20;
 
   private final AtomicReferenceArray<StreamEvent> ring = new AtomicReferenceArray<>(SLOTS);

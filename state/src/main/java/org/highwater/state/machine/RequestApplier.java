@@ -26,10 +26,14 @@ import org.jspecify.annotations.Nullable;
  * point of the log, and with an entry in the audit log.
  */
 final class RequestApplier {
-  /** How long a new query's plan has to reach every switch. */
+
+  /** How long a new query's plan has to reach every switch. Chosen by hand: half an epoch. */
   private static final long NOTICE_MS = 2_500;
 
-  private static final long STALEST_LIST_STAMP_MS = 60_000;
+  /**
+   * The most by which a slow command for a prefix list is moved up to the present. Chosen by hand.
+   */
+  private static final long MAX_LIST_COMMAND_AGE_MS = 60_000;
 
   /** After each of these, a node that has been sent the hash secrets may be a stranger. */
   private static final Set<Command.KindCase> EXPOSE_THE_SECRET =
@@ -39,15 +43,15 @@ final class RequestApplier {
           Command.KindCase.REMOVE_MEMBER,
           Command.KindCase.RESTORE);
 
-  private final StateParts books;
+  private final StateParts parts;
 
-  RequestApplier(StateParts books) {
-    this.books = books;
+  RequestApplier(StateParts parts) {
+    this.parts = parts;
   }
 
   Outcome apply(Command command) {
     Outcome outcome = decide(command);
-    return books
+    return parts
         .queries
         .find(outcome.getNumber())
         .map(query -> outcome.toBuilder().setQuery(query.save()).build())
@@ -58,16 +62,16 @@ final class RequestApplier {
    * Nobody asks for this, so it has no token and no outcome. Switches need a new query's notice.
    */
   void raiseEnvelopes(Command command) {
-    books.queries.raise(command.getRaiseEnvelopes(), firstEpoch(command), books.timeMs);
+    parts.queries.raise(command.getRaiseEnvelopes(), firstEpoch(command), parts.timeMs);
   }
 
   private Outcome decide(Command command) {
     Caller caller = command.getCaller();
-    Outcome outcome = books.outcomeOf(caller.getRequest());
+    Outcome outcome = parts.outcomeOf(caller.getRequest());
     if (outcome != null) {
       return outcome;
     }
-    Token token = books.tokens.withId(caller.getToken()).orElse(null);
+    Token token = parts.tokens.withId(caller.getToken()).orElse(null);
     try {
       authorise(token, command);
       outcome = carryOut(command, requireNonNull(token));
@@ -80,11 +84,11 @@ final class RequestApplier {
               .outcome();
     }
     outcome = outcome.toBuilder().setRequest(caller.getRequest()).build();
-    books.remember(outcome);
+    parts.remember(outcome);
     if (outcome.getCode() != Code.CAPACITY_CHANGED && outcome.getCode() != Code.REFUSED) {
-      books.audit.add(
+      parts.audit.add(
           AuditEntry.newBuilder()
-              .setTimeMs(books.timeMs)
+              .setTimeMs(parts.timeMs)
               .setOwner(token == null ? "" : token.getOwner())
               .setToken(caller.getToken())
               .setAddress(caller.getAddress())
@@ -113,66 +117,66 @@ final class RequestApplier {
   }
 
   private Outcome carryOut(Command command, Token token) {
-    long nowMs = books.timeMs;
+    long nowMs = parts.timeMs;
     switch (command.getKindCase()) {
       case SUBMIT -> {
-        return about(books.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs));
+        return about(parts.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs));
       }
       case CANCEL -> {
-        return about(books.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
+        return about(parts.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
       }
       case ADD_ALERT_RULE -> {
-        long nextEpoch = books.answers.highestEpoch() + 1;
+        long nextEpoch = parts.answers.highestEpoch() + 1;
         return Outcome.newBuilder()
             .setAlertRule(
-                books.alerts.add(command.getAddAlertRule(), token, books.queries, nextEpoch))
+                parts.alerts.add(command.getAddAlertRule(), token, parts.queries, nextEpoch))
             .build();
       }
       case REMOVE_ALERT_RULE ->
-          books.alerts.remove(command.getRemoveAlertRule(), token, books.answers.highestEpoch());
+          parts.alerts.remove(command.getRemoveAlertRule(), token, parts.answers.highestEpoch());
       case PUT_LIST -> {
         return putList(command, token);
       }
       case REMOVE_LIST ->
-          books.queries.removeList(command.getRemoveList(), token, lastEpoch(command), nowMs);
-      case NAME_DEVICES -> books.cluster.name(command.getNameDevices().getNamesList());
-      case PUT_DESTINATION -> books.alerts.put(command.getPutDestination());
+          parts.queries.removeList(command.getRemoveList(), token, lastEpoch(command), nowMs);
+      case NAME_DEVICES -> parts.cluster.name(command.getNameDevices().getNamesList());
+      case PUT_DESTINATION -> parts.alerts.put(command.getPutDestination());
       case REMOVE_DESTINATION ->
-          books.alerts.removeDestination(command.getRemoveDestination(), books.queries);
-      case ISSUE_TOKEN -> books.tokens.issue(command.getIssueToken());
-      case REVOKE_TOKEN -> books.tokens.revoke(command.getRevokeToken(), nowMs);
-      case ENROL -> books.cluster.enrol(command.getEnrol());
-      case RETIRE -> books.cluster.retire(command.getRetire());
-      case PUT_MEMBER -> books.cluster.put(command.getPutMember());
-      case REMOVE_MEMBER -> books.cluster.remove(command.getRemoveMember());
-      case REVOKE_CERTIFICATE -> books.cluster.revoke(command.getRevokeCertificate());
+          parts.alerts.removeDestination(command.getRemoveDestination(), parts.queries);
+      case ISSUE_TOKEN -> parts.tokens.issue(command.getIssueToken());
+      case REVOKE_TOKEN -> parts.tokens.revoke(command.getRevokeToken(), nowMs);
+      case ENROL -> parts.cluster.enrol(command.getEnrol());
+      case RETIRE -> parts.cluster.retire(command.getRetire());
+      case PUT_MEMBER -> parts.cluster.put(command.getPutMember());
+      case REMOVE_MEMBER -> parts.cluster.remove(command.getRemoveMember());
+      case REVOKE_CERTIFICATE -> parts.cluster.revoke(command.getRevokeCertificate());
       case RESTORE -> restore(command.getRestore(), firstEpoch(command));
       default -> throw new IllegalStateException("not a request: " + command.getKindCase());
     }
     if (EXPOSE_THE_SECRET.contains(command.getKindCase())) {
-      books.queries.rotation.expose();
+      parts.queries.rotation.expose();
     }
-    books.queries.setSwitches(books.cluster.enrolled().size(), nowMs);
+    parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
     return Outcome.getDefaultInstance();
   }
 
   private Outcome putList(Command command, Token token) {
     String name = command.getPutList().getName();
-    boolean created = books.queries.lists().find(name).isEmpty();
+    boolean created = parts.queries.lists().find(name).isEmpty();
     // A change that comes too late costs standing queries their contributors. So, unlike for a new
-    // query, the ledger's time is followed far past a stale stamp.
-    long presentMs = Math.min(books.timeMs, command.getTimestampMs() + STALEST_LIST_STAMP_MS);
-    books.queries.putList(
+    // query, the state machine's time is followed far past a stale timestamp.
+    long presentMs = Math.min(parts.timeMs, command.getTimestampMs() + MAX_LIST_COMMAND_AGE_MS);
+    parts.queries.putList(
         command.getPutList(),
         token,
         new PrefixListState.Circumstances(
-            books.timeMs,
+            parts.timeMs,
             firstEpoch(command),
             presentMs + NOTICE_MS,
-            books.cluster.enrolled().size(),
-            books.cluster.coordinators()));
+            parts.cluster.enrolled().size(),
+            parts.cluster.coordinators()));
     return Outcome.newBuilder()
-        .setList(books.queries.lists().find(name).orElseThrow().head())
+        .setList(parts.queries.lists().find(name).orElseThrow().head())
         .setListCreated(created)
         .build();
   }
@@ -180,44 +184,44 @@ final class RequestApplier {
   /** Nobody asks for this command, but it needs the same notice as a new query. */
   void rotateSecret(Command command) {
     RotateSecret rotate = command.getRotateSecret();
-    if (books.queries.rotation.accepts(rotate, Epochs.at(command.getTimestampMs()))) {
-      long settledBelowEpoch = books.answers.revisions.settledBelowEpoch();
-      books.queries.rotateSecret(
-          rotate.getSecret(), firstEpoch(command), settledBelowEpoch, books.timeMs);
+    if (parts.queries.rotation.accepts(rotate, Epochs.at(command.getTimestampMs()))) {
+      long finalizedBelowEpoch = parts.answers.revisions.finalizedBelowEpoch();
+      parts.queries.rotateSecret(
+          rotate.getSecret(), firstEpoch(command), finalizedBelowEpoch, parts.timeMs);
     }
   }
 
   private void restore(Backup backup, long firstEpoch) {
-    books.queries.requireUnused();
+    parts.queries.requireUnused();
     List<StoredQuery> queries =
         backup.getQueries().getQueriesList().stream().map(StoredQuery::load).toList();
     PrefixListState lists =
         PrefixListState.restored(backup.getQueries().getListsList(), firstEpoch);
-    books.cluster.restore(backup.getCluster());
-    books.tokens.restore(backup.getTokensList());
-    books.alerts.restore(backup.getAlerts(), firstEpoch);
-    books.answers.restartAt(firstEpoch);
-    books.queries.restore(backup.getQueries(), queries, lists, firstEpoch, books.timeMs);
+    parts.cluster.restore(backup.getCluster());
+    parts.tokens.restore(backup.getTokensList());
+    parts.alerts.restore(backup.getAlerts(), firstEpoch);
+    parts.answers.restartAt(firstEpoch);
+    parts.queries.restore(backup.getQueries(), queries, lists, firstEpoch, parts.timeMs);
   }
 
   /** The first to start after the notice, and never one that is known to have begun. */
   private long firstEpoch(Command command) {
     long afterNotice = Epochs.at(presentMs(command) + NOTICE_MS - 1) + 1;
     return Math.max(
-        Math.max(afterNotice, books.answers.highestEpoch() + 2),
-        books.answers.revisions.settledBelowEpoch());
+        Math.max(afterNotice, parts.answers.highestEpoch() + 2),
+        parts.answers.revisions.finalizedBelowEpoch());
   }
 
   private long lastEpoch(Command command) {
-    return Math.max(Epochs.at(presentMs(command)), books.answers.highestEpoch());
+    return Math.max(Epochs.at(presentMs(command)), parts.answers.highestEpoch());
   }
 
   /**
-   * The ledger's time, which corrects a command that was slow to commit. It is followed only so far
-   * that one stamp from a fast clock cannot put first epochs more than 10 s away.
+   * The state machine's time, which corrects a command that was slow to commit. It is followed only
+   * so far that one timestamp from a fast clock cannot put first epochs more than 10 s away.
    */
   private long presentMs(Command command) {
-    return Math.min(books.timeMs, command.getTimestampMs() + 2_000);
+    return Math.min(parts.timeMs, command.getTimestampMs() + 2_000);
   }
 
   private static Outcome about(StoredQuery query) {

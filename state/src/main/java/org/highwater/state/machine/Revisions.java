@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rule that makes answers final, and what it needs to remember: the newest revision of every
- * answer in the epochs that are not yet settled. A settled epoch takes nothing more.
+ * answer in the epochs that are not yet finalized. A finalized epoch takes nothing more.
  */
 final class Revisions {
   private final ConcurrentNavigableMap<Long, Map<Long, Published>> byEpoch =
@@ -26,10 +26,10 @@ final class Revisions {
   /** For the queries that have an answer; any other still waits for its first epoch. */
   private final Map<Long, Long> firstUnpublished = new ConcurrentHashMap<>();
 
-  private volatile long settledBelowEpoch;
+  private volatile long finalizedBelowEpoch;
 
   Revisions(SavedAnswers saved) {
-    settledBelowEpoch = saved.getFinalizedBelowEpoch();
+    finalizedBelowEpoch = saved.getFinalizedBelowEpoch();
     firstUnpublished.putAll(saved.getFirstUnpublishedMap());
     List<DeviceSet> sets = saved.getContributorSetsList().stream().map(DeviceSet::parse).toList();
     for (AnswerHead head : saved.getHeadsList()) {
@@ -37,7 +37,7 @@ final class Revisions {
     }
   }
 
-  /** Null if there is none, or if the epoch is settled. */
+  /** Null if there is none, or if the epoch is finalized. */
   @Nullable Published latest(long query, long epoch) {
     Map<Long, Published> answers = byEpoch.get(epoch);
     return answers == null ? null : answers.get(query);
@@ -45,7 +45,7 @@ final class Revisions {
 
   long firstUnpublishedEpoch(PlannedQuery query) {
     long first = firstUnpublished.getOrDefault(query.number(), query.firstEpoch());
-    return Math.max(first, settledBelowEpoch);
+    return Math.max(first, finalizedBelowEpoch);
   }
 
   /** The oldest epoch that any query lacks an answer for; {@code Long.MAX_VALUE} if none ever. */
@@ -60,13 +60,13 @@ final class Revisions {
     return oldest;
   }
 
-  long settledBelowEpoch() {
-    return settledBelowEpoch;
+  long finalizedBelowEpoch() {
+    return finalizedBelowEpoch;
   }
 
   /** Records the answer as the newest, if the rule allows it. */
   boolean accept(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
-    if (head.getEpoch() < settledBelowEpoch || !query.isActiveIn(head.getEpoch())) {
+    if (head.getEpoch() < finalizedBelowEpoch || !query.isActiveIn(head.getEpoch())) {
       return false;
     }
     Published before = latest(head.getQuery(), head.getEpoch());
@@ -86,10 +86,10 @@ final class Revisions {
     return follows;
   }
 
-  void settleBelow(long epoch) {
-    settledBelowEpoch = Math.max(settledBelowEpoch, epoch);
-    byEpoch.headMap(settledBelowEpoch).clear();
-    firstUnpublished.values().removeIf(first -> first < settledBelowEpoch);
+  void finalizeBelow(long epoch) {
+    finalizedBelowEpoch = Math.max(finalizedBelowEpoch, epoch);
+    byEpoch.headMap(finalizedBelowEpoch).clear();
+    firstUnpublished.values().removeIf(first -> first < finalizedBelowEpoch);
   }
 
   void saveTo(SavedAnswers.Builder saved) {
@@ -108,7 +108,7 @@ final class Revisions {
     saved
         .addAllContributorSets(sets.keySet())
         .putAllFirstUnpublished(new TreeMap<>(firstUnpublished))
-        .setFinalizedBelowEpoch(settledBelowEpoch);
+        .setFinalizedBelowEpoch(finalizedBelowEpoch);
   }
 
   private void put(AnswerHead head, DeviceSet contributors) {

@@ -15,6 +15,8 @@ import org.highwater.state.message.SavedSecret;
  * receives the entry that revokes it. Any thread may call {@link #isDue} and {@link #exposures}.
  */
 public final class SecretRotation {
+
+  /** A minute. Chosen by hand. */
   private static final int EPOCHS_PER_SECRET = 12;
 
   private volatile HashSecrets secrets;

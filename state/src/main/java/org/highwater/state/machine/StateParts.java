@@ -15,9 +15,13 @@ import org.highwater.state.message.Token;
 import org.highwater.state.store.Tables;
 import org.jspecify.annotations.Nullable;
 
-/** The whole of the ledger's state. Loading a snapshot replaces this object. */
+/** The whole of the replicated state. Loading a snapshot replaces this object. */
 final class StateParts {
-  /** Copies of a command follow it within seconds; this many requests take far longer. */
+
+  /**
+   * Copies of a command follow it within seconds, and this many requests take far longer. Chosen by
+   * hand.
+   */
   private static final int OUTCOMES_KEPT = 20_000;
 
   final MembershipState cluster;
@@ -28,7 +32,7 @@ final class StateParts {
   final AlertState alerts;
   private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
 
-  /** The latest stamp of any command. */
+  /** The latest timestamp of any command. */
   long timeMs;
 
   StateParts(Snapshot saved, Tables store) {
@@ -42,17 +46,17 @@ final class StateParts {
     saved.getOutcomesList().forEach(this::remember);
   }
 
-  static StateParts formed(Form form, long stampMs, Tables store) {
-    long minuteAgo = Epochs.at(stampMs - 60_000);
+  static StateParts formed(Form form, long timestampMs, Tables store) {
+    long minuteAgo = Epochs.at(timestampMs - 60_000);
     Snapshot first =
         Snapshot.newBuilder()
-            .setTimeMs(stampMs)
+            .setTimeMs(timestampMs)
             .setCluster(form.getCluster())
             .setQueries(
                 SavedQueries.newBuilder()
                     .setSecret(form.getSecret())
-                    .setVersion(stampMs)
-                    .setBaseVersion(stampMs)
+                    .setVersion(timestampMs)
+                    .setBaseVersion(timestampMs)
                     .setValidFromEpoch(minuteAgo))
             .setAnswers(SavedAnswers.newBuilder().setFinalizedBelowEpoch(minuteAgo))
             .addTokens(
@@ -62,11 +66,11 @@ final class StateParts {
                     .setOwner("admin")
                     .setRole(Role.ADMINISTRATOR)
                     .setUnlimited(true)
-                    .setCreatedAtMs(stampMs))
+                    .setCreatedAtMs(timestampMs))
             .build();
-    StateParts books = new StateParts(first, store);
-    books.answers.skipPositions(stampMs);
-    return books;
+    StateParts parts = new StateParts(first, store);
+    parts.answers.skipPositions(timestampMs);
+    return parts;
   }
 
   boolean isFormed() {
@@ -86,8 +90,8 @@ final class StateParts {
   }
 
   void tick(long nowMs, long retentionMs) {
-    answers.settle(queries.plan(), nowMs);
-    queries.retireBelow(answers.revisions.settledBelowEpoch(), timeMs);
+    answers.finalizeEpochs(queries.plan(), nowMs);
+    queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     answers.expire(nowMs - retentionMs);
     queries.forget(answers.oldestEpoch(), nowMs - retentionMs);
   }

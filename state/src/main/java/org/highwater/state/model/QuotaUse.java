@@ -6,7 +6,7 @@ import org.highwater.state.message.Token;
 
 /** What one owner's standing queries add up to. */
 public record QuotaUse(int queries, double share) {
-  public Optional<String> objection(Token token, double addedShare) {
+  public Optional<String> violation(Token token, double addedShare) {
     if (queries >= token.getMaxQueries()) {
       return Optional.of(
           token.getOwner() + " may have at most " + token.getMaxQueries() + " standing queries");

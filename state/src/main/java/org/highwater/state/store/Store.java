@@ -37,6 +37,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Store implements Tables, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Store.class);
+
+  /** How often a write that the disk refused is tried again. Chosen by hand. */
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private interface Use<T> {
@@ -52,7 +54,7 @@ public final class Store implements Tables, AutoCloseable {
 
   private @Nullable Database database;
   private volatile boolean closed;
-  private volatile @Nullable String trouble;
+  private volatile @Nullable String writeError;
 
   /** Discards whatever the directory holds. */
   public Store(Path directory, MeterRegistry metrics) throws IOException {
@@ -106,16 +108,17 @@ public final class Store implements Tables, AutoCloseable {
     while (true) {
       try {
         use(db -> writeOnce(db, changes));
-        trouble = null;
+        writeError = null;
         return;
       } catch (UncheckedIOException e) {
         if (closed || Thread.currentThread().isInterrupted()) {
           throw e;
         }
-        if (trouble == null) {
+        if (writeError == null) {
           LOG.error("Cannot write to {}; waiting until it can be written", directory, e);
         }
-        trouble = "cannot write to " + directory + ": " + requireNonNull(e.getCause()).getMessage();
+        writeError =
+            "cannot write to " + directory + ": " + requireNonNull(e.getCause()).getMessage();
         writeRetries.increment();
         LockSupport.parkNanos(RETRY_NANOS);
       }
@@ -124,8 +127,8 @@ public final class Store implements Tables, AutoCloseable {
 
   /** Why writes are stuck, if they are. */
   @Override
-  public Optional<String> trouble() {
-    return Optional.ofNullable(trouble);
+  public Optional<String> writeError() {
+    return Optional.ofNullable(writeError);
   }
 
   /** Creates the directory, with a durable copy that shares its large files with this store. */

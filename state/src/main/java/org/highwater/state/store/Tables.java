@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
-/** What the ledger needs of a {@link Store}, so that its rules also run in a simulation. */
+/** What the state machine needs of a {@link Store}, so that its rules also run in a simulation. */
 public interface Tables {
   byte[] get(Table table, byte[] key);
 
@@ -13,7 +13,7 @@ public interface Tables {
 
   void write(Changes changes);
 
-  Optional<String> trouble();
+  Optional<String> writeError();
 
   void checkpointTo(Path target) throws IOException;
 

@@ -25,22 +25,34 @@ import org.highwater.state.message.Publish;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way of answers into the log. A proposal goes out at once if there is room; those that find
- * none wait and go out together, so that a burst costs few writes and a lone proposal no delay.
+ * Proposes answers to the log, with group commit. A proposal goes out at once unless several
+ * commands are in flight. Those that must wait go out together, so a burst costs few writes and a
+ * lone proposal is not delayed.
  */
 public final class AnswerProposer implements AnswerLog {
+
+  /**
+   * On loopback, 1 did as well (journal/answer-delivery.md). More keep a proposal from waiting for
+   * the round trips of the one before.
+   */
   private static final int MAX_IN_FLIGHT = 4;
+
+  /** Batches that have waited share a command up to this size. Chosen by hand. */
   private static final int MAX_COMMAND_BYTES = 1 << 20;
+
+  /** Bounds the memory while the log commits nothing, to some tens of epochs. Chosen by hand. */
   private static final int MAX_WAITING_BYTES = 32 << 20;
+
+  /** Longer than a failover of the log takes (journal/log-transport.md). */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private record Waiting(AnswerBatch bundle, CompletableFuture<Void> decided) {
+  private record Waiting(AnswerBatch batch, CompletableFuture<Void> decided) {
     int bytes() {
-      return bundle.getSerializedSize();
+      return batch.getSerializedSize();
     }
   }
 
-  private final ClusterState ledger;
+  private final ClusterState state;
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final Executor sender;
@@ -56,12 +68,12 @@ public final class AnswerProposer implements AnswerLog {
    * @param sender sends what had to wait, and completes the futures
    */
   public AnswerProposer(
-      ClusterState ledger,
+      ClusterState state,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       Executor sender,
       MeterRegistry metrics) {
-    this.ledger = ledger;
+    this.state = state;
     this.log = log;
     this.sender = sender;
     sender.execute(AnswerBatchCodec::warmUp);
@@ -91,12 +103,12 @@ public final class AnswerProposer implements AnswerLog {
 
   @Override
   public Catalog catalog() {
-    return ledger.catalog();
+    return state.catalog();
   }
 
   @Override
   public boolean caughtUp() {
-    return log.recovered() && ledger.isFormed();
+    return log.recovered() && state.isFormed();
   }
 
   @Override
@@ -111,19 +123,19 @@ public final class AnswerProposer implements AnswerLog {
 
   @Override
   public long firstUnpublishedEpoch(long query) {
-    return ledger.firstUnpublishedEpoch(query);
+    return state.firstUnpublishedEpoch(query);
   }
 
   @Override
   public @Nullable Published latest(long query, long epoch) {
-    return ledger.latest(query, epoch);
+    return state.latest(query, epoch);
   }
 
   @Override
   public CompletableFuture<Void> propose(List<Answer> answers) {
     List<Waiting> parts =
         AnswerBatchCodec.pack(answers).stream()
-            .map(bundle -> new Waiting(bundle, new CompletableFuture<>()))
+            .map(batch -> new Waiting(batch, new CompletableFuture<>()))
             .toList();
     synchronized (this) {
       if (waitingBytes > MAX_WAITING_BYTES) {
@@ -140,38 +152,38 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   private void sendWhatFits() {
-    for (List<Waiting> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
-      send(batch);
+    for (List<Waiting> group = takeGroup(); !group.isEmpty(); group = takeGroup()) {
+      send(group);
     }
   }
 
-  private synchronized List<Waiting> takeBatch() {
-    List<Waiting> batch = new ArrayList<>();
+  private synchronized List<Waiting> takeGroup() {
+    List<Waiting> group = new ArrayList<>();
     if (inFlight < MAX_IN_FLIGHT && !waiting.isEmpty()) {
       inFlight++;
       long bytes = 0;
       do {
         bytes += waiting.element().bytes();
-        batch.add(waiting.remove());
+        group.add(waiting.remove());
       } while (!waiting.isEmpty() && bytes + waiting.element().bytes() <= MAX_COMMAND_BYTES);
       waitingBytes -= bytes;
     }
-    return batch;
+    return group;
   }
 
-  private void send(List<Waiting> batch) {
+  private void send(List<Waiting> group) {
     Publish.Builder publish = Publish.newBuilder();
-    batch.stream().map(Waiting::bundle).filter(this::hasNews).forEach(publish::addBatches);
+    group.stream().map(Waiting::batch).filter(this::hasNewAnswer).forEach(publish::addBatches);
     CompletableFuture<byte[]> appended =
         publish.getBatchesCount() == 0 ? CompletableFuture.completedFuture(null) : append(publish);
-    // On another thread, so that neither the log's thread nor this stack carries the next batch.
+    // On another thread, so that neither the log's thread nor this stack carries the next group.
     appended.whenCompleteAsync(
         (reply, failure) -> {
           synchronized (this) {
             inFlight--;
           }
           sendWhatFits();
-          for (Waiting part : batch) {
+          for (Waiting part : group) {
             if (failure == null) {
               part.decided().complete(null);
             } else {
@@ -195,12 +207,12 @@ public final class AnswerProposer implements AnswerLog {
     return log.append(command, TIMEOUT).whenComplete((reply, failure) -> sample.stop(commits));
   }
 
-  /** False if another merge got there while this bundle waited. */
-  private boolean hasNews(AnswerBatch bundle) {
-    return bundle.getHeadsList().stream()
+  /** False if another merge got there while this batch waited. */
+  private boolean hasNewAnswer(AnswerBatch batch) {
+    return batch.getHeadsList().stream()
         .anyMatch(
             head -> {
-              Published latest = ledger.latest(head.getQuery(), head.getEpoch());
+              Published latest = state.latest(head.getQuery(), head.getEpoch());
               return latest == null || latest.revision() < head.getRevision();
             });
   }

@@ -16,17 +16,28 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.jspecify.annotations.Nullable;
 
-/** The API's way into the log. Every future here fails with {@link NoQuorumException} alone. */
+/**
+ * Submits the API's commands to the log, and retries them. Each has a random id, so the state
+ * machine applies it at most once (Ongaro's thesis, 6.3). Every future here fails with {@link
+ * NoQuorumException} alone.
+ */
 public final class CommandSubmitter {
-  /** Well inside a new query's notice, so that a command that commits has a stamp fit to use. */
+  /**
+   * Well inside a new query's notice, so that a command that commits has a timestamp fit to use.
+   */
   private static final Duration ATTEMPT = Duration.ofMillis(1_500);
 
+  /** A second attempt covers one failover. */
   private static final int ATTEMPTS = 2;
 
-  /** An election is over in about this many pauses. After that, another coordinator is quicker. */
+  /**
+   * These add up to 1 s, in which an election is over. After that, another coordinator is quicker.
+   */
   private static final int PAUSES = 20;
 
   private static final long PAUSE_MS = 50;
+
+  /** A read waits for one election, and is then refused. */
   private static final Duration CATCH_UP = Duration.ofSeconds(1);
 
   private final ReplicatedLog log;
@@ -46,7 +57,7 @@ public final class CommandSubmitter {
     this.timer = timer;
     retries =
         Counter.builder("highwater.requests.retries")
-            .description("Changes that were stamped and sent to the log again")
+            .description("Changes that were timestamped and sent to the log again")
             .register(metrics);
   }
 
@@ -96,7 +107,7 @@ public final class CommandSubmitter {
                 if (failure == null) {
                   done.complete(null);
                 } else {
-                  done.completeExceptionally(outOfTouch("this coordinator may be behind"));
+                  done.completeExceptionally(noQuorum("this coordinator may be behind"));
                 }
                 timer.execute(this::startCatchUp);
               });
@@ -107,9 +118,9 @@ public final class CommandSubmitter {
       Command.Builder command, CompletableFuture<Outcome> outcome, int sent, int paused) {
     if (sent == ATTEMPTS || paused == PAUSES) {
       outcome.completeExceptionally(
-          outOfTouch(sent == 0 ? "nothing was saved" : "it is not known whether this was saved"));
+          noQuorum(sent == 0 ? "nothing was saved" : "it is not known whether this was saved"));
     } else if (!log.inTouch()) {
-      // Sent now, it might commit much later, with a stale stamp.
+      // Sent now, it might commit much later, with a stale timestamp.
       timer.schedule(
           () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
     } else {
@@ -127,7 +138,7 @@ public final class CommandSubmitter {
     }
   }
 
-  private NoQuorumException outOfTouch(String consequence) {
+  private NoQuorumException noQuorum(String consequence) {
     return new NoQuorumException(
         consequence + ": " + log.waitingFor().orElse("the log did not reply in time"));
   }

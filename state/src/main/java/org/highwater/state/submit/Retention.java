@@ -19,24 +19,24 @@ public final class Retention {
   private static final int EPOCHS_DROPPED = 3;
 
   private final long configuredMs;
-  private final long mostBytes;
+  private final long maxBytes;
   private final DoubleSupplier storedBytes;
   private long warnedMs;
 
-  public Retention(long configuredMs, long mostBytes, DoubleSupplier storedBytes) {
+  public Retention(long configuredMs, long maxBytes, DoubleSupplier storedBytes) {
     this.configuredMs = configuredMs;
-    this.mostBytes = mostBytes;
+    this.maxBytes = maxBytes;
     this.storedBytes = storedBytes;
   }
 
   public long ms(long oldestEpoch, long nowMs) {
-    if (!(storedBytes.getAsDouble() > mostBytes)) {
+    if (!(storedBytes.getAsDouble() > maxBytes)) {
       return configuredMs;
     }
     long shorterMs = Math.max(MIN_MS, nowMs - Epochs.closeMs(oldestEpoch + EPOCHS_DROPPED));
     if (shorterMs < configuredMs && nowMs - warnedMs > 10 * MIN_MS) {
       warnedMs = nowMs;
-      LOG.warn("The store is over {} MB, so it keeps only {} s", mostBytes >> 20, shorterMs / 1000);
+      LOG.warn("The store is over {} MB, so it keeps only {} s", maxBytes >> 20, shorterMs / 1000);
     }
     return Math.min(configuredMs, shorterMs);
   }

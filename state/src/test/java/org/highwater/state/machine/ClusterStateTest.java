@@ -27,12 +27,12 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterStateTest {
   @TempDir Path directory;
   private Replica replica;
-  private ClusterState ledger;
+  private ClusterState state;
 
   @BeforeEach
   void form() throws IOException {
     replica = new Replica(directory.resolve("store")).formed(7);
-    ledger = replica.ledger;
+    state = replica.state;
   }
 
   @AfterEach
@@ -42,9 +42,9 @@ class ClusterStateTest {
 
   @Test
   void theFirstFormationWinsAndAnUnchangedCatalogStaysTheSameObject() {
-    Catalog first = ledger.catalog();
+    Catalog first = state.catalog();
     replica.formed(8).run(3);
-    assertThat(ledger.catalog()).isSameAs(first);
+    assertThat(state.catalog()).isSameAs(first);
     assertThat(first.plan().secrets().newest().value()).isEqualTo(7);
     assertThat(first.plan().baseVersion()).isEqualTo(Replica.START_MS);
     assertThat(first.plan().switches()).isEqualTo(16);
@@ -59,7 +59,7 @@ class ClusterStateTest {
   }
 
   @Test
-  void oneStampFromAWildClockHarmsNeitherNewQueriesNorKeptAnswers() {
+  void oneTimestampFromAWildClockHarmsNeitherNewQueriesNorKeptAnswers() {
     PlannedQuery query = replica.submit();
     replica.run(40);
     replica.cancel(query.number());
@@ -69,7 +69,7 @@ class ClusterStateTest {
     replica.tick();
     replica.nowMs = trueMs;
     assertThat(Epochs.startMs(replica.submit().firstEpoch()) - trueMs).isBetween(2_500L, 10_000L);
-    assertThat(ledger.answers().read(query.number(), query.firstEpoch() + 4, 0)).isNotNull();
+    assertThat(state.answers().read(query.number(), query.firstEpoch() + 4, 0)).isNotNull();
   }
 
   @Test
@@ -77,10 +77,10 @@ class ClusterStateTest {
     replica.request(Command.newBuilder().setEnrol("16"));
     replica.submit();
     replica.request(Command.newBuilder().setRetire("16"));
-    Catalog before = ledger.catalog();
+    Catalog before = state.catalog();
     List.copyOf(replica.commands.subList(0, 3)).forEach(replica::replay);
-    assertThat(ledger.catalog()).isSameAs(before);
-    assertThat(ledger.audit().lastSequence()).isEqualTo(3);
+    assertThat(state.catalog()).isSameAs(before);
+    assertThat(state.audit().lastSequence()).isEqualTo(3);
   }
 
   /** An entry from before the lossy filter says nothing of it, and must replay as it first ran. */
@@ -97,7 +97,7 @@ class ClusterStateTest {
   }
 
   @Test
-  void bookingsAssessedTogetherCannotShareTheSameRoom() {
+  void queriesAssessedTogetherCannotClaimTheSameCapacity() {
     List<Command.Builder> racing =
         List.of(
             replica.submission("a", 15), replica.submission("b", 15), replica.submission("c", 15));
@@ -126,9 +126,9 @@ class ClusterStateTest {
   @Test
   void aRefusalDoesNotHoldOnceRoomHasBeenFreed() {
     PlannedQuery standing = replica.submit();
-    long before = ledger.catalog().plan().version();
+    long before = state.catalog().plan().version();
     replica.cancel(standing.number());
-    long after = ledger.catalog().plan().version();
+    long after = state.catalog().plan().version();
 
     assertThat(
             replica
@@ -146,7 +146,7 @@ class ClusterStateTest {
   @Test
   void keepsTheFirstAnswerAndOnlyRevisionsThatAddContributors() {
     long epoch = replica.submit().firstEpoch();
-    long start = ledger.answers().lastPosition();
+    long start = state.answers().lastPosition();
     replica.publish(
         answer(1, epoch, 1, "0-15"), // no revision 0 yet
         answer(1, epoch - 1, 0, "0-9"), // before its first epoch
@@ -157,10 +157,10 @@ class ClusterStateTest {
         answer(1, epoch, 1, "1-15"), // loses one
         answer(1, epoch, 2, "0-15"), // skips a number
         answer(1, epoch, 1, "0-10"));
-    assertThat(ledger.answers().lastPosition()).isEqualTo(start + 2);
-    assertThat(ledger.answers().read(1, epoch, 0))
+    assertThat(state.answers().lastPosition()).isEqualTo(start + 2);
+    assertThat(state.answers().read(1, epoch, 0))
         .isEqualTo(AnswerJson.write(answer(1, epoch, 0, "0-9")));
-    assertThat(ledger.answers().readLatest(1, epoch))
+    assertThat(state.answers().readLatest(1, epoch))
         .isEqualTo(AnswerJson.write(answer(1, epoch, 1, "0-10")));
   }
 
@@ -170,33 +170,33 @@ class ClusterStateTest {
     replica.run(6);
     replica.nowMs -= 10_000;
     long last = replica.cancel(query.number()).lastEpoch();
-    assertThat(last).isEqualTo(ledger.answers().highestEpoch());
+    assertThat(last).isEqualTo(state.answers().highestEpoch());
     replica.nowMs += 20_000;
     assertThat(replica.cancel(query.number()).lastEpoch()).isEqualTo(last);
     replica.publish(answer(query.number(), last + 1, 0, "0-15"));
-    assertThat(ledger.answers().read(query.number(), last + 1, 0)).isNull();
+    assertThat(state.answers().read(query.number(), last + 1, 0)).isNull();
   }
 
   @Test
-  void aCancelledQueryLeavesThePlanAfterAMinuteAndTheLedgerAfterTheRetention() {
+  void aCancelledQueryLeavesThePlanAfterAMinuteAndTheStateAfterTheRetention() {
     long number = replica.request(replica.submission("key", 1_000)).getNumber();
     replica.submit();
     replica.run(4);
     long last = replica.cancel(number).lastEpoch();
     replica.run(13);
-    assertThat(ledger.catalog().plan().queries()).hasSize(2);
+    assertThat(state.catalog().plan().queries()).hasSize(2);
     replica.run(2);
-    assertThat(ledger.catalog().plan().queries()).hasSize(1);
-    assertThat(ledger.catalog().plan().validFromEpoch()).isEqualTo(last + 1);
+    assertThat(state.catalog().plan().queries()).hasSize(1);
+    assertThat(state.catalog().plan().validFromEpoch()).isEqualTo(last + 1);
 
     replica.run(46);
-    assertThat(ledger.answers().read(number, last, 0)).isNotNull();
-    assertThat(ledger.queries().submittedWith("admin", "key")).isPresent();
+    assertThat(state.answers().read(number, last, 0)).isNotNull();
+    assertThat(state.queries().submittedWith("admin", "key")).isPresent();
     replica.run(2);
-    assertThat(ledger.answers().oldestEpoch()).isGreaterThan(last);
-    assertThat(ledger.answers().read(number, last, 0)).isNull();
-    assertThat(ledger.queries().isForgotten(number)).isTrue();
-    assertThat(ledger.queries().submittedWith("admin", "key")).isEmpty();
+    assertThat(state.answers().oldestEpoch()).isGreaterThan(last);
+    assertThat(state.answers().read(number, last, 0)).isNull();
+    assertThat(state.queries().isForgotten(number)).isTrue();
+    assertThat(state.queries().submittedWith("admin", "key")).isEmpty();
   }
 
   @Test
@@ -208,31 +208,31 @@ class ClusterStateTest {
     for (int i = 0; i < 50; i++) {
       replica.tick();
     }
-    assertThat(ledger.firstUnpublishedEpoch(query.number())).isEqualTo(first);
+    assertThat(state.firstUnpublishedEpoch(query.number())).isEqualTo(first);
     for (long epoch = Epochs.at(replica.nowMs) - 1; epoch >= first; epoch--) {
       replica.publish(answer(query.number(), epoch, 0, "0-3"));
     }
-    assertThat(ledger.firstUnpublishedEpoch(query.number())).isEqualTo(Epochs.at(replica.nowMs));
+    assertThat(state.firstUnpublishedEpoch(query.number())).isEqualTo(Epochs.at(replica.nowMs));
     replica.run(6);
     replica.publish(answer(query.number(), first, 1, "0-15"));
     replica.run(50);
-    assertThat(ledger.answers().read(query.number(), first, 1)).isNotNull();
+    assertThat(state.answers().read(query.number(), first, 1)).isNotNull();
   }
 
   @Test
   void aForcedStartReusesNoIdOrPositionAndOldAnswersStillStream() {
     PlannedQuery query = replica.submit();
     replica.run(3);
-    long lost = ledger.answers().lastPosition() + 500;
+    long lost = state.answers().lastPosition() + 500;
     replica.nowMs += 1_000;
-    ledger.beginHistory(replica.nowMs);
+    state.beginHistory(replica.nowMs);
     replica.run(1);
 
-    Plan plan = ledger.catalog().plan();
+    Plan plan = state.catalog().plan();
     assertThat(plan.baseVersion()).isGreaterThan(query.addedVersion());
     assertThat(plan.queries().get(0).addedVersion()).isEqualTo(plan.baseVersion());
     assertThat(replica.submit().number()).isGreaterThan(1_000_000);
-    AnswerState answers = ledger.answers();
+    AnswerState answers = state.answers();
     assertThat(answers.goneThroughPosition()).isGreaterThan(lost);
     assertThat(
             answers.storedAfter(answers.positionBefore(0), (q, e) -> true, 1 << 20).get().events())
@@ -245,25 +245,25 @@ class ClusterStateTest {
     PlannedQuery standing = replica.submit();
     replica.cancel(replica.submit().number());
     replica.request(Command.newBuilder().setEnrol("16-19"));
-    Backup backup = ledger.backup();
+    Backup backup = state.backup();
     long unsaved = replica.submit().number();
     replica.run(5);
 
     try (Replica fresh = new Replica(directory.resolve("fresh"))) {
       fresh.nowMs = replica.nowMs + 1_000;
-      long formedAt = fresh.formed(9).ledger.catalog().plan().version();
+      long formedAt = fresh.formed(9).state.catalog().plan().version();
       fresh.request(Command.newBuilder().setRestore(backup));
-      Plan plan = fresh.ledger.catalog().plan();
+      Plan plan = fresh.state.catalog().plan();
       PlannedQuery restored = plan.queries().get(0);
       assertThat(plan.queries()).hasSize(1);
       assertThat(plan.switches()).isEqualTo(20);
       assertThat(plan.baseVersion()).isGreaterThan(formedAt).isEqualTo(restored.addedVersion());
       assertThat(restored.changedVersion()).isEqualTo(plan.baseVersion());
       assertThat(restored.number()).isEqualTo(standing.number());
-      assertThat(restored.firstEpoch()).isGreaterThan(ledger.answers().highestEpoch());
-      assertThat(fresh.ledger.answers().oldestEpoch()).isEqualTo(restored.firstEpoch());
-      assertThat(fresh.ledger.answers().goneThroughPosition())
-          .isGreaterThan(ledger.answers().lastPosition());
+      assertThat(restored.firstEpoch()).isGreaterThan(state.answers().highestEpoch());
+      assertThat(fresh.state.answers().oldestEpoch()).isEqualTo(restored.firstEpoch());
+      assertThat(fresh.state.answers().goneThroughPosition())
+          .isGreaterThan(state.answers().lastPosition());
       assertThat(fresh.submit().number()).isGreaterThan(unsaved);
       assertThat(fresh.request(Command.newBuilder().setRestore(backup)).getCode())
           .isEqualTo(Outcome.Code.CONFLICT);
@@ -276,12 +276,12 @@ class ClusterStateTest {
     replica.run(3);
     replica.apply(replica.raising(query.number(), new Envelope(3e6, 1)));
 
-    StoredQuery raised = ledger.queries().find(query.number()).orElseThrow();
+    StoredQuery raised = state.queries().find(query.number()).orElseThrow();
     assertThat(raised.planned().envelope().total()).isEqualTo(3e6);
     assertThat(raised.planned().envelope().busiestSwitch()).isEqualTo(1e5);
     assertThat(raised.firstEnvelope()).isEqualTo(query.envelope());
     assertThat(raised.envelopeFromEpoch()).isGreaterThan(Epochs.at(replica.nowMs));
-    assertThat(ledger.catalog().plan().queries()).containsExactly(raised.planned());
+    assertThat(state.catalog().plan().queries()).containsExactly(raised.planned());
   }
 
   @Test
@@ -290,6 +290,6 @@ class ClusterStateTest {
     Command.Builder raise = replica.raising(query.number(), new Envelope(3e6, 3e5));
     replica.submit();
     replica.apply(raise);
-    assertThat(ledger.queries().find(query.number()).orElseThrow().planned()).isEqualTo(query);
+    assertThat(state.queries().find(query.number()).orElseThrow().planned()).isEqualTo(query);
   }
 }

@@ -27,20 +27,20 @@ import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Store;
 
-/** A ledger driven directly, in virtual time. It keeps the commands for others to replay. */
+/** A state driven directly, in virtual time. It keeps the commands for others to replay. */
 public final class Replica implements AutoCloseable {
   static final long START_MS = 1_800_000_000_000L;
   public static final long RETENTION_MS = 300_000;
   private static final String ADMIN_HASH = "ab".repeat(32);
 
   final List<byte[]> commands = new ArrayList<>();
-  public final ClusterState ledger;
+  public final ClusterState state;
   private final Store store;
   public long nowMs = START_MS;
 
   public Replica(Path directory) throws IOException {
     store = new Store(directory, new SimpleMeterRegistry());
-    ledger = new ClusterState(store, new SimpleMeterRegistry());
+    state = new ClusterState(store, new SimpleMeterRegistry());
   }
 
   public Replica formed(long secret) {
@@ -61,7 +61,7 @@ public final class Replica implements AutoCloseable {
   Outcome replay(byte[] command) {
     commands.add(command);
     try {
-      return Outcome.parseFrom(ledger.apply(commands.size(), command));
+      return Outcome.parseFrom(state.apply(commands.size(), command));
     } catch (InvalidProtocolBufferException e) {
       throw new AssertionError(e);
     }
@@ -79,7 +79,7 @@ public final class Replica implements AutoCloseable {
   Command.Builder submission(String key, long countersLeft) {
     CapacityClaim claim =
         new CapacityClaim(
-            ledger.catalog().plan().version(),
+            state.catalog().plan().version(),
             Cost.of(counters(10)),
             Cost.of(counters(countersLeft)));
     return AdmissionCodec.submit(
@@ -95,8 +95,7 @@ public final class Replica implements AutoCloseable {
 
   /** Assessed against the present plan, with no room left. */
   Command.Builder raising(long number, Envelope envelope) {
-    CapacityClaim claim =
-        new CapacityClaim(ledger.catalog().plan().version(), Cost.NONE, Cost.NONE);
+    CapacityClaim claim = new CapacityClaim(state.catalog().plan().version(), Cost.NONE, Cost.NONE);
     return AdmissionCodec.raise(new EnvelopeIncrease(Map.of(number, envelope), claim));
   }
 
@@ -121,7 +120,7 @@ public final class Replica implements AutoCloseable {
       long closing = Epochs.at(nowMs);
       nowMs = Epochs.closeMs(closing) + 100;
       publish(
-          ledger.catalog().plan().activeIn(closing).stream()
+          state.catalog().plan().activeIn(closing).stream()
               .map(query -> Samples.answer(query.number(), closing, 0, "0-14"))
               .toArray(Answer[]::new));
       tick();

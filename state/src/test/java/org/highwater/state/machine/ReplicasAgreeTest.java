@@ -31,28 +31,28 @@ class ReplicasAgreeTest {
       for (int step = 0; step < 1_500; step++) {
         act(steady, random);
       }
-      assertThat(steady.ledger.answers().goneThroughPosition())
+      assertThat(steady.state.answers().goneThroughPosition())
           .as("the history reaches past the retention")
           .isGreaterThan(Replica.START_MS * 1000);
       for (int i = 0; i < steady.commands.size(); i++) {
         restarted.replay(steady.commands.get(i));
         if (random.nextInt(300) == 0) {
           Path snapshot = directory.resolve("snapshot-" + i);
-          restarted.ledger.saveTo(snapshot);
+          restarted.state.saveTo(snapshot);
           restarted.tick(); // Something that loading must undo.
-          restarted.ledger.loadFrom(snapshot);
+          restarted.state.loadFrom(snapshot);
         }
       }
-      assertThat(restarted.ledger.catalog()).isEqualTo(steady.ledger.catalog());
+      assertThat(restarted.state.catalog()).isEqualTo(steady.state.catalog());
       assertThat(snapshotOf(restarted, "a")).isEqualTo(snapshotOf(steady, "b"));
       assertThat(stream(restarted)).isNotEmpty().isEqualTo(stream(steady));
-      assertThat(restarted.ledger.audit().after(0, 10_000))
-          .isEqualTo(steady.ledger.audit().after(0, 10_000));
+      assertThat(restarted.state.audit().after(0, 10_000))
+          .isEqualTo(steady.state.audit().after(0, 10_000));
     }
   }
 
   private static void act(Replica replica, Random random) {
-    List<PlannedQuery> queries = replica.ledger.catalog().plan().queries();
+    List<PlannedQuery> queries = replica.state.catalog().plan().queries();
     long some = queries.isEmpty() ? 0 : queries.get(random.nextInt(queries.size())).number();
     switch (queries.isEmpty() ? 0 : random.nextInt(8)) {
       case 0 -> replica.submit();
@@ -72,12 +72,12 @@ class ReplicasAgreeTest {
   }
 
   private Snapshot snapshotOf(Replica replica, String name) throws IOException {
-    replica.ledger.saveTo(directory.resolve(name));
+    replica.state.saveTo(directory.resolve(name));
     return Snapshot.parseFrom(Files.readAllBytes(directory.resolve(name).resolve("ledger.pb")));
   }
 
   private static List<String> stream(Replica replica) {
-    AnswerState answers = replica.ledger.answers();
+    AnswerState answers = replica.state.answers();
     List<String> events = new ArrayList<>();
     for (long position = answers.goneThroughPosition(); position < answers.lastPosition(); ) {
       AnswerState.Page page =

@@ -17,7 +17,7 @@ class RetentionTest {
       throws IOException {
     try (Replica replica = new Replica(directory).formed(1)) {
       replica.submit();
-      AnswerState answers = replica.ledger.answers();
+      AnswerState answers = replica.state.answers();
       // Each epoch takes a byte, and there is room for 30 of the 60 that are asked for.
       Retention retention =
           new Retention(

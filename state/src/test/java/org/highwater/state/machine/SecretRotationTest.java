@@ -46,15 +46,15 @@ class SecretRotationTest {
     replica.request(Command.newBuilder().setRevokeCertificate("ab"));
     // Sent before the revocation was applied, so a revoked coordinator may have received it.
     propose(3, 0);
-    replica.ledger.saveTo(directory.resolve("snapshot"));
-    replica.ledger.loadFrom(directory.resolve("snapshot"));
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
     propose(4, 1);
     propose(4, 1);
 
     assertThat(secrets().schedule()).extracting(HashSecrets.Secret::value).containsExactly(1L, 4L);
     assertThat(secrets().inForce(FIRST_EPOCH).value()).isEqualTo(1);
     assertThat(secrets().inForce(FIRST_EPOCH + 1).value()).isEqualTo(4);
-    assertThat(replica.ledger.backup().getQueries().getSecretsList()).isEmpty();
+    assertThat(replica.state.backup().getQueries().getSecretsList()).isEmpty();
   }
 
   private void propose(long secret, long exposures) {
@@ -64,6 +64,6 @@ class SecretRotationTest {
   }
 
   private HashSecrets secrets() {
-    return replica.ledger.catalog().plan().secrets();
+    return replica.state.catalog().plan().secrets();
   }
 }

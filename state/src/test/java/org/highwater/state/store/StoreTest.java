@@ -80,14 +80,14 @@ class StoreTest {
                   writeEpoch(store, epoch);
                 }
               });
-      while (store.trouble().isEmpty()) {
+      while (store.writeError().isEmpty()) {
         Thread.sleep(20);
       }
-      assertThat(store.trouble().get()).contains("No space left");
+      assertThat(store.writeError().get()).contains("No space left");
       assertThat(store.get(Table.ANSWERS, Keys.of(0, 0))).isEqualTo(value(0, 0));
       Files.delete(ballast);
       writing.get();
-      assertThat(store.trouble()).isEmpty();
+      assertThat(store.writeError()).isEmpty();
       store.checkpointTo(directory.resolve("checkpoint"));
       store.loadCheckpoint(directory.resolve("checkpoint"));
       for (int epoch = 0; epoch < 80; epoch++) {

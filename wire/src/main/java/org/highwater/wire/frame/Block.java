@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * varint  measurement id / shards       varint  length of the rest
  * byte    flags                         varint  scale: a sum's quantum, or a sampling level
- * [varint mass] [varint slack] [varint deviation] [byte gate] [byte floor] [varint start level]
- *         (a sum has no start level, so with a gate that field is the input's sampling rate)
+ * [varint mass] [varint slack] [varint deviation] [byte record threshold]
+ * [byte eviction threshold] [varint start level]
+ *         (a sum has no start level, so with a record threshold that is the input's sampling rate)
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
  * [varint the first report that has no count, and varint how many in a row have none]
  * of a sum: a packed key, then a varint count of quanta. Most counts are 1, and are left out
@@ -34,11 +35,11 @@ public final class Block {
   /** The variance is that of one rounding to this block's quantum: by far the commonest case. */
   static final int ROUNDED_ONCE = 8;
 
-  static final int GATE = 16;
+  static final int RECORD_THRESHOLD = 16;
   static final int START_LEVEL = 32;
-  static final int FLOOR = 64;
+  static final int EVICTION_THRESHOLD = 64;
   static final int ONES = 128;
-  static final int SAMPLED_INPUT = GATE | START_LEVEL;
+  static final int SAMPLED_INPUT = RECORD_THRESHOLD | START_LEVEL;
 
   private final ByteSource section = new ByteSource(new byte[0]);
   private final ByteSource body = new ByteSource(new byte[0]);
@@ -96,14 +97,16 @@ public final class Block {
     long slack = (flags & SLACK) != 0 ? body.varint() : 0;
     double deviation = (flags & DEVIATION) != 0 ? body.varint() : 0;
     double variance = (flags & ROUNDED_ONCE) != 0 ? roundedOnce(scale) : deviation * deviation;
-    int gateCode = (flags & GATE) != 0 ? body.oneByte() : 0;
-    int floorCode = (flags & FLOOR) != 0 ? body.oneByte() : 0;
+    int recordThresholdCode = (flags & RECORD_THRESHOLD) != 0 ? body.oneByte() : 0;
+    int evictionThresholdCode = (flags & EVICTION_THRESHOLD) != 0 ? body.oneByte() : 0;
     if ((flags & SAMPLED_INPUT) == SAMPLED_INPUT) {
       int inputRate = Math.max(1, body.varintUpTo(Integer.MAX_VALUE));
-      return new Summary(mass, slack, variance, gateCode, floorCode, 0, inputRate);
+      return new Summary(
+          mass, slack, variance, recordThresholdCode, evictionThresholdCode, 0, inputRate);
     }
     int startLevel = (flags & START_LEVEL) != 0 ? body.varintUpTo(PairSampling.MAX_LEVEL) : 0;
-    return new Summary(mass, slack, variance, gateCode, floorCode, startLevel);
+    return new Summary(
+        mass, slack, variance, recordThresholdCode, evictionThresholdCode, startLevel);
   }
 
   /** Hoeffding's variance for rounding a count up or down to a multiple of the quantum. */

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects reports of one measurement and one scale, and writes them as a {@link Block}. */
 public final class BlockBuilder {
-  /** Write the block out once it has this many bytes, so that frames stay small. */
+
+  /** Write the block out once it has this many bytes, so that frames stay small. Chosen by hand. */
   public static final int FULL_BYTES = 8_000;
 
   private final ByteSink v4 = new ByteSink();
@@ -171,8 +172,8 @@ public final class BlockBuilder {
           summary.variance() == Block.roundedOnce(scale) ? Block.ROUNDED_ONCE : Block.DEVIATION;
     }
     flags |= summary.slack() > 0 ? Block.SLACK : 0;
-    flags |= summary.gateCode() > 0 ? Block.GATE : 0;
-    flags |= summary.floorCode() > 0 ? Block.FLOOR : 0;
+    flags |= summary.recordThresholdCode() > 0 ? Block.RECORD_THRESHOLD : 0;
+    flags |= summary.evictionThresholdCode() > 0 ? Block.EVICTION_THRESHOLD : 0;
     flags |= summary.startLevel() > 0 ? Block.START_LEVEL : 0;
     flags |= summary.inputRate() > 1 ? Block.SAMPLED_INPUT : 0;
     head.oneByte(flags).varint(scale).varint(summary.mass());
@@ -182,11 +183,11 @@ public final class BlockBuilder {
     if ((flags & Block.DEVIATION) != 0) {
       head.varint((long) Math.ceil(Math.sqrt(summary.variance())));
     }
-    if ((flags & Block.GATE) != 0) {
-      head.oneByte(summary.gateCode());
+    if ((flags & Block.RECORD_THRESHOLD) != 0) {
+      head.oneByte(summary.recordThresholdCode());
     }
-    if ((flags & Block.FLOOR) != 0) {
-      head.oneByte(summary.floorCode());
+    if ((flags & Block.EVICTION_THRESHOLD) != 0) {
+      head.oneByte(summary.evictionThresholdCode());
     }
     if ((flags & Block.START_LEVEL) != 0) {
       head.varint(summary.inputRate() > 1 ? summary.inputRate() : summary.startLevel());

@@ -9,7 +9,7 @@ import org.highwater.core.flow.InputSampling;
  * @param planVersion of the plan that it measured the whole epoch by
  * @param bytes its whole traffic, exactly
  * @param sampling its rate is 1 if it saw every packet; 0 if it saw the epoch only in part, and
- *     abstains
+ *     must be left out
  * @param lists the ids of the versions of prefix lists that it measured by. It ran no query that
  *     uses any other list
  * @param secretVersion names the hash secret that it sampled pairs by
@@ -23,7 +23,7 @@ public record EpochTrailer(
     List<Long> lists,
     long secretVersion) {
   /** Tells coordinators not to wait for this switch. */
-  public static final EpochTrailer ABSTAIN = new EpochTrailer(0, 0, 0, 0, 0);
+  public static final EpochTrailer PARTIAL = new EpochTrailer(0, 0, 0, 0, 0);
 
   /** With no sample lost, and packets of standard size. */
   public EpochTrailer(
@@ -52,7 +52,7 @@ public record EpochTrailer(
     return new EpochTrailer(planVersion, planBaseVersion, bytes, packets, sampling, lists, version);
   }
 
-  public boolean abstains() {
+  public boolean isPartial() {
     return samplingRate() == 0;
   }
 }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects one switch's blocks, and cuts them into numbered {@link Frame}s. */
 public final class FrameBuilder {
+
+  /** A frame is sent once it has this many bytes, which is just under one TLS record. */
   private static final int FULL_BYTES = 14_000;
 
   /** Receives each finished frame. */

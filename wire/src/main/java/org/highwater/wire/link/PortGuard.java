@@ -30,7 +30,8 @@ public final class PortGuard extends ChannelInboundHandlerAdapter {
 
   /**
    * Accepting pauses while so many sockets wait for their threads' first look at them. Otherwise a
-   * flood could evict a connection whose request had arrived, but had not been read.
+   * flood could evict a connection whose request had arrived, but had not been read. The number was
+   * chosen by hand.
    */
   private static final int MAX_UNSEEN = 64;
 

@@ -46,7 +46,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger LOG = LoggerFactory.getLogger(TlsConnection.class);
   private static final int LENGTH_BYTES = 4;
 
-  /** Long enough for thousands of switches that all arrive at once. */
+  /** Long enough for thousands of switches that all arrive at once. Chosen by hand. */
   static final int HANDSHAKE_TIMEOUT_MS = 30_000;
 
   /** The end that dials keeps a window of its own, so this only catches a fault in that. */

@@ -37,14 +37,22 @@ import org.slf4j.LoggerFactory;
  */
 public final class TlsPort {
   private static final Logger LOG = LoggerFactory.getLogger(TlsPort.class);
+
+  /** Room for 4,000 switches that dial at once. It is also Linux's default limit. */
   private static final int ACCEPT_BACKLOG = 4_096;
 
-  /** What a message and a handshake count for against a rate, beside their bytes. */
+  /**
+   * What a message and a handshake count for against a rate, beside their bytes. Both are rough
+   * guesses.
+   */
   private static final int MESSAGE_COST_BYTES = 64;
 
   private static final int HANDSHAKE_COST_BYTES = 16_384;
 
-  /** After a stall on this side, honest traffic of up to this long arrives all at once. */
+  /**
+   * After a stall on this side, honest traffic of up to this long arrives all at once. Chosen by
+   * hand.
+   */
   private static final int BURST_SECONDS = 10;
 
   /**

@@ -63,7 +63,7 @@ class EvictionSamplingTest {
     meter.measure(batch, 0, batch.size);
     meter.seal(InputQuality.EXACT);
 
-    double evictionThreshold = LogScale.value(summary.floorCode());
+    double evictionThreshold = LogScale.value(summary.evictionThresholdCode());
     assertThat(evictionThreshold).isGreaterThan(20 * BYTES);
     assertThat(summary.slack()).isZero();
     double deviation = Math.sqrt(summary.variance());

@@ -31,12 +31,12 @@ public record Backend(
   }
 
   public boolean inTouch() {
-    return log.inTouch() && ledger.isFormed() && ledger.trouble().isEmpty();
+    return log.inTouch() && ledger.isFormed() && ledger.writeError().isEmpty();
   }
 
   public Optional<String> waitingFor() {
     return ledger
-        .trouble()
+        .writeError()
         .or(log::waitingFor)
         .or(() -> Optional.of("the cluster to be formed").filter(why -> !ledger.isFormed()));
   }

@@ -112,7 +112,7 @@ final class Submissions {
         backend
             .ledger()
             .queries()
-            .quotaObjection(call.token(), share(call.token(), verdict.cost(), catalog));
+            .quotaViolation(call.token(), share(call.token(), verdict.cost(), catalog));
     objection.ifPresent(detail -> json.put("detail", detail));
     return Reply.json(json.put("verdict", objection.isPresent() ? "over_quota" : "fits"));
   }
@@ -161,7 +161,7 @@ final class Submissions {
       return backend.request(call, AdmissionCodec.refuse(query, key, lacking, planVersion));
     }
     backend.catchUp();
-    boolean stale = backend.ledger().queries().hasFreedRoomSince(planVersion);
+    boolean stale = backend.ledger().queries().hasFreedCapacitySince(planVersion);
     return Outcome.newBuilder()
         .setCode(stale ? Outcome.Code.CAPACITY_CHANGED : Outcome.Code.REFUSED)
         .build();

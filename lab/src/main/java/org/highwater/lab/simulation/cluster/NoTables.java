@@ -28,7 +28,7 @@ final class NoTables implements Tables {
   public void write(Changes changes) {}
 
   @Override
-  public Optional<String> trouble() {
+  public Optional<String> writeError() {
     return Optional.empty();
   }
 

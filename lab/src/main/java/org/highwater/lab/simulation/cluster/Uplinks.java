@@ -152,11 +152,11 @@ public final class Uplinks implements Network.Tap {
                 frame.sequence(),
                 Timeline.epochLabel(frame.epoch()),
                 from,
-                seal == null ? "" : seal.abstains() ? ", which abstains" : ", the seal"));
+                seal == null ? "" : seal.isPartial() ? ", which abstains" : ", the seal"));
     Run run = new Run(from, incarnation, frame.epoch());
     Received received = runs.computeIfAbsent(run, unused -> new Received());
     received.sequences.set(frame.sequence());
-    received.sealed = seal == null || seal.abstains() ? received.sealed : frame;
+    received.sealed = seal == null || seal.isPartial() ? received.sealed : frame;
     if (!received.whole
         && received.sealed != null
         && received.sequences.nextClearBit(0) > received.sealed.sequence()) {
