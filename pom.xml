@@ -30,9 +30,14 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
+
+    <!-- The first tier of tests. The profile "slow" runs all the others; see CONTRIBUTING.md. -->
+    <unit.tags>!slow</unit.tags>
+    <integration.tags>smoke</integration.tags>
   </properties>
 
   <dependencyManagement>
@@ -304,6 +309,9 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.5.6</version>
+          <configuration>
+            <groups>${unit.tags}</groups>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
@@ -311,7 +319,6 @@
           <configuration>
             <compilerArgs>
               <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try</arg>
-              <arg>-Werror</arg>
             </compilerArgs>
           </configuration>
         </plugin>
@@ -349,6 +356,9 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
+        <configuration>
+          <groups>${integration.tags}</groups>
+        </configuration>
         <executions>
           <execution>
             <goals>
@@ -362,6 +372,81 @@
   </build>
 
   <profiles>
+    <!-- The second tier: exactly the tests that "mvn verify" leaves out. -->
+    <profile>
+      <id>slow</id>
+      <properties>
+        <unit.tags>slow</unit.tags>
+        <integration.tags>!smoke</integration.tags>
+      </properties>
+    </profile>
+    <!-- Measures which lines the unit tests run: system-tests/target/site/jacoco-aggregate. -->
+    <profile>
+      <id>coverage</id>
+      <activation>
+        <property>
+          <name>env.CI</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.jacoco</groupId>
+            <artifactId>jacoco-maven-plugin</artifactId>
+            <version>0.8.16</version>
+            <configuration>
+              <excludes>
+                <exclude>org/highwater/*/message/*</exclude>
+                <exclude>org/highwater/language/grammar/*</exclude>
+                <exclude>**/jmh_generated/*</exclude>
+              </excludes>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>prepare-agent</goal>
+                </goals>
+                <configuration>
+                  <propertyName>coverage.agent</propertyName>
+                  <includes>
+                    <include>org.highwater.*</include>
+                  </includes>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <argLine>@{coverage.agent}</argLine>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <!-- A test that is asked for by name runs whatever its tier. -->
+    <profile>
+      <id>named-unit-tests</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <unit.tags>any() | none()</unit.tags>
+      </properties>
+    </profile>
+    <profile>
+      <id>named-integration-tests</id>
+      <activation>
+        <property>
+          <name>it.test</name>
+        </property>
+      </activation>
+      <properties>
+        <integration.tags>any() | none()</integration.tags>
+      </properties>
+    </profile>
     <!-- Formatting and static analysis. -Dquick leaves them out; "mvn spotless:apply" formats. -->
     <profile>
       <id>hygiene</id>
@@ -370,6 +455,41 @@
           <name>!quick</name>
         </property>
       </activation>
+      <properties>
+        <!--
+          Every warning of Error Prone fails the build, except these, which flag deliberate practice:
+          AddressSelection          tests and the lab name 127.0.0.1, which has one address
+          ArrayRecordComponent      records carry primitive arrays uncopied, and are not compared
+          EnumOrdinal               ordinals index arrays on hot paths
+          FutureReturnValueIgnored  Netty's writes and closes report failure through the channel
+          LongDoubleConversion      counts enter estimates as doubles throughout
+          MissingSummary            a comment may explain only a parameter, where the name says the rest
+          NonAtomicVolatileUpdate   a volatile field has one writing thread
+          ReferenceEquality         a new immutable snapshot is recognized by its identity
+          StringSplitter            its remedy is Guava
+          ThreadPriorityCheck       helper threads yield while they spin
+        -->
+        <errorprone.options>
+          -XepExcludedPaths:.*/target/generated-.*
+          -Xep:AddressSelection:OFF
+          -Xep:ArrayRecordComponent:OFF
+          -Xep:EnumOrdinal:OFF
+          -Xep:FutureReturnValueIgnored:OFF
+          -Xep:LongDoubleConversion:OFF
+          -Xep:MissingSummary:OFF
+          -Xep:NonAtomicVolatileUpdate:OFF
+          -Xep:ReferenceEquality:OFF
+          -Xep:StringSplitter:OFF
+          -Xep:ThreadPriorityCheck:OFF
+        </errorprone.options>
+        <!-- Nothing is null unless marked @Nullable. picocli and JMH fill their fields themselves. -->
+        <nullaway.options>
+          -XepOpt:NullAway:AnnotatedPackages=org.highwater
+          -XepOpt:NullAway:UnannotatedSubPackages=org.highwater.[a-z]+.(message|grammar)
+          -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*,org.openjdk.jmh.annotations.Param
+          -XepOpt:NullAway:CustomInitializerAnnotations=org.openjdk.jmh.annotations.Setup
+        </nullaway.options>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -378,7 +498,6 @@
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
-                <arg>-Xplugin:ErrorProne -XepDisableAllWarnings -XepExcludedPaths:.*/target/generated-.*</arg>
               </compilerArgs>
               <annotationProcessorPaths combine.children="append">
                 <path>
@@ -386,8 +505,32 @@
                   <artifactId>error_prone_core</artifactId>
                   <version>2.42.0</version>
                 </path>
+                <path>
+                  <groupId>com.uber.nullaway</groupId>
+                  <artifactId>nullaway</artifactId>
+                  <version>0.14.4</version>
+                </path>
               </annotationProcessorPaths>
             </configuration>
+            <executions>
+              <execution>
+                <id>default-compile</id>
+                <configuration>
+                  <compilerArgs combine.children="append">
+                    <arg>-Xplugin:ErrorProne ${errorprone.options} ${nullaway.options}</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+              <execution>
+                <id>default-testCompile</id>
+                <configuration>
+                  <compilerArgs combine.children="append">
+                    <!-- A null in a test fails that test, so NullAway would add nothing. -->
+                    <arg>-Xplugin:ErrorProne ${errorprone.options} -Xep:NullAway:OFF</arg>
+                  </compilerArgs>
+                </configuration>
+              </execution>
+            </executions>
           </plugin>
           <plugin>
             <groupId>com.diffplug.spotless</groupId>

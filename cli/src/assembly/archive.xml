@@ -22,7 +22,20 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>SECURITY.md</include>
         <include>docs/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>target/licences</directory>
+      <outputDirectory>licences</outputDirectory>
+    </fileSet>
+    <!-- The console's scripts and fonts are inside its jar, each with its licence. -->
+    <fileSet>
+      <directory>../console/target/classes/console/lib</directory>
+      <outputDirectory>licences/console</outputDirectory>
+      <includes>
+        <include>*/LICENSE</include>
       </includes>
     </fileSet>
   </fileSets>

@@ -47,7 +47,7 @@ final class PollSchedule {
 
   long opensAfterMs() {
     long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
-    long latestMs = (live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS) + (isBusy(0) ? 0 : jitterMs);
+    long latestMs = (live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS) + (isBusy(0) ? 0L : jitterMs);
     return Math.max(EARLIEST_OPEN_MS, Math.min(latestMs, pileUpMs));
   }
 
@@ -68,7 +68,7 @@ final class PollSchedule {
       return FASTEST_POLL_MS;
     }
     long step = toPoll(25_000_000 / Math.max(1, Math.max(recordsLastEpoch, records)));
-    long lastReadMs = 20 + jitterMs / 4;
+    long lastReadMs = 20L + jitterMs / 4;
     return untilCloseMs <= lastReadMs + FASTEST_POLL_MS
         ? Math.min(step, untilCloseMs)
         : Math.min(step, untilCloseMs - lastReadMs);

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class EventParserTest {
+  @SuppressWarnings("StringConcatToTextBlock") // The line ends are what is tested.
   private static final byte[] STREAM =
       (": hello\n\nid: 1\ndata: é\n\ndata:a\r\ndata: b\r\nid:2\r\n\r\n"
               + "id: 3\n\nevent: notice\ndata: x\n\nid: 4\ndata: cut\n")

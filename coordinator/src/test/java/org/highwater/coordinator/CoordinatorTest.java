@@ -28,12 +28,14 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.identity.Authority;
 import org.highwater.wire.tls.Credentials;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Three whole coordinators in one process, over HTTPS, with no switch. */
 @Timeout(180)
+@Tag("slow")
 class CoordinatorTest {
   private static final String TOKEN = "first";
   private static final String QUERY = "SELECT dst_ip/24 HAVING SUM(bytes) > 5% WITHIN 20%";

@@ -104,6 +104,7 @@ final class UdpListener {
   }
 
   /** Reads all that was in the socket at the call, even if it never runs empty. */
+  @SuppressWarnings("ByteBufferBackingArray") // The buffer covers the whole of its array.
   private boolean receive(ByteBuffer datagram, long socketBytes) throws IOException {
     for (long read = 0; read < socketBytes && !closed; ) {
       InetSocketAddress from = (InetSocketAddress) channel.receive(datagram.clear());

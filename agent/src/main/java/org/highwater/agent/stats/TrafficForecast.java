@@ -90,7 +90,8 @@ public final class TrafficForecast {
     return whole;
   }
 
-  private StatsMessage.Builder ofSurge(long untilMs, Supplier<StatsMessage.Builder> soFar) {
+  private StatsMessage.@Nullable Builder ofSurge(
+      long untilMs, Supplier<StatsMessage.Builder> soFar) {
     if (untilMs < surgeLookAtMs) {
       return null;
     }

@@ -14,8 +14,10 @@ class PacerTest {
     long[] sentByMs = new long[60_001];
     for (int ms = 1; ms < sentByMs.length; ms++) {
       sentByMs[ms] = sentByMs[ms - 1];
-      for (int bytes; pacer.takeForReports(bytes = 5_000 + random.nextInt(10_000), ms - 30_000); ) {
+      int bytes = 5_000 + random.nextInt(10_000);
+      while (pacer.takeForReports(bytes, ms - 30_000)) {
         sentByMs[ms] += bytes;
+        bytes = 5_000 + random.nextInt(10_000);
       }
       sentByMs[ms] += ms % 400 == 0 && pacer.takeForControl(150, ms - 30_000) ? 150 : 0;
       assertThat(sentByMs[ms] - sentByMs[Math.max(0, ms - 1_040)])

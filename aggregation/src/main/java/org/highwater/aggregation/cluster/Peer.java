@@ -100,7 +100,7 @@ final class Peer implements Connection.Listener {
   void keepConnected(Connection.Dialer dialer, long now) {
     // A handshake can be slow, but hardly that of a peer whose own has got through.
     int patience = isOpen() || now - heardMs < TimeBudget.SILENCE_MS ? 1 : 4;
-    if (now - Math.max(waitingSinceMs(), dialedMs) > REDIAL_SILENT_MS * patience) {
+    if (now - Math.max(waitingSinceMs(), dialedMs) > (long) REDIAL_SILENT_MS * patience) {
       hangUp();
     }
     if (outbound.isEmpty() && now - dialedMs > TimeBudget.PAUSE_TOLERANCE_MS) {

@@ -160,7 +160,8 @@ final class CouponSets {
     int shift =
         Math.max(0, Long.numberOfLeadingZeros(to - from) - Long.numberOfLeadingZeros(bits) - 1);
     int buckets = (int) (bits >>> shift) + 1;
-    int[] ends = bucketEnds = bucketEnds.length <= buckets ? new int[2 * buckets] : bucketEnds;
+    bucketEnds = bucketEnds.length <= buckets ? new int[2 * buckets] : bucketEnds;
+    int[] ends = bucketEnds;
     Arrays.fill(ends, 0, buckets + 1, 0);
     for (int i = from; i < to; i++) {
       ends[(int) (byKey[i] >>> shift) + 1]++;

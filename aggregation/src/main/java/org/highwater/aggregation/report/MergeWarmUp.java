@@ -123,7 +123,7 @@ public final class MergeWarmUp {
     long mass = 0;
     for (int i = 0; i < 100; i++) {
       long rank = rank();
-      long count = 1 + random.nextInt(3) * random.nextInt(200);
+      long count = 1 + (long) random.nextInt(3) * random.nextInt(200);
       long header = Header.of(false, 0, (int) rank & 0xffff, 17, 0);
       if (rank % 10 == 0 && (layout.headerMask & Header.V6) != 0) {
         block.addV6(layout, rank << 32, 1, rank << 32, 1, header, count);

@@ -310,8 +310,7 @@ public final class Tuner {
       }
       double kept = PairSampling.keptPart(known.levels.getOrDefault(id, 0));
       double toCome = (factor - 1) * now.get(Quantity.DEMAND.key(id)).others * kept;
-      if (agreed >= 0
-          || now.get(Quantity.PAIRS.key(id)).others > requireNonNull(distinctCounts.get(id))) {
+      if (agreed >= 0 || now.get(Quantity.PAIRS.key(id)).others > distinctCounts.get(id)) {
         beyond.put(id, toCome);
       } else {
         spent += toCome;

@@ -12,6 +12,7 @@ import org.highwater.client.SavedQuery;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What it takes to leave exactly the wanted query standing under one name. Its steps are ordered so
@@ -20,11 +21,11 @@ import org.highwater.core.time.Epochs;
  * @param wanted null if none should be left
  * @param keptId a standing query that is already as wanted; null if there is none
  */
-record Change(Query wanted, String keptId, List<String> staleIds) {
+record Change(@Nullable Query wanted, @Nullable String keptId, List<String> staleIds) {
   /** The guarantees allow clocks to differ by this much. */
   private static final long CLOCK_MARGIN_MS = 250;
 
-  static Change of(Query wanted, List<JsonNode> standing) {
+  static Change of(@Nullable Query wanted, List<JsonNode> standing) {
     String keptId = null;
     List<String> staleIds = new ArrayList<>();
     for (JsonNode query : standing) {
@@ -49,7 +50,7 @@ record Change(Query wanted, String keptId, List<String> staleIds) {
   }
 
   /** Returns the id of the query that now stands; null if none does. */
-  String carryOut(HighwaterClient client) {
+  @Nullable String carryOut(HighwaterClient client) {
     if (wanted == null) {
       staleIds.forEach(client::cancel);
       return null;

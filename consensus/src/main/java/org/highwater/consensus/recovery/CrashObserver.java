@@ -1,5 +1,7 @@
 package org.highwater.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,7 @@ public final class CrashObserver implements LinkServer.PeerObserver {
 
   @Override
   public synchronized void onExit(String name, long incarnation, byte[] lastMark) {
-    boolean returned = incarnations.get(name) != incarnation;
+    boolean returned = requireNonNull(incarnations.get(name)) != incarnation;
     crashes.put(name, new CrashRecord(name, DurabilityMark.decode(lastMark), returned));
   }
 

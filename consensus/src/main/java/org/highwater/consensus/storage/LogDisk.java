@@ -133,7 +133,7 @@ public final class LogDisk {
         });
     return new DiskContents(
         readHistoryNumber(),
-        Math.max(Long.parseLong(meta.getProperty("term")), last.get().term()),
+        Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
         RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
   }

@@ -1,5 +1,7 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +34,7 @@ final class Bootstrap {
     this.context = context;
     this.replica = context.replica();
     this.poll = poll;
-    this.self = poll.present().get(context.settings().name());
+    this.self = requireNonNull(poll.present().get(context.settings().name()));
     this.history = Math.max(poll.history() + 1, context.clock().unixMs());
   }
 

@@ -56,7 +56,7 @@ final class LeaderRequests implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     Target target;
 
-    CompletableFuture<byte[]> attempt;
+    @Nullable CompletableFuture<byte[]> attempt;
     long sentMs;
 
     Request(MessageKind kind, byte[] body) {

@@ -1,5 +1,7 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -55,8 +57,11 @@ final class RaftSupervisor {
   private boolean inspected;
   private RaftMembers polled = RaftMembers.NONE;
   private long nextPollMs;
+
+  @SuppressWarnings("NullAway.Init")
   private RaftMaintenance maintenance;
-  private CompletableFuture<?> barrier;
+
+  private @Nullable CompletableFuture<?> barrier;
 
   RaftSupervisor(NodeContext context) {
     this.context = context;
@@ -101,7 +106,7 @@ final class RaftSupervisor {
   }
 
   private StatusPoll poll() throws IOException {
-    StatusPoll poll = StatusPoll.take(context.links(), status());
+    StatusPoll poll = StatusPoll.take(context.links(), requireNonNull(status()));
     polled = poll.newest().members();
     return poll;
   }
@@ -156,7 +161,7 @@ final class RaftSupervisor {
     if (!decision.minLog().equals(LogPosition.BEYOND)) {
       context.marks().inherit(decision.history(), decision.term(), decision.minLog());
       decision.reliedOn().forEach(context.crashes()::adopt);
-      node.votes().lowerMinLog(decision.minLog());
+      requireNonNull(node).votes().lowerMinLog(decision.minLog());
     }
   }
 
@@ -175,7 +180,7 @@ final class RaftSupervisor {
   }
 
   private void maintain() throws Exception {
-    node.followers().review();
+    requireNonNull(node).followers().review();
     if (recovery.stage() == Stage.ADMITTED) {
       passBarrier();
     } else if (node.server().members().listeners().containsKey(name)
@@ -191,10 +196,10 @@ final class RaftSupervisor {
   private void passBarrier() throws IOException {
     if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
       context.bootstrap().clear();
-      node.votes().lowerMinLog(LogPosition.NONE);
+      requireNonNull(node).votes().lowerMinLog(LogPosition.NONE);
       recovery.caughtUp(node.server().contents());
     } else if ((barrier == null || barrier.isDone())
-        && node.server().members().everyone().containsKey(name)) {
+        && requireNonNull(node).server().members().everyone().containsKey(name)) {
       barrier =
           requests
               .send(MessageKind.PROPOSE, new byte[0], BARRIER_TIMEOUT)
@@ -266,7 +271,7 @@ final class RaftSupervisor {
   }
 
   /** Null until the disk has been checked. */
-  NodeStatus status() {
+  @Nullable NodeStatus status() {
     DiskContents held = held();
     return held == null ? null : recovery.status(held, inTouch());
   }

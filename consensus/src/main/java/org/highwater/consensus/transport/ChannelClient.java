@@ -1,6 +1,7 @@
 package org.highwater.consensus.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -23,6 +24,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsConnection.DialOptions;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calling end of one channel to one coordinator, from its opening to its first fault. Calls are
@@ -44,8 +46,11 @@ final class ChannelClient implements Connection.Listener {
   private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
   private final AtomicReference<Throwable> fault = new AtomicReference<>();
+
+  @SuppressWarnings("NullAway.Init")
   private volatile EventLoop loop;
-  private volatile Identity peer;
+
+  private volatile @Nullable Identity peer;
 
   ChannelClient(String peerName, ChannelKind kind, PeerAuthorizer authorizer, long incarnation) {
     this.peerName = peerName;
@@ -89,7 +94,7 @@ final class ChannelClient implements Connection.Listener {
   }
 
   /** Returns why the channel ended, or null if it has not. */
-  Throwable fault() {
+  @Nullable Throwable fault() {
     return fault.get();
   }
 
@@ -99,7 +104,7 @@ final class ChannelClient implements Connection.Listener {
     calls.put(call, reply);
     reply.whenComplete((result, failure) -> calls.remove(call));
     // The entries that follow a revocation carry a new hash secret, so this checks before it sends.
-    if (ready() && authorize(peer)) {
+    if (ready() && authorize(requireNonNull(peer))) {
       connection.send(new LinkMessage(message, call, history, body).encode());
     } else {
       reply.completeExceptionally(new IOException("no connection to " + peerName));
@@ -143,7 +148,8 @@ final class ChannelClient implements Connection.Listener {
   @Override
   public void received(Connection from, byte[] bytes) {
     LinkMessage message = LinkMessage.decode(bytes);
-    CompletableFuture<byte[]> call = authorize(peer) ? calls.get(message.call()) : null;
+    CompletableFuture<byte[]> call =
+        authorize(requireNonNull(peer)) ? calls.get(message.call()) : null;
     if (call != null && message.kind() == MessageKind.REPLY) {
       call.complete(message.body());
     } else if (call != null) {

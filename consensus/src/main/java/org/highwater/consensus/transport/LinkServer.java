@@ -19,6 +19,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's port, which answers the calls of other coordinators' {@link Links}. It stays open while
@@ -121,7 +122,7 @@ public final class LinkServer implements AutoCloseable {
   private final class Caller {
     private final TlsConnection connection;
     private final Identity peer;
-    private volatile ChannelKind channel;
+    private volatile @Nullable ChannelKind channel;
     private long incarnation;
     private byte[] lastMark = {};
 

@@ -23,6 +23,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's connections to the other coordinators' logs. It keeps every channel open, so that an
@@ -54,7 +55,7 @@ public final class Links implements AutoCloseable {
   /**
    * The latest durability mark, which every new connection hears first. Owned by the control loop.
    */
-  private byte[] mark;
+  private byte @Nullable [] mark;
 
   public Links(PeerAuthorizer authorizer, Clock clock) {
     this.clock = clock;
@@ -72,9 +73,9 @@ public final class Links implements AutoCloseable {
   public void connectTo(Map<String, Set<String>> addresses) {
     addresses.forEach(
         (name, known) -> peers.computeIfAbsent(name, Peer::new).addresses = List.copyOf(known));
-    for (String name : peers.keySet()) {
+    for (String name : List.copyOf(peers.keySet())) {
       if (!addresses.containsKey(name)) {
-        controlLoop.execute(peers.remove(name)::drop);
+        controlLoop.execute(requireNonNull(peers.remove(name))::drop);
       }
     }
   }
@@ -149,10 +150,10 @@ public final class Links implements AutoCloseable {
     volatile List<String> addresses = List.of();
     volatile boolean refusing;
     volatile String lastError = "no answer";
-    String address;
+    @Nullable String address;
     int attempts;
-    ChannelClient markSentOn;
-    byte[] markSent;
+    @Nullable ChannelClient markSentOn;
+    byte @Nullable [] markSent;
 
     Peer(String name) {
       this.name = name;
@@ -171,7 +172,7 @@ public final class Links implements AutoCloseable {
       } else if (!known.isEmpty() && (control == null || control.fault() != null)) {
         if (control != null) {
           Throwable fault = control.fault();
-          lastError = String.valueOf(fault.getMessage());
+          lastError = String.valueOf(requireNonNull(fault).getMessage());
           // Netty's timeout is a ConnectException too, but has no cause.
           refusedAt.put(address, fault.getCause() instanceof ConnectException);
           refusing = known.stream().allMatch(each -> refusedAt.getOrDefault(each, false));

@@ -1,7 +1,7 @@
 package org.highwater.consensus.supervisor;
 
 import java.nio.file.Path;
-import java.time.LocalTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -77,7 +77,7 @@ class FailoverBench {
       leader.freeze();
     }
     long faultNanos = System.nanoTime();
-    System.out.println(LocalTime.now() + " " + fault + " at " + leader);
+    System.out.println(Instant.now() + " " + fault + " at " + leader);
     CompletableFuture<Long> outage =
         cluster
             .append(writers.get(0), 100, Cluster.PATIENCE_MS)

@@ -14,6 +14,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.junit.jupiter.api.Test;
 
+@SuppressWarnings("LiteProtoToString") // The tests are never minified.
 class AdministrationTest extends TwoNodes {
   @Test
   void theOpenApiDocumentHasExactlyTheRealEndpointsAndRoles() {

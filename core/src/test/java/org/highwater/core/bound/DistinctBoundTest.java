@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.DoubleSummaryStatistics;
 import java.util.SplittableRandom;
 import org.highwater.core.query.Query;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Holds intervals to exact tails, far beyond what trials can see. {@code -Dtails=N} tries more. */
+@Tag("slow")
 class DistinctBoundTest {
   private static final double[] DELTAS = {0.99, 0.3, 1e-6, 1e-6, 1e-15, 1e-60};
 

@@ -63,6 +63,8 @@ public enum FaultKind {
   }
 
   private final Needs needs;
+
+  @SuppressWarnings("ImmutableEnumChecker") // Scripts hold no state.
   private final Script script;
 
   FaultKind(Script script) {

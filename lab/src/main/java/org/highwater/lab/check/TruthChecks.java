@@ -103,7 +103,7 @@ final class TruthChecks {
   }
 
   private void checkTruth(List<Oracle.Claim> claims, List<Oracle.Wrong> wrongs, String when) {
-    Map<Oracle.Claim, Oracle.Wrong> byClaim = new IdentityHashMap<>();
+    IdentityHashMap<Oracle.Claim, Oracle.Wrong> byClaim = new IdentityHashMap<>();
     wrongs.forEach(wrong -> byClaim.put(wrong.claim(), wrong));
     for (Oracle.Claim claim : claims) {
       Oracle.Wrong wrong = byClaim.get(claim);

@@ -64,8 +64,8 @@ public final class DemoCommand implements Callable<Integer> {
     SwitchTraffic.Scripted traffic =
         SwitchTraffic.Scripted.create(root.resolve("workload"), workload);
     System.out.printf("Starting 3 coordinators and %d switches in %s%n", workload.switches(), root);
-    try (Cluster cluster =
-        Cluster.up(new LabSpec(root, traffic).lightLoad().progress(System.err::println))) {
+    LabSpec lab = new LabSpec(root, traffic).lightLoad().progress(System.err::println);
+    try (Cluster cluster = Cluster.up(lab)) {
       new DemoScript(cluster, workload, traffic, System.out)
           .run(epochs == null ? Integer.MAX_VALUE : epochs);
     } catch (InterruptedException | IOException | RuntimeException failure) {

@@ -32,6 +32,7 @@ public sealed interface Entry {
     MALFORMED(400),
     NO_TOKEN(401);
 
+    @SuppressWarnings("ImmutableEnumChecker") // The list is unmodifiable.
     private final List<Integer> allowed;
 
     Ask(Integer... allowed) {

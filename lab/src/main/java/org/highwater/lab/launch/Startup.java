@@ -24,7 +24,7 @@ final class Startup {
   private static final String ERROR_PREFIX = "highwater: ";
 
   /** A start fails when nothing has advanced for this long. Chosen by judgement. */
-  private static final Duration STALL = Duration.ofSeconds(120);
+  private static final Duration STALL = Duration.ofMinutes(2);
 
   private static final Duration PROGRESS_EVERY = Duration.ofSeconds(5);
 

@@ -15,6 +15,8 @@ public interface Datagrams {
   static Datagrams over(DatagramSocket socket, int port) {
     InetAddress loopback = InetAddress.getLoopbackAddress();
     return message ->
-        socket.send(new DatagramPacket(message.array(), message.position(), loopback, port));
+        socket.send(
+            new DatagramPacket(
+                message.array(), message.arrayOffset(), message.position(), loopback, port));
   }
 }

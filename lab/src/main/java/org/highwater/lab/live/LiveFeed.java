@@ -115,7 +115,7 @@ public final class LiveFeed {
           OutputStream pipe = new FileOutputStream(fifo.toFile());
           Files.delete(fifo);
           Files.delete(directory);
-          return message -> pipe.write(message.array(), 0, message.position());
+          return message -> pipe.write(message.array(), message.arrayOffset(), message.position());
         });
     return source;
   }

@@ -65,8 +65,12 @@ public class FullLinkBenchmark {
   @Param({"0", "3"})
   public int helpers;
 
+  @SuppressWarnings("NullAway.Init")
   private Switch node;
+
+  @SuppressWarnings("NullAway.Init")
   private Coordinator coordinator;
+
   private long nowMs = Epochs.startMs(FIRST_EPOCH) - 100;
 
   @Setup

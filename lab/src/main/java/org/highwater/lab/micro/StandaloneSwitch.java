@@ -64,7 +64,7 @@ final class StandaloneSwitch {
     Plan plan = new Plan(1, 1, 0, 0x5eed_5eed_5eedL, workload.switches(), List.of());
     List<PlannedQuery> planned = new ArrayList<>();
     for (Query query : StandardMix.queries(workload, queries)) {
-      long number = planned.size() + 1;
+      long number = planned.size() + 1L;
       Measurement measurement = Planner.measurementFor(query, number, plan);
       Envelope envelope =
           new Envelope(200 * query.threshold().value(), 0).withSpread(workload.switches());

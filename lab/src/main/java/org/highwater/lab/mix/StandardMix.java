@@ -61,7 +61,7 @@ public final class StandardMix {
   }
 
   private Entry entry(int seat, long generation) {
-    long blocks = (seats + PATTERN.length() - 1) / PATTERN.length();
+    long blocks = (seats + PATTERN.length() - 1L) / PATTERN.length();
     long block = generation * blocks + seat / PATTERN.length();
     int place = seat % PATTERN.length();
     char kind = PATTERN.charAt(place);

@@ -22,8 +22,8 @@ record GeneratedReplay(Workload workload) implements Replay {
     long count = Math.min(100, 1 + workload.records(device, epoch) / RECORDS_PER_PIECE);
     List<Piece> pieces = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      long fromMs = Epochs.startMs(epoch) + Epochs.LENGTH_MS * i / count;
-      long untilMs = Epochs.startMs(epoch) + Epochs.LENGTH_MS * (i + 1) / count;
+      long fromMs = Epochs.startMs(epoch) + (long) Epochs.LENGTH_MS * i / count;
+      long untilMs = Epochs.startMs(epoch) + (long) Epochs.LENGTH_MS * (i + 1) / count;
       pieces.add(consumer -> play(device, fromMs, untilMs, consumer));
     }
     return pieces;

@@ -184,7 +184,7 @@ final class Background {
       long ports = ((flow * HashRandom.GOLDEN) >>> 32) ^ (draw & 1) * 0x1_0001;
       long drawn = (ports | Services.sessionFlags((int) draw >>> 1)) & Services.DRAWN[service];
       int train = Services.EXTRA_PACKETS[(int) (flow >>> 44) & 1023] & Services.BULK[service];
-      long count = 1 + (train & trainMask);
+      long count = 1L + (train & trainMask);
       header[row] = Services.HEADER[service] | drawn | (Header.V6 & v6Mask(origin));
       packets[row] = count;
       bytes[row] = count * (Services.PACKET_BYTES[service] - (draw >>> 5 & 15));

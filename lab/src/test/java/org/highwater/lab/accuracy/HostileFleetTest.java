@@ -15,11 +15,13 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.lab.accuracy.Pipeline.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Tuning decides cost, never truth. {@code -Dcases=N} runs more fleets. */
+@Tag("slow")
 class HostileFleetTest {
   private static final int SHAPES = 10;
   private static final int RECORDS = 60_000;

@@ -25,12 +25,14 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.lab.accuracy.Pipeline.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Holds the estimators, as they are really coded, to their stated bounds. Delta is large, so that
  * failures could be counted, and keys sit just outside the band on both sides.
  */
+@Tag("slow")
 class ObservedErrorTest {
   private static final double DELTA = 0.3;
   private static final int TRIALS = 300;

@@ -176,7 +176,7 @@ final class Pipeline {
       List<Query> queries, Function<Query, Envelope> envelopes, int switches, long secret) {
     List<PlannedQuery> planned = new ArrayList<>();
     for (Query query : queries) {
-      long number = planned.size() + 1;
+      long number = planned.size() + 1L;
       Measurement measurement =
           Planner.measurementFor(query, number, new Plan(1, 1, 0, secret, switches, planned));
       planned.add(

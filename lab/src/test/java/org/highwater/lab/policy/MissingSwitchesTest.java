@@ -6,8 +6,10 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class MissingSwitchesTest {
   /** Random errors were once priced for a threshold that then fell by a third. */
   @Test

@@ -7,9 +7,11 @@ import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Small forms of the studies. The oracle recounts every epoch, and a wrong answer throws. */
+@Tag("slow")
 class StudiesTest {
   private final StringWriter tables = new StringWriter();
 

@@ -13,10 +13,12 @@ import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The majority is lost in the very millisecond of a query's 201, before any switch has heard. */
+@Tag("slow")
 class SavedAtTheLastMomentTest {
   private final Timeline timeline = new Timeline(null);
   private SimulatedCluster cluster;

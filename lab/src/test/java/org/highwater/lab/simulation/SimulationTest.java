@@ -7,6 +7,7 @@ import java.util.List;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.invariant.Invariant;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -16,6 +17,7 @@ class SimulationTest {
   private static final List<FaultKind> KINDS = FaultKind.of(Scenario.STANDARD);
 
   @Test
+  @Tag("slow")
   void everyPromiseHoldsThroughSeededFaults() {
     int cores = Runtime.getRuntime().availableProcessors();
     boolean ci = Boolean.parseBoolean(System.getenv("CI"));
@@ -32,6 +34,7 @@ class SimulationTest {
 
   /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */
   @Test
+  @Tag("slow")
   void newQueriesReachTheSwitchesAroundOutages() {
 
     List<FaultKind> outages = List.of(FaultKind.KILL_ALL_COORDINATORS, FaultKind.NO_MAJORITY);

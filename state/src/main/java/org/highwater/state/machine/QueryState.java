@@ -340,7 +340,7 @@ public final class QueryState {
   /** Forgets the cancelled queries that have no answer left, with their idempotency keys. */
   void forget(long oldestEpoch, long cancelledBeforeMs) {
     refused.values().removeIf(receipt -> receipt.getSubmittedAtMs() < cancelledBeforeMs);
-    for (StoredQuery query : byNumber.values()) {
+    for (StoredQuery query : List.copyOf(byNumber.values())) {
       if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
           && query.cancelledAtMs() < cancelledBeforeMs) {
         byNumber.remove(query.number());

@@ -203,7 +203,7 @@ class CustomersIT {
           flood(
               batch,
               tick,
-              new Prefix(false, 0, ACME.low() + 256 * device + 200, 32),
+              new Prefix(false, 0, ACME.low() + 256L * device + 200, 32),
               3.5,
               100 + device);
           flood(batch, tick, RESOLD, 0.5, 7);

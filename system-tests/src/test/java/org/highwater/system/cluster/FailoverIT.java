@@ -20,11 +20,13 @@ import org.highwater.lab.oracle.AnswerForm;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.system.support.Reader;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Coordinators die under real processes, and every epoch still gets its one right answer. */
+@Tag("smoke")
 class FailoverIT {
   private static final Workload WORKLOAD = Workload.parse("demo,seed=11,switches=6,markers");
   private static final DeviceSet ALL = DeviceSet.parse("0-5");

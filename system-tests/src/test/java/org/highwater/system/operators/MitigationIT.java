@@ -62,7 +62,7 @@ class MitigationIT {
       long startMs = System.currentTimeMillis();
       router.add(OTHERS_HOST, 40, startMs, startMs + ATTACK_MS);
       for (int i = 0; i < ATTACKS; i++) {
-        router.add(FIRST_VICTIM + i, 40, startMs + 1000 * i, startMs + 1000 * i + ATTACK_MS);
+        router.add(FIRST_VICTIM + i, 40, startMs + 1000L * i, startMs + 1000L * i + ATTACK_MS);
       }
       Map<String, Long> waitsMs = awaitRoutes(peer, startMs);
       System.out.println("From an attack's start to its route at the peer, in ms: " + waitsMs);
@@ -111,7 +111,7 @@ class MitigationIT {
       String routes = routes(peer);
       for (int i = 0; i < ATTACKS; i++) {
         if (routes.contains("> " + victim(i)) && routes.contains("destination: " + victim(i))) {
-          waitsMs.putIfAbsent(victim(i), System.currentTimeMillis() - startMs - 1000 * i);
+          waitsMs.putIfAbsent(victim(i), System.currentTimeMillis() - startMs - 1000L * i);
         }
       }
     }

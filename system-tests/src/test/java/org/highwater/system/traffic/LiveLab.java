@@ -157,9 +157,10 @@ public final class LiveLab implements AutoCloseable {
   /** Every revision so far of this epoch's answer. */
   List<Answer> revisions(SavedQuery query, long epoch) {
     List<Answer> all = new ArrayList<>();
-    for (Optional<Answer> next;
-        (next = client.answer(query.id(), epoch, all.size())).isPresent(); ) {
+    Optional<Answer> next = client.answer(query.id(), epoch, 0);
+    while (next.isPresent()) {
       all.add(next.get());
+      next = client.answer(query.id(), epoch, all.size());
     }
     return all;
   }

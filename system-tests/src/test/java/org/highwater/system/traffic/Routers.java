@@ -48,7 +48,7 @@ final class Routers {
     IpfixExporter exporter =
         new IpfixExporter(
             message -> {
-              pipe.write(message.array(), 0, message.position());
+              pipe.write(message.array(), message.arrayOffset(), message.position());
               pipe.flush();
             });
     exporter.sendTemplates();

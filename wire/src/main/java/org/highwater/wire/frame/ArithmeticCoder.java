@@ -13,7 +13,7 @@ import org.highwater.wire.codec.ByteSource;
 final class ArithmeticCoder {
   private static final int PROBABILITY_BITS = 16;
   private static final int COUNT_BITS = 8;
-  private static final int EVEN_ODDS = 1 << PROBABILITY_BITS - 1 << COUNT_BITS;
+  private static final int EVEN_ODDS = 1 << (PROBABILITY_BITS - 1) << COUNT_BITS;
 
   /**
    * A probability is a mean of about the last so many bits. On the lab's traffic, 250 makes packs
@@ -89,12 +89,12 @@ final class ArithmeticCoder {
         int node = 1;
         while (node < 1 << stream.bits) {
           long middle = middle(context + node);
-          int bit = (int) (point - middle - 1 >>> 63);
+          int bit = (int) ((point - middle - 1) >>> 63);
           narrow(context + node, middle, bit);
           node += node + bit;
           while (isTopByteSettled()) {
             shiftOut();
-            point = point << Byte.SIZE & ALL | (next < end ? bytes[next++] & 0xff : 0);
+            point = (point << Byte.SIZE & ALL) | (next < end ? bytes[next++] & 0xff : 0);
           }
         }
         symbol = node - (1 << stream.bits);
@@ -105,7 +105,7 @@ final class ArithmeticCoder {
 
   /** A 1 takes the interval up to here, and a 0 the rest. */
   private long middle(int node) {
-    return low + ((high - low) * (estimates[node] >>> COUNT_BITS) >>> PROBABILITY_BITS);
+    return low + (((high - low) * (estimates[node] >>> COUNT_BITS)) >>> PROBABILITY_BITS);
   }
 
   /** Takes the bit's part of the interval, and learns from it. No branch depends on the bit. */
@@ -126,7 +126,7 @@ final class ArithmeticCoder {
   private int shiftOut() {
     int settled = (int) (low >>> 24);
     low = low << Byte.SIZE & ALL;
-    high = high << Byte.SIZE & ALL | 0xff;
+    high = (high << Byte.SIZE & ALL) | 0xff;
     return settled;
   }
 }

@@ -49,7 +49,7 @@ final class PairPackWriter {
         }
         Arrays.sort(measurements, first, end);
         ends[first] = end;
-        long rank = measurements[first] >>> INDEX_BITS;
+        long rank = (long) (measurements[first] >>> INDEX_BITS);
         grouped[count++] = rank << 56 | hash >>> 24 << INDEX_BITS | first;
       }
       Arrays.sort(grouped, 0, count);

@@ -145,7 +145,7 @@ final class PairUnpacker {
     } else if (length > PairPack.MAX_SHORT_KEY_BYTES) {
       readLongKey(bits, symbol - PairPack.NONE_SHARED, length);
     } else if (symbol <= Byte.SIZE * length) {
-      key[0] += (1L << symbol - 1 | bits.bits(symbol - 1)) << -Byte.SIZE * length;
+      key[0] += (1L << (symbol - 1) | bits.bits(symbol - 1)) << (-Byte.SIZE * length);
     } else {
       throw new BadFrameException("a gap between keys is longer than they are");
     }
@@ -164,7 +164,7 @@ final class PairUnpacker {
     while (at < length) {
       int end = at + PairPack.maskedBytes(at, length);
       int mask = symbol(end == length ? SymbolStream.LAST_MASKS : SymbolStream.EARLY_MASKS);
-      mask &= (1 << end - at) - 1;
+      mask &= (1 << (end - at)) - 1;
       for (long fresh = bits.bits(Byte.SIZE * Integer.bitCount(mask)); mask != 0; fresh >>>= 8) {
         int differing = end - 1 - Integer.numberOfTrailingZeros(mask);
         int shift = Byte.SIZE * (7 - (differing & 7));
@@ -180,7 +180,7 @@ final class PairUnpacker {
     for (int bit = from; bit < to; bit = (bit | 63) + 1) {
       int stop = Math.min(to, (bit | 63) + 1);
       long replaced = -1L >>> bit & -1L << -stop;
-      key[bit >> 6] = key[bit >> 6] & ~replaced | bits.bits(stop - bit) << -stop;
+      key[bit >> 6] = (key[bit >> 6] & ~replaced) | bits.bits(stop - bit) << -stop;
     }
   }
 
@@ -222,6 +222,6 @@ final class PairUnpacker {
     if (length == 0 || length > Integer.numberOfTrailingZeros(PairPack.MAX_REPORTS)) {
       throw new BadFrameException("no group has a size of " + length + " bits");
     }
-    return 1 + (1 << length - 1 | (int) bits.bits(length - 1));
+    return 1 + (1 << (length - 1) | (int) bits.bits(length - 1));
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.wire.link;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -240,7 +242,7 @@ public final class TlsPort {
     }
 
     private void waitForRate() {
-      long waitMs = sender.waitMs();
+      long waitMs = requireNonNull(sender).waitMs();
       overRate = waitMs > 0 && socket.isOpen();
       if (overRate) {
         socket.eventLoop().schedule(this::waitForRate, waitMs, TimeUnit.MILLISECONDS);

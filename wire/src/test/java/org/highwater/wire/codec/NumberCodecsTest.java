@@ -56,7 +56,7 @@ class NumberCodecsTest {
   @Property
   void valuesBelowALimitAreReadBackAndTakeNoMoreBitsThanTheLimit(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
-    long[] limits = random.longs(30).map(bits -> 1 + (bits >>> 2 + random.nextInt(62))).toArray();
+    long[] limits = random.longs(30).map(bits -> 1 + (bits >>> (2 + random.nextInt(62)))).toArray();
     List<Long> values = new ArrayList<>();
     BitSink sink = new BitSink();
     int maxBits = 0;

@@ -22,7 +22,10 @@ class ArithmeticCoderTest {
     int[] symbol = {0};
     roundTrip(
         random.ints(STREAMS.length, 0, 1 << random.nextInt(13)).toArray(),
-        () -> random.nextInt(changeOneIn) == 0 ? symbol[0] = random.nextInt(256) : symbol[0]);
+        () -> {
+          symbol[0] = random.nextInt(changeOneIn) == 0 ? random.nextInt(256) : symbol[0];
+          return symbol[0];
+        });
   }
 
   @Test

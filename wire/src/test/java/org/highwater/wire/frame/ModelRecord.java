@@ -89,7 +89,7 @@ record ModelRecord(
     }
     for (KeyPart part : FIXED_PARTS_IN_ORDER) {
       for (int i = 0; parts.contains(part) && i < bytes(part); i++) {
-        out.write((int) (number(part) >>> 8 * i));
+        out.write((int) (number(part) >>> (8 * i)));
       }
     }
     return out.toByteArray();
@@ -171,7 +171,7 @@ record ModelRecord(
   }
 
   long v4Addresses() {
-    return srcLow() << 32 | dstLow() & 0xffff_ffffL;
+    return srcLow() << 32 | (dstLow() & 0xffff_ffffL);
   }
 
   long header() {

@@ -128,7 +128,8 @@ public final class PairFilters {
     int most = limit - 3 * UNIT;
     double scale = Math.min(1, most / (forBloom + forExact));
     // A counter remembers many pairs in a Bloom filter and one in the exact, which so yields.
-    double granted = Math.max(forBloom * scale, Math.min(forBloom, most * 7 / 8)) / forBloom;
+    int mostForBloom = most * 7 / 8;
+    double granted = Math.max(forBloom * scale, Math.min(forBloom, mostForBloom)) / forBloom;
     compact.reset(sizeOf(ofCompact, granted * compactWants));
     int forLossy = sizeOf(ofLossy, granted * lossyWants);
     int left = limit - compact.counters() - forLossy;

@@ -28,6 +28,7 @@ final class PairThrottle {
   /** Once it has to thin, it aims this low, since a cut that comes later has to be deeper. */
   private static final double AIMED_PART = 0.8;
 
+  @SuppressWarnings("UnnecessaryLambda") // It reads as a constant weight.
   private static final IntToDoubleFunction ALL = slot -> 1;
 
   /** What it needs of the distinct counts, by slot, and of the sums. */

@@ -82,6 +82,7 @@ final class CountMinFilter extends CacheLinePadding {
    * @return false if those counters are too few, and nothing may be absorbed
    */
   boolean raiseMaxUndercount(long allowed, long light, int entries, int mostCounters) {
+    @SuppressWarnings({"NarrowCalculation", "LongFloatConversion"}) // Whole counts, rounded down.
     long mean = (long) Math.min(allowed / MIN_COUNTS, cells == 0 ? light / entries : usualCount);
     usualCount = mean;
     double wanted = cellsWanted(allowed, light, entries);

@@ -70,7 +70,7 @@ final class TableFullPolicy {
     while (evictor.counters() > target) {
       int[] each = new int[slots.length];
       Arrays.setAll(each, slot -> held[slot] + evictor.countMinCounters(slot));
-      long wanted = evictor.counters() - target;
+      long wanted = (long) evictor.counters() - target;
       if (onlyBeyondEnvelope) {
         wanted = Math.min(wanted, errorBudget.spareThoseInside(each, target));
         if (wanted <= 0) {

@@ -91,7 +91,7 @@ public final class CoordinatorProcess {
     host.loop(
         () -> {
           requireNonNull(node).tick();
-          return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0);
+          return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0L);
         });
     host.after(UPKEEP_MS, this::keepUp);
   }

@@ -114,7 +114,7 @@ public final class Operator {
     try {
       Outcome outcome = Outcome.parseFrom(reply);
       if (!outcome.hasQuery()) {
-        throw new IllegalStateException("a request was refused: " + outcome);
+        throw new IllegalStateException("a request was refused: " + outcome.getDetail());
       }
       return StoredQuery.load(outcome.getQuery()).planned();
     } catch (InvalidProtocolBufferException e) {

@@ -170,7 +170,7 @@ final class Socket implements Connection {
     }
   }
 
-  private void propagate(Kind kind, byte[] message) {
+  private void propagate(Kind kind, byte @Nullable [] message) {
     long arrivesMs = timeline.nowMs() + network.transitMs(way);
     arrivesMs =
         outgoing.isEmpty() ? arrivesMs : Math.max(arrivesMs, outgoing.getLast().arrivesMs());
