@@ -281,8 +281,8 @@ final class HelperThreads {
         });
   }
 
-  InputQuality fidelity(long epoch) {
-    return locked(() -> source.fidelity(epoch));
+  InputQuality quality(long epoch) {
+    return locked(() -> source.quality(epoch));
   }
 
   String problem() {

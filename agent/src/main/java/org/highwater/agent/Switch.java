@@ -278,7 +278,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void seal() {
-    InputQuality quality = source.fidelity(epoch);
+    InputQuality quality = source.quality(epoch);
     meter.seal(quality);
     events.count("epochs_incomplete", quality.complete() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;

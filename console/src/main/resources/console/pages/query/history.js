@@ -47,8 +47,8 @@ class History {
   #isFresh(epoch, recent) {
     const held = this.answers.get(epoch);
     if (!held || recent.some((each) => each.epoch === epoch && each.revision > held.revision)) return false;
-    const settled = !held.missingCount || held.readInEpoch - epoch > OPEN_EPOCHS;
-    return settled || closedEpoch() - held.readInEpoch < REREAD_AFTER_EPOCHS;
+    const finalized = !held.missingCount || held.readInEpoch - epoch > OPEN_EPOCHS;
+    return finalized || closedEpoch() - held.readInEpoch < REREAD_AFTER_EPOCHS;
   }
 
   async #fill({ from, to, recent }) {

@@ -45,11 +45,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One coordinator, put together. Reports come in through the report path, whose answers go through
- * the log into the ledger and out through the API. Queries go the other way.
+ * the log into the replicated state and out through the API. Queries go the other way.
  */
 public final class Coordinator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
-  private static final long UPKEEP_MS = 100;
+
+  /** A new hash secret is due 2.5 s after a revocation, so a tenth of a second delays it little. */
+  private static final long MAINTENANCE_MS = 100;
 
   private final CoordinatorConfig config;
   private final Clock clock;
@@ -119,14 +121,14 @@ public final class Coordinator implements AutoCloseable {
     parts.push(timer::shutdownNow);
 
     Store store = owned(openStore());
-    ClusterState ledger = new ClusterState(store, metrics);
-    RatisLog log = owned(RatisLog.start(logSettings(ledger), ledger, metrics, clock));
-    AnswerProposer proposals = new AnswerProposer(ledger, log, this::clusterTimeMs, timer, metrics);
+    ClusterState state = new ClusterState(store, metrics);
+    RatisLog log = owned(RatisLog.start(logSettings(state), state, metrics, clock));
+    AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
-    Admission admission = owned(Admission.start(config.admission(), fleet, ledger::catalog));
-    CommandSubmitter clerk = new CommandSubmitter(log, this::clusterTimeMs, timer, metrics);
-    owned(ApiServer.start(new Backend(config, ledger, log, clerk, fleet, admission, metrics)));
-    owned(Alerter.start(config.name(), ledger, log, this::clusterTimeMs, metrics));
+    Admission admission = owned(Admission.start(config.admission(), fleet, state::catalog));
+    CommandSubmitter submitter = new CommandSubmitter(log, this::clusterTimeMs, timer, metrics);
+    owned(ApiServer.start(new Backend(config, state, log, submitter, fleet, admission, metrics)));
+    owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, metrics));
 
     owned(new PeriodicGc());
 
@@ -136,18 +138,18 @@ public final class Coordinator implements AutoCloseable {
             : Files.getFileStore(config.dataDir()).getTotalSpace() / 2;
     Retention retention =
         new Retention(config.retentionSeconds() * 1000L, mostBytes, store::sizeOnDisk);
-    PeriodicCommands upkeep =
-        new PeriodicCommands(config, ledger, log, retention, this::clusterTimeMs);
+    PeriodicCommands periodicCommands =
+        new PeriodicCommands(config, state, log, retention, this::clusterTimeMs);
     Runnable raiseEnvelopes =
         () -> {
-          if (upkeep.leads()) {
-            admission.raise(ledger.catalog()).ifPresent(upkeep::propose);
+          if (periodicCommands.leads()) {
+            admission.raise(state.catalog()).ifPresent(periodicCommands::propose);
           }
         };
-    owned(Monitor.start(ledger, log::recovered, fleet, admission, raiseEnvelopes, metrics));
+    owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
     var repeating =
         timer.scheduleWithFixedDelay(
-            () -> keepUp(upkeep, ledger, log), 0, UPKEEP_MS, TimeUnit.MILLISECONDS);
+            () -> maintain(periodicCommands, state, log), 0, MAINTENANCE_MS, TimeUnit.MILLISECONDS);
     parts.push(() -> repeating.cancel(false));
   }
 
@@ -169,10 +171,10 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private void keepUp(PeriodicCommands upkeep, ClusterState ledger, RatisLog log) {
+  private void maintain(PeriodicCommands periodicCommands, ClusterState state, RatisLog log) {
     try {
-      upkeep.run();
-      List<Member> members = ledger.catalog().members();
+      periodicCommands.run();
+      List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.
       if (log.recovered() && !members.isEmpty() && !members.equals(membersGivenToLog)) {
         log.reconcile(members);
@@ -188,14 +190,14 @@ public final class Coordinator implements AutoCloseable {
     return fleet == null ? clock.unixMs() : fleet.clusterTimeMs();
   }
 
-  private LogSettings logSettings(ClusterState ledger) {
+  private LogSettings logSettings(ClusterState state) {
     return new LogSettings(
         config.name(),
         config.dataDir(),
         Optional.ofNullable(config.listen()),
         config.coordinators(),
         config.tls(),
-        serial -> ledger.catalog().revokedSerials().contains(serial));
+        serial -> state.catalog().revokedSerials().contains(serial));
   }
 
   private ReportPath.Settings reportSettings() {

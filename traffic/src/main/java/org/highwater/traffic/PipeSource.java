@@ -48,7 +48,7 @@ final class PipeSource implements RecordSource {
   private final Clock clock;
   private final Counters counters = new Counters();
   private final RecordQueue queue;
-  private final EpochLossTracker ledger = new EpochLossTracker(Long.MIN_VALUE);
+  private final EpochLossTracker losses = new EpochLossTracker(Long.MIN_VALUE);
   private final LossLog log = new LossLog();
 
   private @Nullable PipeInput input;
@@ -102,15 +102,15 @@ final class PipeSource implements RecordSource {
   }
 
   @Override
-  public synchronized InputQuality fidelity(long epoch) {
+  public synchronized InputQuality quality(long epoch) {
     sealedEpoch = epoch;
-    boolean complete = epoch > firstEpoch && epoch < lastEpoch && ledger.gap(epoch) == null;
+    boolean complete = epoch > firstEpoch && epoch < lastEpoch && losses.gap(epoch) == null;
     return new InputQuality(complete, InputSampling.NONE);
   }
 
   @Override
   public synchronized String problem() {
-    Counter gap = ledger.gap(sealedEpoch);
+    Counter gap = losses.gap(sealedEpoch);
     return gap == null ? "the capture did not run for the whole epoch" : log.line(gap);
   }
 
@@ -184,7 +184,7 @@ final class PipeSource implements RecordSource {
         if (Epochs.at(timeMs) < Epochs.at(latestMs) && latestMs - timeMs > DISORDER_MS) {
           lose(Counter.RECORDS_LATE, timeMs, "records are out of order across an epoch's close");
           // The switch takes the record that is ahead as proof that all these epochs are over.
-          ledger.markIncomplete(Epochs.at(timeMs), Epochs.at(latestMs) - 1, Counter.RECORDS_LATE);
+          losses.markIncomplete(Epochs.at(timeMs), Epochs.at(latestMs) - 1, Counter.RECORDS_LATE);
         }
         latestMs = Math.max(latestMs, timeMs);
         enqueue(batch, row);
@@ -207,7 +207,7 @@ final class PipeSource implements RecordSource {
   private void lose(Counter why, long timeMs, String advice) {
     long reachedMs = Math.max(latestMs, promisedMs);
     long firstMs = reachedMs == 0 ? timeMs : Math.min(timeMs, reachedMs);
-    ledger.markIncomplete(Epochs.at(firstMs), Epochs.at(timeMs), why);
+    losses.markIncomplete(Epochs.at(firstMs), Epochs.at(timeMs), why);
     log.note(why, clock.unixMs(), () -> name + ": " + advice);
   }
 

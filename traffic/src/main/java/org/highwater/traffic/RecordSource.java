@@ -40,7 +40,7 @@ public interface RecordSource extends AutoCloseable {
   default void skipTo(long unixMs) {}
 
   /** How faithful the records of an epoch were. Asked once, when all of them have been read. */
-  default InputQuality fidelity(long epoch) {
+  default InputQuality quality(long epoch) {
     return InputQuality.EXACT;
   }
 

@@ -23,6 +23,8 @@ public record SourceOptions(
     @Nullable Integer exportDelayMs,
     int queueRecords,
     Exports exports) {
+
+  /** About 0.5 MB, which is the small fixed input buffer that a switch's budget allows. */
   public static final int DEFAULT_QUEUE_RECORDS = 8_192;
 
   /** Leaves a few seconds of the 30 in which a report still gets into a revision. */

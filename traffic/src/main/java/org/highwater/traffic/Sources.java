@@ -24,6 +24,7 @@ import org.highwater.traffic.live.CollectorSettings;
  * and are told apart by their exporters.
  */
 public final class Sources {
+  /** The clock error that the deadline allows for. tcpdump -U was measured to need under 10 ms. */
   private static final int PIPE_DELAY_MS = 250;
 
   /** The usual inactive timeout of routers, and the longest active timeout that the docs advise. */

@@ -17,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A socket and its thread, which give each datagram to the {@link Collector} of its router. */
 final class UdpListener {
-  /** Linux grants no more than {@code net.core.rmem_max}. */
+  /**
+   * Linux grants no more than {@code net.core.rmem_max}. At 200,000 records a second this holds a
+   * few seconds.
+   */
   private static final int SOCKET_BUFFER_BYTES = 32 << 20;
 
+  /** The longest wait on a silent socket, and so the most that it delays an epoch's end. */
   private static final int IDLE_MS = 20;
 
   /** Less than the kernel charges to the socket's buffer for any datagram. */

@@ -47,7 +47,7 @@ final class UdpSource implements RecordSource {
   }
 
   @Override
-  public InputQuality fidelity(long epoch) {
+  public InputQuality quality(long epoch) {
     lastEpoch = epoch;
     return new InputQuality(collector.isComplete(epoch), collector.sampling(epoch));
   }

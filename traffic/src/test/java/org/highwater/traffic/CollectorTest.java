@@ -54,7 +54,7 @@ class CollectorTest extends DrivenCollector {
     assertThat(collector.completeUntilMs()).isEqualTo(10_000);
     assertThat(collector.isComplete(0)).as("began before the listener").isFalse();
     assertThat(collector.isComplete(1)).isTrue();
-    assertThat(collector.isComplete(2)).as("not settled").isFalse();
+    assertThat(collector.isComplete(2)).as("not finalized").isFalse();
   }
 
   @Property(tries = 200)

@@ -64,17 +64,17 @@ class LiveSourcesIT {
         readUntil(source, () -> given.size() == 1);
         nowMs = 15_300;
         readUntil(source, () -> source.completeUntilMs(nowMs++) >= 15_000);
-        assertThat(source.fidelity(0).complete()).isFalse();
-        assertThat(source.fidelity(1)).isEqualTo(InputQuality.EXACT);
-        assertThat(source.fidelity(2)).as("an idle link").isEqualTo(InputQuality.EXACT);
+        assertThat(source.quality(0).complete()).isFalse();
+        assertThat(source.quality(1)).isEqualTo(InputQuality.EXACT);
+        assertThat(source.quality(2)).as("an idle link").isEqualTo(InputQuality.EXACT);
 
         pipe.write(Octets.join(pcapPacket(true, 14, 0, TCP_V4), pcapPacket(true, 15, 0, TCP_V4)));
         readUntil(source, () -> given.size() == 2);
         assertThat(given).containsExactly(tcpV4Row(1_000), tcpV4Row(15_000));
         assertThat(source.counters()).containsEntry("records_late", 1L);
-        assertThat(source.fidelity(3).complete()).isFalse();
+        assertThat(source.quality(3).complete()).isFalse();
       }
-      readUntil(source, () -> !source.fidelity(99).complete());
+      readUntil(source, () -> !source.quality(99).complete());
     }
   }
 
@@ -90,16 +90,16 @@ class LiveSourcesIT {
       }
       readUntil(source, () -> given.size() == 3);
       assertThat(given).extracting(Row::timeMs).containsExactly(1_000L, 6_000L, 6_000L);
-      assertThat(source.fidelity(1).complete()).isFalse();
+      assertThat(source.quality(1).complete()).isFalse();
       assertThat(source.problem()).startsWith("records_early");
-      assertThat(source.fidelity(2).complete()).isTrue();
+      assertThat(source.quality(2).complete()).isTrue();
 
       // Too little ahead to be dropped, this one makes the switch seal before the last is read.
       nowMs = 14_200;
       pipe.write(Octets.join(pcapPacket(true, 15, 0, TCP_V4), pcapPacket(true, 14, 0, TCP_V4)));
       readUntil(source, () -> given.size() == 5);
-      assertThat(source.fidelity(2).complete()).isFalse();
-      assertThat(source.fidelity(3).complete()).isTrue();
+      assertThat(source.quality(2).complete()).isFalse();
+      assertThat(source.quality(3).complete()).isTrue();
     }
   }
 
@@ -112,8 +112,8 @@ class LiveSourcesIT {
         pipe.write(pcapPacket(true, second, 0, TCP_V4));
       }
       readUntil(source, () -> given.size() == 3);
-      assertThat(source.fidelity(1).complete() || source.fidelity(4).complete()).isFalse();
-      assertThat(source.fidelity(5).complete()).isTrue();
+      assertThat(source.quality(1).complete() || source.quality(4).complete()).isFalse();
+      assertThat(source.quality(5).complete()).isTrue();
     }
   }
 

@@ -27,8 +27,8 @@ class LongFlowTest extends DrivenCollector {
   private boolean keepsFirstStart;
   private long clockAheadMs;
 
-  /** Of each epoch that was complete at the moment when it settled. */
-  private final List<Long> settledBytes = new ArrayList<>();
+  /** Of each epoch that was complete at the moment when it finalized. */
+  private final List<Long> finalizedBytes = new ArrayList<>();
 
   private byte[] flow(long startMs, long endMs, long bytes) {
     Octets times = big().ints(8, startMs + clockAheadMs, endMs + clockAheadMs);
@@ -42,8 +42,8 @@ class LongFlowTest extends DrivenCollector {
     start();
     int sequence = 0;
     long exportedMs = FROM_MS;
-    long unsettled = 1;
-    settledBytes.clear();
+    long unfinalized = 1;
+    finalizedBytes.clear();
     for (long ms = FROM_MS; ms <= untilMs; ms += 100) {
       send(ms, message(1, sequence++, TIMED, set(256, flow(ms, ms, 0))));
       if (ms - exportedMs >= timeoutMs) {
@@ -51,8 +51,8 @@ class LongFlowTest extends DrivenCollector {
         send(ms, message(1, sequence++, set(256, record)));
         exportedMs = ms;
       }
-      for (; Epochs.closeMs(unsettled) <= collector.completeUntilMs(); unsettled++) {
-        settledBytes.addAll(bytesOfCompleteEpochs(unsettled, unsettled));
+      for (; Epochs.closeMs(unfinalized) <= collector.completeUntilMs(); unfinalized++) {
+        finalizedBytes.addAll(bytesOfCompleteEpochs(unfinalized, unfinalized));
       }
     }
   }
@@ -83,20 +83,20 @@ class LongFlowTest extends DrivenCollector {
     assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
   }
 
-  /** Each epoch is judged when it settles, as a switch does, and not with hindsight. */
+  /** Each epoch is judged when it is finalized, as a switch does, and not with hindsight. */
   @Property(tries = 60)
   void noUnstatedTimeoutMakesAnEpochReadTooLow(
       @ForAll @IntRange(min = 16_000, max = 200_000) int timeoutMs) {
     timeoutStated = false;
     export(timeoutMs, 150_000);
-    assertThat(settledBytes).allMatch(bytes -> bytes == BYTES_AN_EPOCH);
+    assertThat(finalizedBytes).allMatch(bytes -> bytes == BYTES_AN_EPOCH);
   }
 
   @Test
   void shortFlowsAloneLeaveTheSwitchOutAndSayWhatToSet() {
     timeoutStated = false;
     export(1_800_000, 80_000);
-    assertThat(settledBytes).isEmpty();
+    assertThat(finalizedBytes).isEmpty();
     assertThat(collector.problem(5))
         .startsWith("exporter_timeout_unknown")
         .contains("active_timeout_ms");

@@ -77,7 +77,7 @@ class SflowCollectorTest extends DrivenCollector {
     send(6_000, Sflow.datagram(2, packetOf(1_500), packetOf(1_501)));
     send(10_000, Sflow.datagram(3, packetOf(9_217)));
     send(15_000, Sflow.datagram(4));
-    assertThat(collector.isComplete(1)).as("not settled when the long one came").isFalse();
+    assertThat(collector.isComplete(1)).as("not finalized when the long one came").isFalse();
     assertThat(collector.sampling(1).jumboBytes()).isEqualTo(150_100);
     assertThat(collector.problem(2)).contains("max_packet_bytes");
   }

@@ -9,6 +9,7 @@ import org.highwater.wire.link.RateLimiter;
 
 /** What each token may ask of this one coordinator. Safe for any thread. */
 public final class TokenLimits {
+  /** A token bucket holds one epoch of its rate, so a client may do its work once an epoch. */
   private static final int BURST_SECONDS = 5;
 
   private record Allowance(RateLimiter requests, Semaphore streams) {}
@@ -16,7 +17,7 @@ public final class TokenLimits {
   private final int requestsPerSecond;
   private final int streams;
 
-  /** Only valid tokens get here, so this is no larger than the ledger's list. */
+  /** Only valid tokens get here, so this is no larger than the replicated state's list. */
   private final Map<String, Allowance> byToken = new ConcurrentHashMap<>();
 
   public TokenLimits(int requestsPerSecond, int streams) {

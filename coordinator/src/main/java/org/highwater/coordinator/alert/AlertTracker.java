@@ -21,7 +21,8 @@ import org.highwater.state.message.AlertTrack.Kind;
  */
 final class AlertTracker {
   /**
-   * A spread attack can list thousands of keys. Beyond this many, one alert stands for the rest.
+   * A spread attack can list thousands of keys. Beyond this many, one alert stands for the rest. It
+   * is about as many as a person can act on.
    */
   static final int MAX_KEYS = 100;
 

@@ -24,28 +24,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delivers alerts while this coordinator leads. It has a thread of its own and polls the ledger, so
- * that publishing an answer neither calls it nor waits for it.
+ * Delivers alerts while this coordinator leads. It has a thread of its own and polls the replicated
+ * state, so that publishing an answer neither calls it nor waits for it.
  */
 public final class Alerter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Alerter.class);
+
+  /** This adds at most 4% of an epoch to an alert's delay. */
   private static final long POLL_MS = 200;
 
   // Progress goes through the log between one epoch's deadline and the next epoch's close.
+
+  /** Progress is saved between an epoch's deadline and the next close, when the log is idle. */
   private static final long SAVE_FROM_MS = Epochs.DEADLINE_MS;
+
   private static final long SAVE_UNTIL_MS = Epochs.LENGTH_MS - 500;
+
+  /** Chosen, not measured: small beside an epoch's answers, which share the log. */
   private static final int SAVE_BYTES = 256 << 10;
+
   private static final Duration SAVE_TIMEOUT = Duration.ofSeconds(1);
 
   /** A quiet rule is saved this seldom; a new leader reads as many of its answers again. */
   private static final int QUIET_EPOCHS = 12;
 
   private final String name;
-  private final ClusterState ledger;
+  private final ClusterState state;
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final AlertMeters meters;
-  private final WebhookClient courier = new WebhookClient();
+  private final WebhookClient webhooks = new WebhookClient();
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "alerts"));
@@ -53,12 +61,12 @@ public final class Alerter implements AutoCloseable {
 
   private Alerter(
       String name,
-      ClusterState ledger,
+      ClusterState state,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       MeterRegistry metrics) {
     this.name = name;
-    this.ledger = ledger;
+    this.state = state;
     this.log = log;
     this.clusterTimeMs = clusterTimeMs;
     this.meters = new AlertMeters(metrics);
@@ -69,11 +77,11 @@ public final class Alerter implements AutoCloseable {
    */
   public static Alerter start(
       String name,
-      ClusterState ledger,
+      ClusterState state,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       MeterRegistry metrics) {
-    Alerter alerter = new Alerter(name, ledger, log, clusterTimeMs, metrics);
+    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, metrics);
     alerter.thread.scheduleWithFixedDelay(alerter::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
     return alerter;
   }
@@ -99,15 +107,15 @@ public final class Alerter implements AutoCloseable {
   }
 
   private void deliver(long nowMs) {
-    List<AlertRule> rules = ledger.alerts().rules();
+    List<AlertRule> rules = state.alerts().rules();
     Map<String, List<AlertRule>> byDestination =
         rules.stream().collect(Collectors.groupingBy(AlertRule::getDestination));
     deliveries.keySet().retainAll(byDestination.keySet());
-    for (AlertDestination destination : ledger.alerts().destinations()) {
+    for (AlertDestination destination : state.alerts().destinations()) {
       if (byDestination.containsKey(destination.getName())) {
         deliveries
             .computeIfAbsent(
-                destination.getName(), fresh -> new DeliveryQueue(ledger, courier, meters))
+                destination.getName(), fresh -> new DeliveryQueue(state, webhooks, meters))
             .step(destination, byDestination.get(destination.getName()), nowMs);
       }
     }
@@ -122,7 +130,7 @@ public final class Alerter implements AutoCloseable {
     int bytes = 0;
     for (AlertRule rule : rules) {
       DeliveryQueue own = deliveries.get(rule.getDestination());
-      AlertProgress saved = ledger.alerts().progressOf(rule);
+      AlertProgress saved = state.alerts().progressOf(rule);
       AlertProgress now = own == null ? saved : own.progressOf(rule);
       if (bytes < SAVE_BYTES && isWorthSaving(saved, now)) {
         delivered.addProgress(now);

@@ -29,14 +29,24 @@ import org.slf4j.LoggerFactory;
  */
 final class DeliveryQueue {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryQueue.class);
+
+  /** Chosen, not measured: five rules can fire on all their keys in one request. */
   private static final int BATCH_ALERTS = 500;
+
+  /** Chosen, not measured: it bounds the memory of one read of the answers. */
   private static final int PAGE_BYTES = 1 << 20;
+
+  /** Exponential backoff. Chosen, not measured: several retries fit in one epoch. */
   private static final long FIRST_RETRY_MS = 500;
+
+  /** A tenth of the lease, so a destination that is back is renewed long before an alert lapses. */
   private static final long LONGEST_RETRY_MS = 30_000;
+
+  /** Several renewals in a row can fail before an alert lapses. */
   private static final long RENEW_MS = Payloads.LEASE_MS / 5;
 
-  private final ClusterState ledger;
-  private final WebhookClient courier;
+  private final ClusterState state;
+  private final WebhookClient webhooks;
   private final AlertMeters meters;
   private final Map<Long, AlertProgress> delivered = new HashMap<>();
   private final Map<Long, Long> renewedAtMs = new HashMap<>();
@@ -48,9 +58,9 @@ final class DeliveryQueue {
   private long retryAtMs;
   private String trouble = "";
 
-  DeliveryQueue(ClusterState ledger, WebhookClient courier, AlertMeters meters) {
-    this.ledger = ledger;
-    this.courier = courier;
+  DeliveryQueue(ClusterState state, WebhookClient webhooks, AlertMeters meters) {
+    this.state = state;
+    this.webhooks = webhooks;
     this.meters = meters;
   }
 
@@ -58,9 +68,9 @@ final class DeliveryQueue {
     return failures > 0;
   }
 
-  /** Never behind what the ledger has saved. */
+  /** Never behind what the replicated state has saved. */
   AlertProgress progressOf(AlertRule rule) {
-    AlertProgress saved = ledger.alerts().progressOf(rule);
+    AlertProgress saved = state.alerts().progressOf(rule);
     AlertProgress own = delivered.getOrDefault(rule.getNumber(), saved);
     return (AlertState.isBehind(own, saved) ? saved : own)
         .toBuilder().setDeliveryError(trouble).build();
@@ -81,7 +91,7 @@ final class DeliveryQueue {
     if (batch.isEmpty()) {
       succeeded();
     } else if (nowMs >= retryAtMs) {
-      attempt = courier.send(destination, batch, ledger.deviceNames(), nowMs);
+      attempt = webhooks.send(destination, batch, state.deviceNames(), nowMs);
     }
   }
 
@@ -94,7 +104,7 @@ final class DeliveryQueue {
       if (batch.size() >= BATCH_ALERTS || from.getFinished()) {
         continue;
       }
-      Optional<StoredQuery> query = ledger.queries().find(rule.getQuery());
+      Optional<StoredQuery> query = state.queries().find(rule.getQuery());
       if (query.isEmpty()) {
         // Cancelled so long ago that nothing is left to say about it.
         meters.skippedEpochs.increment();
@@ -122,7 +132,7 @@ final class DeliveryQueue {
 
   /** Reads on through the stream of answers, and returns the position that it reached. */
   private long advance(RevisionFollower follower, AlertRule rule, long position, long lastEpoch) {
-    AnswerState answers = ledger.answers();
+    AnswerState answers = state.answers();
     long oldestEpoch = answers.oldestEpoch();
     if (follower.nextEpoch() < oldestEpoch) {
       meters.skippedEpochs.increment(oldestEpoch - follower.nextEpoch());
@@ -148,7 +158,7 @@ final class DeliveryQueue {
 
   /** Null if it is past retention. */
   private @Nullable Answer read(AlertRule rule, long epoch, int revision) {
-    byte[] json = ledger.answers().read(rule.getQuery(), epoch, revision);
+    byte[] json = state.answers().read(rule.getQuery(), epoch, revision);
     return json == null ? null : AnswerJson.parse(json);
   }
 

@@ -20,9 +20,13 @@ import org.highwater.state.message.AlertTrack;
 
 /** What each kind of destination is sent. */
 public final class Payloads {
-  /** Alertmanager resolves an alert that is not renewed, so a dead cluster leaves none behind. */
+  /**
+   * Alertmanager resolves an alert that is not renewed, so a dead cluster leaves none behind. Five
+   * minutes is its own default for that.
+   */
   static final long LEASE_MS = 5 * 60_000;
 
+  /** Chosen, not measured: a chat message fits on one screen. */
   private static final int TEXT_LINES = 20;
 
   private Payloads() {}

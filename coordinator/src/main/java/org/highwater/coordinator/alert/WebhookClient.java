@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one attempt to hand alerts to a destination. It follows no redirects. */
 final class WebhookClient {
+  /** The time that Prometheus allows Alertmanager by default. */
   private static final long TIMEOUT_SECONDS = 10;
 
   private @Nullable HttpClient http;

@@ -28,7 +28,10 @@ import org.highwater.wire.link.DroppedConnections;
 
 /** Serves the HTTP API and the console. {@link Endpoints} lists what there is. */
 public final class ApiServer implements AutoCloseable {
-  /** Also ends a stream whose client has stopped reading. */
+  /**
+   * Also ends a stream whose client has stopped reading. Chosen, not measured: it is longer than
+   * any usual scrape interval.
+   */
   private static final int IDLE_SECONDS = 300;
 
   private final Backend backend;

@@ -17,11 +17,16 @@ import org.highwater.coordinator.api.endpoint.Tokens;
 import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Token;
 
-/** Decides who is calling, and whether they may. The ledger checks a change's token again. */
+/**
+ * Decides who is calling, and whether they may. The replicated state checks a change's token again.
+ */
 final class Authorizer {
   private static final String SCHEME = "Bearer ";
 
-  /** So many requests may wait at once to learn whether their token is new or false. */
+  /**
+   * So many requests may wait at once to learn whether their token is new or false. Chosen, not
+   * measured: an eighth of the connections without a token.
+   */
   private static final int MAX_UNKNOWN_TOKENS = 256;
 
   private final Semaphore unknownTokens = new Semaphore(MAX_UNKNOWN_TOKENS);
@@ -51,7 +56,7 @@ final class Authorizer {
       return failedFuture(backend.notReady());
     }
     return backend
-        .ledger()
+        .state()
         .tokens()
         .withHash(hash.get())
         .map(CompletableFuture::completedFuture)
@@ -61,14 +66,14 @@ final class Authorizer {
 
   /** The token may have been issued a moment ago, by way of another coordinator. */
   private CompletableFuture<Token> findOnceCaughtUp(String hash) {
-    if (!backend.inTouch()) {
+    if (!backend.isReady()) {
       return failedFuture(backend.notReady());
     }
     if (!unknownTokens.tryAcquire()) {
       return failedFuture(new Problem(Problem.Kind.OVERLOADED, "too many tokens are not known"));
     }
     return backend
-        .clerk()
+        .submitter()
         .catchUp()
         .handle(
             (caughtUp, failure) -> {
@@ -77,7 +82,7 @@ final class Authorizer {
                 throw new Problem(Problem.Kind.UNAVAILABLE, failure.getMessage());
               }
               return backend
-                  .ledger()
+                  .state()
                   .tokens()
                   .withHash(hash)
                   .orElseThrow(() -> unauthenticated("this token is not known"));

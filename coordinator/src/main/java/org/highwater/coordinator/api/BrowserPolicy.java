@@ -64,7 +64,7 @@ final class BrowserPolicy implements Handler<RoutingContext> {
   private Set<String> origins() {
     Set<String> origins = new TreeSet<>();
     Stream.concat(
-            backend.ledger().catalog().members().stream(), backend.config().coordinators().stream())
+            backend.state().catalog().members().stream(), backend.config().coordinators().stream())
         .map(Member::api)
         .map(url -> url.replaceFirst("^(http://.*):80$|^(https://.*):443$", "$1$2"))
         .forEach(

@@ -33,17 +33,31 @@ import org.jspecify.annotations.Nullable;
  * loses its oldest connection, so a flood does not keep anyone else out.
  */
 final class Connections {
+  /**
+   * An honest client shows its token before a flood of 16,000 a second has displaced it, in 0.13 s.
+   */
   private static final int MAX_WITHOUT_TOKEN = 2_048;
 
-  /** How long a connection without a token may go without sending a request. */
+  /**
+   * How long a connection without a token may go without sending a request. It is twice the shipped
+   * scrape interval.
+   */
   private static final int ANONYMOUS_DEADLINE_MS = 30_000;
 
+  /**
+   * At least two of the largest bodies, and otherwise small beside the half of the heap that
+   * reports take.
+   */
   private static final long MAX_HELD_BYTES =
       Math.max(32 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  /** The wait of a lingering close. nginx waits as long by default. */
   private static final int LINGER_MS = 5_000;
 
-  /** Requests that a client may send ahead of their replies. */
+  /**
+   * Requests that a client may send ahead of their replies. Browsers and curl send none, so it is
+   * generous.
+   */
   private static final int MAX_PIPELINED = 16;
 
   /**

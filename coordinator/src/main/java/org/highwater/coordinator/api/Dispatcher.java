@@ -38,12 +38,12 @@ final class Dispatcher {
   private static final int MAX_BYTES_WITHOUT_TOKEN = 1_024;
 
   private final Backend backend;
-  private final Authorizer gate;
+  private final Authorizer authorizer;
   private final Workers workers;
 
-  Dispatcher(Backend backend, Authorizer gate, Workers workers) {
+  Dispatcher(Backend backend, Authorizer authorizer, Workers workers) {
     this.backend = backend;
-    this.gate = gate;
+    this.authorizer = authorizer;
     this.workers = workers;
   }
 
@@ -98,7 +98,8 @@ final class Dispatcher {
     String address = request.remoteAddress().hostAddress();
     Connections.Client client = Connections.of(request);
     Exchange exchange = new Exchange(request, client);
-    gate.identify(request.headers(), endpoint)
+    authorizer
+        .identify(request.headers(), endpoint)
         .whenComplete(
             (token, failure) ->
                 exchange.resume(

@@ -21,10 +21,17 @@ import org.slf4j.LoggerFactory;
  */
 final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+
+  /** The largest body, 16 MB, arrives in this time over 5 Mbit/s. */
   private static final int BODY_DEADLINE_MS = 30_000;
+
+  /** A body of under 10 kB is cheaper to skip than a new connection is to make. */
   private static final int SMALL_BODY_DIGITS = 4;
 
-  /** What holding a piece of a body costs beside its bytes. */
+  /**
+   * What holding a piece of a body costs beside its bytes. It is an estimate of three small
+   * objects.
+   */
   static final int CHUNK_COST_BYTES = 128;
 
   private final HttpServerRequest request;

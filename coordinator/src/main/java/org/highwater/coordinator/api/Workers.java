@@ -18,8 +18,15 @@ import org.highwater.state.message.Token;
  * at most, and withdraws it when it closes, so the limit on connections bounds the queues.
  */
 final class Workers implements AutoCloseable {
+  /**
+   * Chosen, not measured: endpoints mostly wait for the log, so there are more threads than cores.
+   */
   private static final int THREADS = 64;
+
+  /** The console's four follow-ups go at once, and it takes 16 tokens to occupy every thread. */
   private static final int THREADS_PER_TOKEN = 4;
+
+  /** Only scrapes and the console's files need none. */
   private static final int THREADS_WITHOUT_TOKEN = 1;
 
   private static final class Caller {

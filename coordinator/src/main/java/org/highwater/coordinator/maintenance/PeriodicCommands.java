@@ -30,7 +30,7 @@ public final class PeriodicCommands implements Runnable {
   private static final long TICK_OFFSET_MS = 2_000;
 
   private final CoordinatorConfig config;
-  private final ClusterState ledger;
+  private final ClusterState state;
   private final ReplicatedLog log;
   private final Retention retention;
   private final LongSupplier clusterTimeMs;
@@ -39,13 +39,13 @@ public final class PeriodicCommands implements Runnable {
 
   public PeriodicCommands(
       CoordinatorConfig config,
-      ClusterState ledger,
+      ClusterState state,
       ReplicatedLog log,
       Retention retention,
       LongSupplier clusterTimeMs) {
     this.retention = retention;
     this.config = config;
-    this.ledger = ledger;
+    this.state = state;
     this.log = log;
     this.clusterTimeMs = clusterTimeMs;
   }
@@ -58,16 +58,16 @@ public final class PeriodicCommands implements Runnable {
     long nowMs = clusterTimeMs.getAsLong();
     Command.Builder command = Command.newBuilder().setTimestampMs(nowMs);
     long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
-    SecretRotation rotation = ledger.queries().rotation;
-    if (!ledger.isFormed() && config.adminTokenSha256() != null) {
+    SecretRotation rotation = state.queries().rotation;
+    if (!state.isFormed() && config.adminTokenSha256() != null) {
       command.setForm(form());
     } else if (!leads()) {
       return;
     } else if (epoch != tickedEpoch) {
       tickedEpoch = epoch;
       command.setTick(
-          Tick.newBuilder().setRetentionMs(retention.ms(ledger.answers().oldestEpoch(), nowMs)));
-    } else if (ledger.isFormed() && rotation.isDue(epoch)) {
+          Tick.newBuilder().setRetentionMs(retention.ms(state.answers().oldestEpoch(), nowMs)));
+    } else if (state.isFormed() && rotation.isDue(epoch)) {
       command.setRotateSecret(
           RotateSecret.newBuilder()
               .setExposures(rotation.exposures())

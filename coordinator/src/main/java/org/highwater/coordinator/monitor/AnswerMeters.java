@@ -24,12 +24,13 @@ import org.highwater.state.model.StreamEvent;
 
 /** How good the answers are, and how soon they could be read on this coordinator. */
 final class AnswerMeters {
+  /** Chosen, not measured: it bounds the memory of one read of the answers. */
   private static final int PAGE_BYTES = 1 << 20;
 
   /** Every answer up to this position could be read by this time. */
   private record Mark(long position, long atMs, boolean isNews) {}
 
-  private final ClusterState ledger;
+  private final ClusterState state;
   private final Consumer<Answer> listener;
   private final Queue<Mark> marks = new ArrayBlockingQueue<>(4096);
   private final Map<Answer.Status, Counter> byStatus = new EnumMap<>(Answer.Status.class);
@@ -38,9 +39,9 @@ final class AnswerMeters {
   private final DoubleConsumer missing;
   private long position;
 
-  AnswerMeters(ClusterState ledger, Consumer<Answer> listener, MeterRegistry metrics) {
+  AnswerMeters(ClusterState state, Consumer<Answer> listener, MeterRegistry metrics) {
     this.listener = listener;
-    this.ledger = ledger;
+    this.state = state;
     for (Answer.Status status : Answer.Status.values()) {
       byStatus.put(
           status,
@@ -70,17 +71,16 @@ final class AnswerMeters {
 
   /** On the log's thread. If the queue is full, the next mark covers these answers too. */
   void published(long nowMs, boolean isNews) {
-    marks.offer(new Mark(ledger.answers().lastPosition(), nowMs, isNews));
+    marks.offer(new Mark(state.answers().lastPosition(), nowMs, isNews));
   }
 
   void sample() {
     int mostMissing = 0;
     // A new cluster's positions do not start from 0.
-    position = Math.max(position, ledger.answers().goneThroughPosition());
+    position = Math.max(position, state.answers().goneThroughPosition());
     for (Mark mark; (mark = marks.poll()) != null; position = mark.position()) {
       while (mark.isNews() && position < mark.position()) {
-        AnswerState.Page page =
-            ledger.answers().after(position, (query, epoch) -> true, PAGE_BYTES);
+        AnswerState.Page page = state.answers().after(position, (query, epoch) -> true, PAGE_BYTES);
         if (page.throughPosition() == position) {
           break; // Past retention, or replaced by a snapshot.
         }

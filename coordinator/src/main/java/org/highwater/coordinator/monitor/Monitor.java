@@ -19,6 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Monitor implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Monitor.class);
+
+  /** A twentieth of an epoch, so the work starts soon after the deadline. */
   private static final long POLL_MS = 250;
 
   private final ScheduledExecutorService thread =
@@ -32,14 +34,14 @@ public final class Monitor implements AutoCloseable {
    * @param afterAnswers is run each epoch, once admission has heard that epoch's answers
    */
   public static Monitor start(
-      ClusterState ledger,
+      ClusterState state,
       BooleanSupplier recovered,
       Fleet fleet,
       Admission admission,
       Runnable afterAnswers,
       MeterRegistry metrics) {
-    AnswerMeters answers = new AnswerMeters(ledger, admission::hear, metrics);
-    ledger.onPublished(() -> answers.published(fleet.clusterTimeMs(), recovered.getAsBoolean()));
+    AnswerMeters answers = new AnswerMeters(state, admission::hear, metrics);
+    state.onPublished(() -> answers.published(fleet.clusterTimeMs(), recovered.getAsBoolean()));
     FleetMeters devices = new FleetMeters(metrics);
     BudgetMeters budgets = new BudgetMeters(metrics);
     DoubleConsumer outside =
@@ -56,10 +58,10 @@ public final class Monitor implements AutoCloseable {
         () -> {
           answers.sample();
           devices.sample(fleet.devices(), fleet.peers());
-          budgets.sample(admission.capacity(ledger.catalog()));
+          budgets.sample(admission.capacity(state.catalog()));
           outside.accept(
               (double)
-                  ledger.catalog().plan().queries().stream()
+                  state.catalog().plan().queries().stream()
                       .filter(admission::isOutsideEnvelope)
                       .count());
           implausible.accept(admission.implausible().size());

@@ -15,6 +15,7 @@ import org.highwater.core.time.Epochs;
  * process.
  */
 public final class PeriodicGc implements AutoCloseable {
+  /** Chosen, not measured: memory follows the load within half a minute. */
   private static final long EVERY_MS = 6L * Epochs.LENGTH_MS;
 
   /** The epoch's answers are out, and the next ones are far off. */

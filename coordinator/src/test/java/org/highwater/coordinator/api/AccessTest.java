@@ -69,7 +69,7 @@ class AccessTest extends TwoNodes {
     assertThat(b.send(ana, "POST", "/v1/queries", QUERY).status()).isEqualTo(401);
     assertThat(a.get("/v1/queries").json().get("queries")).isEmpty();
     assertThat(a.get("/v1/tokens").raw().body()).doesNotContain(ana);
-    assertThat(a.backend.ledger().backup().toByteString().toString(StandardCharsets.ISO_8859_1))
+    assertThat(a.backend.state().backup().toByteString().toString(StandardCharsets.ISO_8859_1))
         .doesNotContain(ana);
   }
 

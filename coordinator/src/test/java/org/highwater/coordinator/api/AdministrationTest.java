@@ -47,7 +47,7 @@ class AdministrationTest extends TwoNodes {
     a.send(ADMIN, "PUT", "/v1/revocations/0A:FF", null);
     assertThat(b.get("/v1/revocations").json().at("/serials/0").asText()).isEqualTo("aff");
 
-    Catalog catalog = b.backend.ledger().catalog();
+    Catalog catalog = b.backend.state().catalog();
     assertThat(catalog.plan().switches()).isEqualTo(20);
     assertThat(catalog.revokedSerials()).containsExactly(BigInteger.valueOf(0xaff));
     assertThat(catalog.members())

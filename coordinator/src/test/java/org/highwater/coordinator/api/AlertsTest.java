@@ -71,7 +71,7 @@ class AlertsTest extends TwoNodes {
     AtomicLong clock = new AtomicLong(nowMs);
     return Alerter.start(
         "a",
-        node.backend.ledger(),
+        node.backend.state(),
         node.backend.log(),
         () -> clock.addAndGet(Epochs.LENGTH_MS),
         new SimpleMeterRegistry());

@@ -163,7 +163,7 @@ class AnswerPathBench {
           new Node(
               directory,
               member.name(),
-              (ledger, metrics) -> RatisLog.start(settings, ledger, metrics, Clock.SYSTEM),
+              (state, metrics) -> RatisLog.start(settings, state, metrics, Clock.SYSTEM),
               fleet,
               TwoNodes.PLAIN,
               AdmissionSettings.withHeadroom(2));
@@ -171,8 +171,8 @@ class AnswerPathBench {
       opened.push(node);
       opened.push((RatisLog) node.backend.log());
     }
-    while (!nodes.stream().allMatch(node -> node.backend.inTouch())) {
-      nodes.get(0).upkeep.run();
+    while (!nodes.stream().allMatch(node -> node.backend.isReady())) {
+      nodes.get(0).periodicCommands.run();
       Thread.sleep(100);
     }
   }

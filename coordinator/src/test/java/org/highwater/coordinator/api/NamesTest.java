@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Prefix lists and the names of switches, through the API and the ledger. */
+/** Prefix lists and the names of switches, through the API and the replicated state. */
 class NamesTest extends TwoNodes {
   private static final String LIST = "/v1/lists/customers";
   private static final String BY_CUSTOMER = "SELECT dst_ip@customers HAVING bytes > 5% WITHIN 20%";
@@ -35,7 +35,7 @@ class NamesTest extends TwoNodes {
     assertThat(Epochs.startMs(from)).isGreaterThanOrEqualTo(fleet.nowMs + 2_500);
     assertThat(b.get(LIST).json().get("entries").toString())
         .isEqualTo("{\"203.0.112.0/22\":\"globex\"}");
-    Plan plan = b.backend.ledger().catalog().plan();
+    Plan plan = b.backend.state().catalog().plan();
     assertThat(plan.list("customers", from - 1).orElseThrow().content().labels())
         .containsExactly("acme");
     assertThat(plan.list("customers", from).orElseThrow().number()).isEqualTo(2);
@@ -45,7 +45,7 @@ class NamesTest extends TwoNodes {
     assertThat(a.send(ADMIN, "DELETE", LIST, null).status()).isEqualTo(200);
     assertThat(b.get("/v1/lists").json().get("lists")).isEmpty();
     assertThat(submit(b, BY_CUSTOMER).text("field")).isEqualTo("key");
-    assertThat(a.backend.ledger().catalog().plan().list("customers", Epochs.at(fleet.nowMs)))
+    assertThat(a.backend.state().catalog().plan().list("customers", Epochs.at(fleet.nowMs)))
         .isPresent();
   }
 
@@ -119,9 +119,9 @@ class NamesTest extends TwoNodes {
     passEpochs(10);
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
       long first = fresh.send(ADMIN, "POST", "/v1/restore", backup).number("first_epoch");
-      assertThat(fresh.backend.ledger().catalog().plan().listsUsedIn(first)).hasSize(1);
+      assertThat(fresh.backend.state().catalog().plan().listsUsedIn(first)).hasSize(1);
       assertThat(fresh.get(LIST).raw().body()).contains("acme");
-      assertThat(fresh.backend.ledger().deviceNames()).containsEntry(1, "fra-edge-1");
+      assertThat(fresh.backend.state().deviceNames()).containsEntry(1, "fra-edge-1");
     }
   }
 

@@ -34,7 +34,7 @@ import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.Retention;
 
-/** The real API, admission, ledger and store of one coordinator, over a log in memory. */
+/** The real API, admission, state and store of one coordinator, over a log in memory. */
 final class Node implements AutoCloseable {
   static final String ADMIN = "the-first-token";
   static final String NEIGHBOUR = "http://127.0.0.1:1";
@@ -48,7 +48,7 @@ final class Node implements AutoCloseable {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   interface LogStarter {
-    ReplicatedLog start(ClusterState ledger, PrometheusMeterRegistry metrics) throws IOException;
+    ReplicatedLog start(ClusterState state, PrometheusMeterRegistry metrics) throws IOException;
   }
 
   record Response(HttpResponse<String> raw, JsonNode json) {
@@ -73,7 +73,7 @@ final class Node implements AutoCloseable {
   private final Store store;
   private final ApiServer server;
   final AnswerProposer proposals;
-  final PeriodicCommands upkeep;
+  final PeriodicCommands periodicCommands;
   final Backend backend;
 
   Node(Path directory, String name, List<byte[]> committed, StillFleet fleet, ApiConfig api)
@@ -81,7 +81,7 @@ final class Node implements AutoCloseable {
     this(
         directory,
         name,
-        (ledger, metrics) -> new MemoryLog(committed, ledger),
+        (state, metrics) -> new MemoryLog(committed, state),
         fleet,
         api,
         BUSY_LINKS);
@@ -110,20 +110,20 @@ final class Node implements AutoCloseable {
             admissionSettings);
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
-    ClusterState ledger = new ClusterState(store, metrics);
-    ReplicatedLog log = starter.start(ledger, metrics);
-    proposals = new AnswerProposer(ledger, log, fleet::clusterTimeMs, timer, metrics);
-    upkeep =
+    ClusterState state = new ClusterState(store, metrics);
+    ReplicatedLog log = starter.start(state, metrics);
+    proposals = new AnswerProposer(state, log, fleet::clusterTimeMs, timer, metrics);
+    periodicCommands =
         new PeriodicCommands(
             config,
-            ledger,
+            state,
             log,
             new Retention(60_000, Long.MAX_VALUE, () -> 0),
             fleet::clusterTimeMs);
-    upkeep.run();
-    CommandSubmitter clerk = new CommandSubmitter(log, fleet::clusterTimeMs, timer, metrics);
-    Admission admission = Admission.start(config.admission(), fleet, ledger::catalog);
-    backend = new Backend(config, ledger, log, clerk, fleet, admission, metrics);
+    periodicCommands.run();
+    CommandSubmitter submitter = new CommandSubmitter(log, fleet::clusterTimeMs, timer, metrics);
+    Admission admission = Admission.start(config.admission(), fleet, state::catalog);
+    backend = new Backend(config, state, log, submitter, fleet, admission, metrics);
     server = ApiServer.start(backend);
   }
 

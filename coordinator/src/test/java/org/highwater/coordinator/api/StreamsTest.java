@@ -63,7 +63,7 @@ class StreamsTest extends TwoNodes {
     try (Follower stalled = new Follower(a, ADMIN, "", null);
         Follower live = new Follower(a, ADMIN, "", null)) {
       List<Integer> expected = new ArrayList<>();
-      // About 55 MB: more than the socket's buffers and the ledger's memory together.
+      // About 55 MB: more than the socket's buffers and the replicated state's memory together.
       for (int epoch = 0; epoch < 100; epoch++) {
         List<String> published = publish(first + epoch, 2_000);
         assertThat(live.take(3)).extracting(Event::data).isEqualTo(published);
@@ -95,7 +95,7 @@ class StreamsTest extends TwoNodes {
   @Test
   void aPositionThatCannotBeResumedIsRefused() throws IOException {
     publish(first, 1);
-    long last = a.backend.ledger().answers().lastPosition();
+    long last = a.backend.state().answers().lastPosition();
     passEpochs(20);
     assertThat(resumeAfter(last - 1)).isEqualTo(410);
     assertThat(resumeAfter(last)).isEqualTo(200);

@@ -48,7 +48,7 @@ abstract class TwoNodes {
   void passEpochs(int count) {
     for (int i = 0; i < count; i++) {
       fleet.nowMs += Epochs.LENGTH_MS;
-      a.upkeep.run();
+      a.periodicCommands.run();
     }
   }
 }

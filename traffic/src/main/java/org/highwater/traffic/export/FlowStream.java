@@ -25,7 +25,10 @@ import org.highwater.traffic.ipfix.Templates;
 final class FlowStream implements ExportStream {
   private static final int NETFLOW = 9;
   private static final int NETFLOW_HEADER = 20;
+
+  /** Chosen, not measured: all 64 streams of a router then take at most 8 MB. */
   private static final int MAX_TEMPLATE_BYTES = 128 << 10;
+
   private static final int EGRESS = 1;
 
   private final EdgeInterfaces edges;

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The packet sampling rates that an exporter has stated in options records. */
 final class SamplingRates {
+  /** Chosen, not measured: more samplers or interfaces than one line card has. */
   private static final int MAX_SCOPES = 1024;
 
   private final Map<Long, Integer> bySampler = new HashMap<>();

@@ -20,6 +20,8 @@ final class SflowStream implements ExportStream {
   private static final int RAW_HEADER = 1;
   private static final int SAMPLED_IPV4 = 3;
   private static final int SAMPLED_IPV6 = 4;
+
+  /** Chosen, not measured: more ports than one sub-agent has. */
   private static final int MAX_SAMPLERS = 1024;
 
   /** Agents keep to 1,400 bytes by default, and a sample with an IP packet takes at least 80. */
@@ -27,7 +29,10 @@ final class SflowStream implements ExportStream {
 
   private static final int SHORTEST_SAMPLE_BYTES = 80;
 
-  /** A datagram that is no further behind was overtaken or repeated; any other is a restart. */
+  /**
+   * A datagram that is no further behind was overtaken or repeated; any other is a restart. Chosen,
+   * not measured: reordering on one path is far shallower.
+   */
   private static final int MAX_OVERTAKEN = 16;
 
   private final EdgeInterfaces edges;

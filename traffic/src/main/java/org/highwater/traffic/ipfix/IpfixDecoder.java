@@ -24,6 +24,7 @@ public final class IpfixDecoder implements StreamDecoder {
   public static final int TEMPLATE_SET = 2;
   public static final int OPTIONS_TEMPLATE_SET = 3;
 
+  /** Chosen, not measured: room for thousands of templates, where a file has a handful. */
   private static final int MAX_TEMPLATE_BYTES = 4 << 20;
 
   private final ReadBuffer window;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A flow is taken to have flowed evenly from its start to its end, and each epoch that it
  * touches gets its part. One epoch is <i>open</i> at a time. Its records go straight to the switch;
  * those of later epochs wait in the buffer, since the first of them would make the switch seal. The
- * open epoch is <i>settled</i> once the export delay has passed and every exporter has been heard
+ * open epoch is <i>finalized</i> once the export delay has passed and every exporter has been heard
  * since, because only an exporter's next sequence number shows that its last datagram was not lost.
  *
  * <p>A flow that an exporter still holds leaves no trace, so an epoch is complete only if the
@@ -34,19 +34,31 @@ import org.jspecify.annotations.Nullable;
  * <p>A listening thread calls {@link #accept} and {@link #drained}; the switch's calls the rest.
  */
 public final class Collector {
-  /** How far an exporter's clock may be ahead. */
+  /** How far an exporter's clock may be ahead. Some exporters give times in whole seconds. */
   public static final int MAX_SKEW_MS = 1_000;
 
-  /** How long after the longest export delay a silent exporter is still waited for. */
-  static final int PATIENCE_MS = 3_000;
+  /**
+   * How long after the longest export delay a silent exporter is still waited for. One second was
+   * too little for softflowd, which speaks every 2 s.
+   */
+  static final int SILENCE_GRACE_MS = 3_000;
 
-  /** A datagram that may have lain in the socket for longer has no usable time of arrival. */
+  /**
+   * A datagram that may have lain in the socket for longer has no usable time of arrival. This is
+   * the error that clocks are allowed.
+   */
   static final int MAX_UNREAD_MS = 250;
 
-  /** A delay that has followed a slow exporter stays so long after its last slow record. */
+  /**
+   * A delay that has followed a slow exporter stays so long after its last slow record. Chosen, not
+   * measured: ten minutes.
+   */
   private static final int RAISED_DELAY_MS = 600_000;
 
-  /** However late a record is, the switch tries again after this. */
+  /**
+   * However late a record is, the switch tries again after this. It is twice the 30 minutes that
+   * routers have as their longest default timeout.
+   */
   private static final int LONGEST_ABSENCE_MS = 3_600_000;
 
   /** Records that the switch has not read after so long are of no use to any answer. */
@@ -58,7 +70,7 @@ public final class Collector {
   private final Counters counters;
   private final Exporters exporters;
   private final RecordBuffer buffer;
-  private final EpochLossTracker ledger;
+  private final EpochLossTracker losses;
   private final LossLog log = new LossLog();
   private final ExportSink sink = new Sink();
   private long openEpoch;
@@ -81,7 +93,7 @@ public final class Collector {
     exporters =
         new Exporters(id -> settings.protocol().newStream(id, settings.edges(), counters, scratch));
     buffer = new RecordBuffer(settings.bufferBytes());
-    ledger = new EpochLossTracker(Epochs.at(startMs));
+    losses = new EpochLossTracker(Epochs.at(startMs));
     delayMs = settings.delayMs();
     openEpoch = Epochs.at(startMs - delayMs);
     drainedMs = startMs;
@@ -124,19 +136,19 @@ public final class Collector {
     dropUnread(untilMs);
     delayMs = untilMs < raisedUntilMs ? delayMs : settings.delayMs();
     while (untilMs >= dueMs()) {
-      boolean vouchedFor =
+      boolean allHeard =
           settings.trustSilence()
               ? exporters.anyCarriedTraffic()
               : exporters.allHeardSince(dueMs());
       StreamId unknown = exporterWithUnknownTimeout();
-      if (!vouchedFor || unknown != null) {
-        if (untilMs < Epochs.closeMs(openEpoch) + settings.longestDelayMs() + PATIENCE_MS) {
+      if (!allHeard || unknown != null) {
+        if (untilMs < Epochs.closeMs(openEpoch) + settings.longestDelayMs() + SILENCE_GRACE_MS) {
           return;
         }
-        Counter why = vouchedFor ? Counter.EXPORTER_TIMEOUT_UNKNOWN : Counter.EXPORTER_SILENCES;
+        Counter why = allHeard ? Counter.EXPORTER_TIMEOUT_UNKNOWN : Counter.EXPORTER_SILENCES;
         counters.add(why);
-        log.note(why, vouchedFor ? unknown : "an exporter", untilMs);
-        ledger.markIncomplete(openEpoch, openEpoch, why);
+        log.note(why, allHeard ? unknown : "an exporter", untilMs);
+        losses.markIncomplete(openEpoch, openEpoch, why);
       }
       openEpoch++;
     }
@@ -144,7 +156,7 @@ public final class Collector {
 
   /** Null if there is none, or if the open epoch is lost anyway and so need not wait for it. */
   private StreamId exporterWithUnknownTimeout() {
-    if (settings.timeoutStated() || ledger.gap(openEpoch) != null) {
+    if (settings.timeoutStated() || losses.gap(openEpoch) != null) {
       return null;
     }
     return exporters.withUnknownTimeout(
@@ -158,7 +170,7 @@ public final class Collector {
 
   /**
    * Within the open epoch this follows the last datagram, so that the switch of a quiet router is
-   * not taken to be behind. It reaches the close only when the epoch is settled.
+   * not taken to be behind. It reaches the close only when the epoch is finalized.
    */
   public synchronized long completeUntilMs() {
     long heardMs = Math.min(lastHeardMs - delayMs, Epochs.closeMs(openEpoch) - 1);
@@ -166,17 +178,17 @@ public final class Collector {
   }
 
   public synchronized boolean isComplete(long epoch) {
-    return epoch < openEpoch && ledger.gap(epoch) == null;
+    return epoch < openEpoch && losses.gap(epoch) == null;
   }
 
-  /** Why a settled epoch is not complete, and what an operator can do about it. */
+  /** Why a finalized epoch is not complete, and what an operator can do about it. */
   public synchronized String problem(long epoch) {
-    Counter gap = ledger.gap(epoch);
+    Counter gap = losses.gap(epoch);
     return gap == null ? "" : log.line(gap);
   }
 
   public synchronized InputSampling sampling(long epoch) {
-    return ledger.sampling(epoch, settings.largestPacketBytes());
+    return losses.sampling(epoch, settings.largestPacketBytes());
   }
 
   /** How long after an epoch's close it waits for records at present. */
@@ -201,7 +213,7 @@ public final class Collector {
     long oldest = Epochs.at(timeMs - KEPT_MS);
     if (openEpoch < oldest || buffer.earliestMs() < Epochs.startMs(oldest)) {
       buffer.dropBefore(Epochs.startMs(oldest));
-      ledger.markIncompleteThrough(oldest - 1, Counter.LISTENER_STALLS);
+      losses.markIncompleteThrough(oldest - 1, Counter.LISTENER_STALLS);
       openEpoch = Math.max(openEpoch, oldest);
     }
   }
@@ -229,15 +241,15 @@ public final class Collector {
     log.note(why, sender, nowMs);
   }
 
-  /** What was lost could have belonged to any epoch that is not yet settled. */
+  /** What was lost could have belonged to any epoch that is not yet finalized. */
   private void lose(Counter why) {
     note(why);
     long latestMs = nowMs + (settings.stampByArrival() ? 0 : MAX_SKEW_MS);
-    ledger.markIncomplete(openEpoch, Math.max(openEpoch, Epochs.at(latestMs)), why);
+    losses.markIncomplete(openEpoch, Math.max(openEpoch, Epochs.at(latestMs)), why);
   }
 
   /** Waits longer from now on, if it may, for an exporter that holds traffic for this long. */
-  private void followAge(long ageMs) {
+  private void extendDelayFor(long ageMs) {
     long neededMs = ageMs + MAX_SKEW_MS;
     if (neededMs > settings.delayMs() && neededMs <= settings.longestDelayMs()) {
       delayMs = Math.max(delayMs, neededMs);
@@ -249,12 +261,12 @@ public final class Collector {
    * The exporter holds traffic for longer than it can be waited for. Flows that it holds now will
    * come as late, so no epoch is complete until twice that time has passed without another.
    */
-  private void tooLate(long ageMs) {
+  private void rejectLateExporter(long ageMs) {
     exporter.showedTimeout = false;
     counters.add(Counter.RECORDS_LATE);
     log.note(Counter.RECORDS_LATE, nowMs, () -> lateAdvice(ageMs));
     long untilMs = nowMs + Math.min(2 * ageMs, LONGEST_ABSENCE_MS);
-    ledger.markIncompleteThrough(Epochs.at(untilMs), Counter.RECORDS_LATE);
+    losses.markIncompleteThrough(Epochs.at(untilMs), Counter.RECORDS_LATE);
   }
 
   private String lateAdvice(long ageMs) {
@@ -281,21 +293,21 @@ public final class Collector {
     if (fault != null) {
       lose(fault);
       if (fault == Counter.RECORDS_EARLY && endMs - nowMs < Exporters.GONE_AFTER_MS) {
-        ledger.markIncomplete(Epochs.at(endMs), Epochs.at(endMs), fault);
+        losses.markIncomplete(Epochs.at(endMs), Epochs.at(endMs), fault);
       }
       return;
     }
     long startMs = endMs - durationMs;
-    followAge(nowMs - startMs);
+    extendDelayFor(nowMs - startMs);
     if (!exporter.showedTimeout && nowMs - startMs <= delayMs) {
       exporter.showedTimeout = exporter.detector.observe(one, startMs, endMs);
     }
     if (Epochs.at(startMs) < openEpoch) {
       if (nowMs - startMs > delayMs) {
-        tooLate(nowMs - startMs);
+        rejectLateExporter(nowMs - startMs);
       } else {
         counters.add(Counter.RECORDS_LATE);
-        ledger.markIncompleteThrough(openEpoch - 1, Counter.RECORDS_LATE);
+        losses.markIncompleteThrough(openEpoch - 1, Counter.RECORDS_LATE);
       }
     }
     spread(one, startMs, endMs, rate);
@@ -324,7 +336,7 @@ public final class Collector {
     return oversized ? Counter.RECORDS_OVERSIZED : null;
   }
 
-  /** Gives each unsettled epoch its part. The parts are whole numbers that add up exactly. */
+  /** Gives each unfinalized epoch its part. The parts are whole numbers that add up exactly. */
   private void spread(RecordBatch one, long startMs, long endMs, int rate) {
     long longestPacket = one.bytes[0] - SHORTEST_PACKET_BYTES * (one.packets[0] - 1);
     boolean jumbo = rate > 1 && longestPacket > InputSampling.STANDARD_PACKET_BYTES;
@@ -356,10 +368,10 @@ public final class Collector {
     if (epoch < openEpoch) {
       return;
     }
-    ledger.record(epoch, rate, jumbo ? bytes : 0);
+    losses.record(epoch, rate, jumbo ? bytes : 0);
     if (!buffer.offer(one, timeMs, packets, bytes, epoch > openEpoch)) {
       note(Counter.RECORDS_QUEUE_FULL);
-      ledger.markIncomplete(epoch, epoch, Counter.RECORDS_QUEUE_FULL);
+      losses.markIncomplete(epoch, epoch, Counter.RECORDS_QUEUE_FULL);
     }
   }
 
@@ -391,16 +403,16 @@ public final class Collector {
     public void loseSamples(Counter why, long samples) {
       counters.add(why);
       counters.add(Counter.SAMPLES_LOST, samples);
-      ledger.loseSamples(
+      losses.loseSamples(
           Math.max(openEpoch, Epochs.at(previousMs)), Epochs.at(nowMs), samples, why);
     }
 
     @Override
     public void timeout(long timeoutMs, boolean includesActive) {
       exporter.statedTimeout = includesActive;
-      followAge(timeoutMs);
+      extendDelayFor(timeoutMs);
       if (timeoutMs > delayMs) {
-        tooLate(timeoutMs);
+        rejectLateExporter(timeoutMs);
       }
     }
   }

@@ -10,7 +10,10 @@ public final class EpochLossTracker {
   /** Ten minutes: far longer than a switch may trail and still be of use. */
   private static final int REMEMBERED_EPOCHS = 120;
 
-  /** A quiet agent may lose so many samples, however few arrived, and still contribute. */
+  /**
+   * A quiet agent may lose so many samples, however few arrived, and still contribute. It is about
+   * eight full datagrams.
+   */
   private static final int FEW_SAMPLES = 150;
 
   private static final class Entry {

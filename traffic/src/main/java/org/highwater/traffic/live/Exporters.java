@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The streams that a listener hears, and when it last heard each. */
 final class Exporters {
+  /** Chosen, not measured: a large router has a few streams for each of about 20 line cards. */
   static final int MAX_STREAMS = 64;
 
   /** One silent for this long is taken to be gone. It is four times the longest usual timeout. */

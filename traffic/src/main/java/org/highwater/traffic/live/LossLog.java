@@ -11,6 +11,8 @@ import org.slf4j.LoggerFactory;
 /** Tells an operator why epochs are incomplete and what to do, once a minute for each cause. */
 public final class LossLog {
   private static final Logger LOG = LoggerFactory.getLogger(LossLog.class);
+
+  /** Chosen, not measured: a lasting fault writes 1,440 lines a day. */
   private static final int QUIET_MS = 60_000;
 
   private final Map<Counter, Long> loggedMs = new EnumMap<>(Counter.class);

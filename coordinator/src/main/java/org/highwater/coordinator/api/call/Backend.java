@@ -18,27 +18,29 @@ import org.highwater.state.submit.NoQuorumException;
 /** The rest of the coordinator, as the API uses it. */
 public record Backend(
     CoordinatorConfig config,
-    ClusterState ledger,
+    ClusterState state,
     ReplicatedLog log,
-    CommandSubmitter clerk,
+    CommandSubmitter submitter,
     Fleet fleet,
     Admission admission,
     PrometheusMeterRegistry metrics) {
 
-  /** Whether the ledger has caught up since the start. It may have fallen behind again. */
+  /**
+   * Whether the replicated state has caught up since the start. It may have fallen behind again.
+   */
   public boolean recovered() {
-    return log.recovered() && ledger.isFormed();
+    return log.recovered() && state.isFormed();
   }
 
-  public boolean inTouch() {
-    return log.inTouch() && ledger.isFormed() && ledger.writeError().isEmpty();
+  public boolean isReady() {
+    return log.inTouch() && state.isFormed() && state.writeError().isEmpty();
   }
 
   public Optional<String> waitingFor() {
-    return ledger
+    return state
         .writeError()
         .or(log::waitingFor)
-        .or(() -> Optional.of("the cluster to be formed").filter(why -> !ledger.isFormed()));
+        .or(() -> Optional.of("the cluster to be formed").filter(why -> !state.isFormed()));
   }
 
   public Problem notReady() {
@@ -47,17 +49,17 @@ public record Backend(
         "this coordinator may be behind: " + waitingFor().orElse("it is catching up"));
   }
 
-  /** Blocks until the ledger has all that was committed before the call, or says 503. */
+  /** Blocks until the replicated state has all that was committed before the call, or says 503. */
   public void catchUp() {
-    if (!inTouch()) {
+    if (!isReady()) {
       throw notReady();
     }
-    await(clerk.catchUp());
+    await(submitter.catchUp());
   }
 
   /** Blocks until admission knows the traffic, or says 503. */
-  public Admission surveyed() {
-    if (!inTouch() && !admission.hasSurvey()) {
+  public Admission admissionWithFreshStats() {
+    if (!isReady() && !admission.hasSurvey()) {
       throw notReady();
     }
     if (!admission.awaitSurvey()) {
@@ -68,7 +70,10 @@ public record Backend(
     return admission;
   }
 
-  /** What the ledger has is true at once. That it lacks something is true only once caught up. */
+  /**
+   * What the replicated state has is true at once. That it lacks something is true only once caught
+   * up.
+   */
   public <T> Optional<T> lookUp(Supplier<Optional<T>> read) {
     return read.get()
         .or(
@@ -80,7 +85,7 @@ public record Backend(
 
   /** Blocks until the log has decided, or says 503. */
   public Outcome request(Call call, Command.Builder command) {
-    return await(clerk.request(command, call.token().getId(), call.address()));
+    return await(submitter.request(command, call.token().getId(), call.address()));
   }
 
   /** As {@link #request}, with a refusal thrown as a problem. */

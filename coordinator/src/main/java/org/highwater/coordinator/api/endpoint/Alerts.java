@@ -22,7 +22,10 @@ import org.highwater.state.model.StoredQuery;
 
 /** Alert rules, which operators add, and their destinations, which only administrators set. */
 final class Alerts {
+  /** A minute, which is longer than a revision can take. */
   private static final int DEFAULT_HOLD_DOWN_EPOCHS = 12;
+
+  /** Chosen, not measured: room for any usual URL or credential. */
   private static final int MAX_SETTING_CHARS = 4096;
 
   private final Backend backend;
@@ -35,7 +38,7 @@ final class Alerts {
     backend.catchUp();
     ObjectNode json = Json.object();
     ArrayNode list = json.putArray("destinations");
-    backend.ledger().alerts().destinations().forEach(one -> list.add(view(one, call)));
+    backend.state().alerts().destinations().forEach(one -> list.add(view(one, call)));
     return Reply.json(json);
   }
 
@@ -65,12 +68,12 @@ final class Alerts {
   /** As last saved, which is within an epoch of any alert firing or being resolved. */
   Reply firing(Call call) {
     backend.catchUp();
-    AlertState book = backend.ledger().alerts();
+    AlertState alerts = backend.state().alerts();
     ObjectNode json = Json.object();
     ArrayNode list = json.putArray("alerts");
-    for (AlertRule rule : book.rules()) {
+    for (AlertRule rule : alerts.rules()) {
       backend
-          .ledger()
+          .state()
           .queries()
           .find(rule.getQuery())
           .map(
@@ -78,8 +81,8 @@ final class Alerts {
                   Payloads.firing(
                       rule,
                       query.planned().query(),
-                      book.progressOf(rule),
-                      backend.ledger().deviceNames()))
+                      alerts.progressOf(rule),
+                      backend.state().deviceNames()))
           .ifPresent(list::addAll);
     }
     return Reply.json(json);
@@ -89,7 +92,7 @@ final class Alerts {
     backend.catchUp();
     ObjectNode json = Json.object();
     ArrayNode list = json.putArray("rules");
-    backend.ledger().alerts().rules().forEach(rule -> list.add(view(rule)));
+    backend.state().alerts().rules().forEach(rule -> list.add(view(rule)));
     return Reply.json(json);
   }
 
@@ -129,11 +132,11 @@ final class Alerts {
   }
 
   private ObjectNode view(AlertRule rule) {
-    AlertProgress progress = backend.ledger().alerts().progressOf(rule);
+    AlertProgress progress = backend.state().alerts().progressOf(rule);
     boolean standing =
         AlertState.isStanding(rule)
             && backend
-                .ledger()
+                .state()
                 .queries()
                 .find(rule.getQuery())
                 .filter(StoredQuery::isStanding)

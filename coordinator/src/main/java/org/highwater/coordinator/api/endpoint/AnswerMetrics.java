@@ -28,7 +28,11 @@ import org.highwater.language.QueryText;
  */
 final class AnswerMetrics {
   private static final int DEFAULT_TOP = 20;
+
+  /** Ten keys for each of 500 queries. */
   private static final int DEFAULT_MAX_KEYS = 5_000;
+
+  /** Chosen, not measured: ten times the default, which is 150,000 series with their bounds. */
   private static final int MAX_KEYS = 50_000;
 
   /** The text format wants all lines of one metric together. */
@@ -69,7 +73,7 @@ final class AnswerMetrics {
     if (room > MAX_KEYS) {
       throw Problem.malformed("max_keys", "may be " + MAX_KEYS + " at most");
     }
-    if (!backend.inTouch()) {
+    if (!backend.isReady()) {
       throw backend.notReady();
     }
     List<String> named = call.parameters().getAll("query");
@@ -87,7 +91,7 @@ final class AnswerMetrics {
       Answer head = one.head();
       // Each query gets an equal part of the room, and leaves what it does not use to later ones.
       long most = Math.min(top, room / queriesLeft--);
-      byte[] json = backend.ledger().answers().read(head.query(), head.epoch(), head.revision());
+      byte[] json = backend.state().answers().read(head.query(), head.epoch(), head.revision());
       if (json != null) {
         room -= add(text, one.query().query(), AnswerJson.parse(json), most);
       }
@@ -173,7 +177,7 @@ final class AnswerMetrics {
   private String keyLabels(Query query, ListedKey listed) {
     StringBuilder labels = new StringBuilder(",");
     labels.append(
-        label("key", QueryText.printKey(query, listed.key(), backend.ledger().deviceNames())));
+        label("key", QueryText.printKey(query, listed.key(), backend.state().deviceNames())));
     List<KeyPart> parts = query.key();
     for (int i = 0; i < parts.size(); i++) {
       labels.append(',').append(label(parts.get(i).columnName(), listed.key().get(i).toString()));

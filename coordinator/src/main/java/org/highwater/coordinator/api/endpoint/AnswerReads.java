@@ -20,8 +20,14 @@ import org.jspecify.annotations.Nullable;
 /** Reading published answers, exactly as their merge rendered them. */
 final class AnswerReads {
   private static final long LATEST = -1;
+
+  /** Five minutes. */
   private static final int DEFAULT_EPOCHS = 60;
+
+  /** An hour, which is the default retention. */
   private static final int PAGE_EPOCHS = 720;
+
+  /** An eighth of the least that the API holds for all its replies. */
   private static final int PAGE_BYTES = 4 << 20;
 
   private final Backend backend;
@@ -65,17 +71,17 @@ final class AnswerReads {
     AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call);
     backend.catchUp();
     PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
-    AnswerState book = backend.ledger().answers();
-    long newest = Math.min(query.lastEpoch(), book.highestEpoch());
+    AnswerState stored = backend.state().answers();
+    long newest = Math.min(query.lastEpoch(), stored.highestEpoch());
     long last = Math.min(newest, call.epoch("to").orElse(newest));
-    long oldest = Math.max(query.firstEpoch(), book.oldestEpoch());
+    long oldest = Math.max(query.firstEpoch(), stored.oldestEpoch());
     long epoch = Math.max(oldest, call.epoch("from").orElse(last - DEFAULT_EPOCHS + 1));
     long pageEnd = Math.min(last, epoch + PAGE_EPOCHS - 1);
 
     ObjectNode json = Json.object();
     ArrayNode answers = json.putArray("answers");
     for (long bytes = 0; epoch <= pageEnd && bytes < PAGE_BYTES; epoch++) {
-      byte[] answer = read(book, query.number(), epoch, revision);
+      byte[] answer = read(stored, query.number(), epoch, revision);
       if (answer != null) {
         answers.addRawValue(new RawValue(new String(excerpt.of(answer), StandardCharsets.UTF_8)));
         // The whole answer counts: a page also bounds what one request reads from the disk.
@@ -83,14 +89,14 @@ final class AnswerReads {
       }
     }
     return Reply.json(
-        json.put("oldest_epoch", Math.max(oldest, book.oldestEpoch()))
+        json.put("oldest_epoch", Math.max(oldest, stored.oldestEpoch()))
             .put("next_epoch", epoch <= last ? Long.valueOf(epoch) : null));
   }
 
   /** Checks after reading, so that an answer that expires meanwhile is a 410 and not a 404. */
   private byte @Nullable [] readKept(long query, long epoch, long revision) {
-    byte[] answer = read(backend.ledger().answers(), query, epoch, revision);
-    long oldest = backend.ledger().answers().oldestEpoch();
+    byte[] answer = read(backend.state().answers(), query, epoch, revision);
+    long oldest = backend.state().answers().oldestEpoch();
     if (epoch < oldest) {
       throw new Problem(
               Problem.Kind.GONE,
@@ -104,8 +110,10 @@ final class AnswerReads {
     return answer;
   }
 
-  private static byte @Nullable [] read(AnswerState book, long query, long epoch, long revision) {
-    return revision == LATEST ? book.readLatest(query, epoch) : book.read(query, epoch, revision);
+  private static byte @Nullable [] read(AnswerState stored, long query, long epoch, long revision) {
+    return revision == LATEST
+        ? stored.readLatest(query, epoch)
+        : stored.read(query, epoch, revision);
   }
 
   private static long revision(Call call) {

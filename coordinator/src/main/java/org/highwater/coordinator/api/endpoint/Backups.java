@@ -26,7 +26,7 @@ public final class Backups {
 
   Reply take(Call call) {
     backend.catchUp();
-    Backup backup = backend.ledger().backup();
+    Backup backup = backend.state().backup();
     String data = Base64.getEncoder().encodeToString(backup.toByteArray());
     String file = "highwater-backup-" + backup.getTakenAtMs() + ".json";
     return Reply.json(
@@ -45,7 +45,7 @@ public final class Backups {
     return Reply.json(
         Json.object()
             .put("queries", backup.getQueries().getQueriesCount())
-            .put("first_epoch", backend.ledger().answers().oldestEpoch()));
+            .put("first_epoch", backend.state().answers().oldestEpoch()));
   }
 
   private static Backup parse(RequestBody body) {

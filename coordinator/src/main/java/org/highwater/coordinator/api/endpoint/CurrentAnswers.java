@@ -49,7 +49,7 @@ final class CurrentAnswers {
     long nowMs = backend.fleet().clusterTimeMs();
     if (nowMs / 1000 != cachedSecond) {
       cached =
-          backend.ledger().catalog().plan().activeIn(PlannedQuery.STANDING).stream()
+          backend.state().catalog().plan().activeIn(PlannedQuery.STANDING).stream()
               .flatMap(query -> of(query).stream())
               .toList();
       cachedSecond = nowMs / 1000;
@@ -77,13 +77,13 @@ final class CurrentAnswers {
 
   /** Reads the disk. Empty if the query has no recent answer. */
   Optional<Current> of(PlannedQuery query) {
-    AnswerState book = backend.ledger().answers();
+    AnswerState stored = backend.state().answers();
     long nowMs = backend.fleet().clusterTimeMs();
-    long newestEpoch = Math.min(book.highestEpoch(), query.lastEpoch());
+    long newestEpoch = Math.min(stored.highestEpoch(), query.lastEpoch());
     List<Answer> newestFirst = new ArrayList<>();
     long delayMs = 0;
     for (int age = 0; age < RECENT_EPOCHS; age++) {
-      byte[] json = book.readLatest(query.number(), newestEpoch - age);
+      byte[] json = stored.readLatest(query.number(), newestEpoch - age);
       if (json != null) {
         Answer answer = AnswerJson.parseHead(json);
         newestFirst.add(answer);
@@ -106,16 +106,16 @@ final class CurrentAnswers {
 
   /** Spares reading ten answers of every query for as long as a switch is simply down. */
   private boolean isAnyRevised(PlannedQuery query, long newestEpoch) {
-    AnswerState book = backend.ledger().answers();
+    AnswerState stored = backend.state().answers();
     return LongStream.range(0, RECENT_EPOCHS)
-        .anyMatch(age -> book.read(query.number(), newestEpoch - age, 1) != null);
+        .anyMatch(age -> stored.read(query.number(), newestEpoch - age, 1) != null);
   }
 
   private DeviceSet lateIn(Answer answer) {
     byte[] first =
         answer.revision() == 0
             ? null
-            : backend.ledger().answers().read(answer.query(), answer.epoch(), 0);
+            : backend.state().answers().read(answer.query(), answer.epoch(), 0);
     return first == null
         ? DeviceSet.EMPTY
         : answer.contributors().minus(AnswerJson.parseHead(first).contributors());

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The switches, as this coordinator sees them now. */
 final class Devices {
+  /** A switch's longest advice is about 250 characters. */
   private static final int MAX_PROBLEM_CHARS = 300;
 
   private final Backend backend;
@@ -48,10 +49,10 @@ final class Devices {
 
   private Reply matching(IntPredicate wanted) {
     List<Device> devices = enrolled();
-    Map<Integer, String> names = backend.ledger().deviceNames();
+    Map<Integer, String> names = backend.state().deviceNames();
     Map<Integer, String> implausible = backend.admission().implausible();
-    DeviceSet missing = backend.inTouch() ? current.missing() : DeviceSet.EMPTY;
-    DeviceSet late = backend.inTouch() ? current.late() : DeviceSet.EMPTY;
+    DeviceSet missing = backend.isReady() ? current.missing() : DeviceSet.EMPTY;
+    DeviceSet late = backend.isReady() ? current.late() : DeviceSet.EMPTY;
     return Reply.json(
         Json.written(
             json -> {
@@ -74,7 +75,7 @@ final class Devices {
 
   /** The report path learns who is enrolled a moment after the client that changed it is told. */
   private List<Device> enrolled() {
-    DeviceSet enrolled = backend.ledger().catalog().enrolled();
+    DeviceSet enrolled = backend.state().catalog().enrolled();
     Map<Integer, Device> known = new HashMap<>();
     backend.fleet().devices().forEach(device -> known.put(device.id(), device));
     // Just after a start it knows nobody, and so cannot say who is connected.

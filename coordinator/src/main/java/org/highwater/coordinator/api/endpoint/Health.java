@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Health {
   static final String PROMETHEUS_TEXT = "text/plain; version=0.0.4; charset=utf-8";
 
+  /** Chosen, not measured: the status stays readable when every query is degraded. */
   private static final int MAX_QUERIES_NAMED = 20;
 
   private final Backend backend;
@@ -43,17 +44,17 @@ public final class Health {
     CurrentAnswers current = new CurrentAnswers(backend);
     for (Answer.Status status : Answer.Status.values()) {
       Gauge.builder(
-              "highwater.current.answers", () -> backend.inTouch() ? current.count(status) : 0)
+              "highwater.current.answers", () -> backend.isReady() ? current.count(status) : 0)
           .description("Standing queries, by the status of their answer after its revisions")
           .tag("status", Tokens.label(status))
           .register(backend.metrics());
     }
     Gauge.builder(
             "highwater.current.answers.missing.switches",
-            () -> backend.inTouch() ? current.missing().size() : 0)
+            () -> backend.isReady() ? current.missing().size() : 0)
         .description("Switches that any standing query's answer lacks after its revisions")
         .register(backend.metrics());
-    Gauge.builder("highwater.ready", () -> backend.inTouch() ? 1 : 0)
+    Gauge.builder("highwater.ready", () -> backend.isReady() ? 1 : 0)
         .description("1 while caught up and in touch with a majority")
         .register(backend.metrics());
     Gauge.builder("highwater.unpublished.epochs", () -> unpublishedEpochs(backend))
@@ -62,7 +63,7 @@ public final class Health {
   }
 
   Reply ready(Call call) {
-    if (!backend.inTouch()) {
+    if (!backend.isReady()) {
       return backend.notReady();
     }
     return Reply.json(Json.object().put("ready", true));
@@ -73,14 +74,14 @@ public final class Health {
   }
 
   Reply status(Call call) {
-    Catalog catalog = backend.ledger().catalog();
-    AnswerState answers = backend.ledger().answers();
+    Catalog catalog = backend.state().catalog();
+    AnswerState answers = backend.state().answers();
     long nowMs = backend.fleet().clusterTimeMs();
 
     ObjectNode json =
         Json.object()
             .put("name", backend.config().name())
-            .put("ready", backend.inTouch())
+            .put("ready", backend.isReady())
             .put("waiting_for", backend.waitingFor().orElse(null))
             .put("leader", backend.log().leader().orElse(null))
             .put("time_ms", nowMs)
@@ -90,7 +91,7 @@ public final class Health {
                 "newest_published_epoch",
                 answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
             .put("unpublished_epochs", unpublishedEpochs(backend))
-            .put("firing_alerts", backend.ledger().alerts().firingCount())
+            .put("firing_alerts", backend.state().alerts().firingCount())
             .put("plan_version", catalog.plan().version())
             .put("standing_queries", catalog.plan().activeIn(PlannedQuery.STANDING).size());
     List<Fleet.Device> devices = backend.fleet().devices();
@@ -103,7 +104,7 @@ public final class Health {
             ids(devices, one -> one.connected() && !one.problem().isEmpty()).toString());
     ObjectNode implausible = json.withObjectProperty("switches").putObject("implausible");
     backend.admission().implausible().forEach((id, why) -> implausible.put(id.toString(), why));
-    if (backend.inTouch()) {
+    if (backend.isReady()) {
       addAnswers(json.putObject("answers"), ids(devices, Devices::waitsForExports));
     }
     addCoordinators(json.putArray("coordinators"), catalog);
@@ -113,7 +114,7 @@ public final class Health {
 
   private static long unpublishedEpochs(Backend backend) {
     long epoch = Epochs.at(backend.fleet().clusterTimeMs());
-    return Math.max(0, epoch - backend.ledger().firstUnpublishedEpoch());
+    return Math.max(0, epoch - backend.state().firstUnpublishedEpoch());
   }
 
   private void addAnswers(ObjectNode json, DeviceSet waitingForExports) {

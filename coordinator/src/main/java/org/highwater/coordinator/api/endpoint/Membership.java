@@ -57,7 +57,7 @@ final class Membership {
           DeviceName.newBuilder().setId(Integer.parseInt(id)).setName(name.asText("")));
     }
     after(call, Command.newBuilder().setNameDevices(command));
-    return Reply.json(Json.object().put("named", backend.ledger().deviceNames().size()));
+    return Reply.json(Json.object().put("named", backend.state().deviceNames().size()));
   }
 
   Reply put(Call call) {
@@ -88,7 +88,7 @@ final class Membership {
 
   Reply revocations(Call call) {
     backend.catchUp();
-    return serials(backend.ledger().catalog());
+    return serials(backend.state().catalog());
   }
 
   static ObjectNode view(Member member) {
@@ -104,7 +104,7 @@ final class Membership {
   private Catalog after(Call call, Command.Builder command) {
     backend.change(call, command);
     backend.catchUp();
-    return backend.ledger().catalog();
+    return backend.state().catalog();
   }
 
   private static Reply enrolled(Catalog catalog) {

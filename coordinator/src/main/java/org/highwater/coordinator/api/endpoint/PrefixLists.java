@@ -42,7 +42,7 @@ public final class PrefixLists {
   Reply list(Call call) {
     backend.catchUp();
     ObjectNode json = Json.object();
-    json.putArray("lists").addAll(book().all().stream().map(this::view).toList());
+    json.putArray("lists").addAll(savedLists().all().stream().map(this::view).toList());
     return Reply.json(json);
   }
 
@@ -50,7 +50,7 @@ public final class PrefixLists {
     String name = name(call);
     backend.catchUp();
     StoredList list =
-        book()
+        savedLists()
             .find(name)
             .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no prefix list " + name));
     return Reply.json(withEntries(list));
@@ -100,10 +100,10 @@ public final class PrefixLists {
 
   private void requireRoomForItsQueries(String name, PrefixList content) {
     backend.catchUp();
-    Catalog catalog = backend.ledger().catalog();
+    Catalog catalog = backend.state().catalog();
     if (!usersOf(name).isEmpty()) {
       backend
-          .surveyed()
+          .admissionWithFreshStats()
           .objectionToList(name, content, catalog)
           .ifPresent(
               why -> {
@@ -114,7 +114,7 @@ public final class PrefixLists {
 
   /** The ids of the standing queries that use it. */
   private List<String> usersOf(String name) {
-    return backend.ledger().catalog().plan().queries().stream()
+    return backend.state().catalog().plan().queries().stream()
         .filter(query -> query.lastEpoch() == PlannedQuery.STANDING && query.uses(name))
         .map(query -> QueryIds.of(query.number()))
         .toList();
@@ -184,8 +184,8 @@ public final class PrefixLists {
     return json;
   }
 
-  private PrefixListState book() {
-    return backend.ledger().queries().lists();
+  private PrefixListState savedLists() {
+    return backend.state().queries().lists();
   }
 
   private static String name(Call call) {

@@ -33,7 +33,7 @@ final class Queries {
             json -> {
               json.writeStartObject();
               json.writeArrayFieldStart("queries");
-              for (StoredQuery query : backend.ledger().queries().all()) {
+              for (StoredQuery query : backend.state().queries().all()) {
                 if ((state == null || state.equals(QueryViews.state(query)))
                     && (owner == null || owner.equals(query.receipt().getOwner()))
                     && (envelope == null
@@ -65,10 +65,10 @@ final class Queries {
   static StoredQuery find(Backend backend, String id) {
     long number = number(id);
     return backend
-        .lookUp(() -> backend.ledger().queries().find(number))
+        .lookUp(() -> backend.state().queries().find(number))
         .orElseThrow(
             () ->
-                backend.ledger().queries().isForgotten(number)
+                backend.state().queries().isForgotten(number)
                     ? new Problem(Problem.Kind.GONE, id + " was cancelled and is past retention")
                     : unknown(id));
   }

@@ -90,6 +90,6 @@ final class StreamRequests {
   }
 
   private AnswerState answers() {
-    return backend.ledger().answers();
+    return backend.state().answers();
   }
 }

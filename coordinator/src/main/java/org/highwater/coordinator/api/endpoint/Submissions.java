@@ -22,11 +22,14 @@ import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 
-/** A query's way in: assessed here, then booked through the log. */
+/**
+ * Admits a query: this coordinator assesses it, and the log saves it if the room is still there.
+ */
 final class Submissions {
   /** Each lost race means that another query got in, so only the last few to fit lose several. */
   private static final int ASSESSMENTS = 12;
 
+  /** The limit that other APIs with idempotency keys commonly have. */
   private static final int MAX_KEY_CHARS = 255;
 
   private final Backend backend;
@@ -41,16 +44,16 @@ final class Submissions {
   }
 
   /**
-   * A verdict may rest on a stale plan, since the ledger checks that it still holds. So either kind
-   * usually takes one trip through the log.
+   * A verdict may rest on a stale plan, since the replicated state checks that it still holds. So
+   * either kind usually takes one trip through the log.
    */
   Reply submit(Call call) {
     Query query = parse(call);
     String key = idempotencyKey(call);
     for (int round = 0; round < ASSESSMENTS; round++) {
-      Catalog catalog = backend.ledger().catalog();
+      Catalog catalog = backend.state().catalog();
       Optional<StoredQuery> earlier =
-          backend.ledger().queries().submittedWith(call.token().getOwner(), key);
+          backend.state().queries().submittedWith(call.token().getOwner(), key);
       if (earlier.isPresent()) {
         return repeated(earlier.get(), query);
       }
@@ -60,10 +63,10 @@ final class Submissions {
       }
       requireLists(query, catalog);
       long version = catalog.plan().version();
-      Verdict verdict = backend.surveyed().assess(query, catalog);
+      Verdict verdict = backend.admissionWithFreshStats().assess(query, catalog);
       Outcome outcome =
           verdict instanceof Verdict.Admitted admitted
-              ? book(call, query, key, admitted, catalog)
+              ? save(call, query, key, admitted, catalog)
               : confirmRefusal(call, query, key, ((Verdict.Refused) verdict).budget(), version);
       if (outcome.getCode() == Outcome.Code.REFUSED && verdict instanceof Verdict.Refused refused) {
         throw refusal(query, refused);
@@ -74,7 +77,7 @@ final class Submissions {
         return created(StoredQuery.load(Problem.unlessDone(outcome).getQuery()));
       }
       reassessed.increment();
-      if (backend.ledger().catalog().plan().version() == version) {
+      if (backend.state().catalog().plan().version() == version) {
         backend.catchUp();
       }
     }
@@ -88,11 +91,11 @@ final class Submissions {
         DeviceNames.of(
             () -> {
               backend.catchUp();
-              return backend.ledger().deviceNames();
+              return backend.state().deviceNames();
             }));
   }
 
-  private Outcome book(
+  private Outcome save(
       Call call, Query query, String key, Verdict.Admitted admitted, Catalog catalog) {
     double share = share(call.token(), admitted.cost(), catalog);
     return backend.request(call, AdmissionCodec.submit(query, admitted, key, share));
@@ -101,16 +104,16 @@ final class Submissions {
   Reply explain(Call call) {
     Query query = parse(call);
     backend.catchUp();
-    Catalog catalog = backend.ledger().catalog();
+    Catalog catalog = backend.state().catalog();
     requireLists(query, catalog);
-    Verdict verdict = backend.surveyed().assess(query, catalog);
+    Verdict verdict = backend.admissionWithFreshStats().assess(query, catalog);
     ObjectNode json = QueryViews.verdict(query, verdict);
     if (verdict instanceof Verdict.Refused) {
       return Reply.json(json.put("verdict", "does_not_fit"));
     }
     Optional<String> objection =
         backend
-            .ledger()
+            .state()
             .queries()
             .quotaViolation(call.token(), share(call.token(), verdict.cost(), catalog));
     objection.ifPresent(detail -> json.put("detail", detail));
@@ -161,7 +164,7 @@ final class Submissions {
       return backend.request(call, AdmissionCodec.refuse(query, key, lacking, planVersion));
     }
     backend.catchUp();
-    boolean stale = backend.ledger().queries().hasFreedCapacitySince(planVersion);
+    boolean stale = backend.state().queries().hasFreedCapacitySince(planVersion);
     return Outcome.newBuilder()
         .setCode(stale ? Outcome.Code.CAPACITY_CHANGED : Outcome.Code.REFUSED)
         .build();

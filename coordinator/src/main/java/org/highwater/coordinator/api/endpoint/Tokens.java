@@ -21,9 +21,16 @@ import org.highwater.state.model.QuotaUse;
 
 /** Tokens, and the record of what was done with them. */
 public final class Tokens {
+  /** A tenth of the 500 queries that a cluster is sized for. */
   private static final int DEFAULT_MAX_QUERIES = 50;
+
+  /** Chosen, not measured: it takes four owners to fill a budget. */
   private static final double DEFAULT_MAX_SHARE = 0.25;
+
+  /** Chosen, not measured: a few screens. */
   private static final int DEFAULT_AUDIT_ENTRIES = 100;
+
+  /** Chosen, not measured: a reply of a few megabytes. */
   private static final int MAX_AUDIT_ENTRIES = 10_000;
 
   private final Backend backend;
@@ -33,7 +40,7 @@ public final class Tokens {
   }
 
   Reply me(Call call) {
-    QuotaUse usage = backend.ledger().queries().quotaUseOf(call.token().getOwner());
+    QuotaUse usage = backend.state().queries().quotaUseOf(call.token().getOwner());
     ObjectNode json = view(call.token());
     json.putObject("usage").put("queries", usage.queries()).put("share", usage.share());
     return Reply.json(json);
@@ -43,7 +50,7 @@ public final class Tokens {
     backend.catchUp();
     ObjectNode json = Json.object();
     json.putArray("tokens")
-        .addAll(backend.ledger().tokens().all().stream().map(Tokens::view).toList());
+        .addAll(backend.state().tokens().all().stream().map(Tokens::view).toList());
     return Reply.json(json);
   }
 
@@ -83,7 +90,7 @@ public final class Tokens {
     }
     backend.change(call, Command.newBuilder().setRevokeToken(id));
     backend.catchUp();
-    return Reply.json(view(backend.ledger().tokens().withId(id).orElseThrow()));
+    return Reply.json(view(backend.state().tokens().withId(id).orElseThrow()));
   }
 
   /** Oldest first; without {@code after}, the newest entries. */
@@ -91,11 +98,11 @@ public final class Tokens {
     long asked = call.number("limit").orElse(DEFAULT_AUDIT_ENTRIES);
     int limit = (int) Math.max(1, Math.min(MAX_AUDIT_ENTRIES, asked));
     backend.catchUp();
-    AuditLog book = backend.ledger().audit();
-    long after = call.number("after").orElse(Math.max(0, book.lastSequence() - limit));
+    AuditLog audit = backend.state().audit();
+    long after = call.number("after").orElse(Math.max(0, audit.lastSequence() - limit));
     ObjectNode json = Json.object();
     ArrayNode entries = json.putArray("entries");
-    for (AuditEntry entry : book.after(after, limit)) {
+    for (AuditEntry entry : audit.after(after, limit)) {
       entries
           .addObject()
           .put("sequence", entry.getSequence())

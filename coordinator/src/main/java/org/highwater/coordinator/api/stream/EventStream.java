@@ -18,18 +18,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's server-sent events. It has no queue, only a position in the ledger, which it reads
- * on from whenever the socket has room. So a slow client costs one page of memory and misses
- * nothing, and catching up and following live are the same thing.
+ * One client's server-sent events. It has no queue, only a position in the replicated state, which
+ * it reads on from whenever the socket has room. So a slow client costs one page of memory and
+ * misses nothing, and catching up and following live are the same thing.
  */
 final class EventStream {
   private static final Logger LOG = LoggerFactory.getLogger(EventStream.class);
+
+  /** Chosen, not measured: it is all that a stalled reader holds in memory. */
   private static final int PAGE_BYTES = 256 * 1024;
+
   private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
 
   private final HttpServerResponse response;
   private final Context loop;
-  private final ClusterState ledger;
+  private final ClusterState state;
   private final Executor diskReaders;
   private final StreamMeters meters;
   private final AnswerState.Selection selection;
@@ -48,7 +51,7 @@ final class EventStream {
   EventStream(
       HttpServerResponse response,
       Context loop,
-      ClusterState ledger,
+      ClusterState state,
       Executor diskReaders,
       StreamMeters meters,
       long position,
@@ -56,7 +59,7 @@ final class EventStream {
       AnswerExcerpt excerpt) {
     this.response = response;
     this.loop = loop;
-    this.ledger = ledger;
+    this.state = state;
     this.diskReaders = diskReaders;
     this.meters = meters;
     this.position = position;
@@ -78,7 +81,7 @@ final class EventStream {
   }
 
   void pump() {
-    AnswerState answers = ledger.answers();
+    AnswerState answers = state.answers();
     if (suspended || ended || position >= answers.lastPosition()) {
       return;
     }
@@ -153,7 +156,7 @@ final class EventStream {
       response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(parts)));
       meters.events().increment(events.size());
     }
-    if (position < ledger.answers().lastPosition()) {
+    if (position < state.answers().lastPosition()) {
       // Behind the other streams of this loop, so that a long backlog does not hold them up.
       suspended = true;
       loop.runOnContext(nothing -> resume());

@@ -18,6 +18,7 @@ import org.highwater.state.message.Token;
 
 /** The open streams of one event loop, whose thread owns them. */
 public final class Streams {
+  /** The interval that the API promises. */
   private static final long HEARTBEAT_MS = 250;
 
   private record Open(EventStream stream, Token token) {}
@@ -41,7 +42,7 @@ public final class Streams {
     this.limits = limits;
     this.diskReaders = diskReaders;
     this.meters = meters;
-    backend.ledger().onPublished(this::wake);
+    backend.state().onPublished(this::wake);
     loop.owner().setPeriodic(HEARTBEAT_MS, timer -> beat());
   }
 
@@ -63,7 +64,7 @@ public final class Streams {
     }
     EventStream stream =
         new EventStream(
-            response, loop, backend.ledger(), diskReaders, meters, position, selection, excerpt);
+            response, loop, backend.state(), diskReaders, meters, position, selection, excerpt);
     Open entry = new Open(stream, token);
     open.add(entry);
     meters.open().incrementAndGet();
@@ -73,7 +74,7 @@ public final class Streams {
           meters.open().decrementAndGet();
           limits.closeStream(token);
         });
-    if (backend.inTouch()) {
+    if (backend.isReady()) {
       stream.beat();
     }
   }
@@ -94,13 +95,13 @@ public final class Streams {
   }
 
   private void beat() {
-    boolean inTouch = backend.inTouch();
+    boolean ready = backend.isReady();
     long nowMs = backend.fleet().clusterTimeMs();
     for (Open entry : List.copyOf(open)) {
-      Optional<Token> token = backend.ledger().tokens().withHash(entry.token().getSha256());
+      Optional<Token> token = backend.state().tokens().withHash(entry.token().getSha256());
       if (token.isPresent() && !TokenState.isValid(token.get(), nowMs)) {
         entry.stream().drop();
-      } else if (inTouch) {
+      } else if (ready) {
         entry.stream().beat();
       }
     }
