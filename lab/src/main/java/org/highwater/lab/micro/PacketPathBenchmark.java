@@ -31,7 +31,8 @@ import org.openjdk.jmh.annotations.Warmup;
 /**
  * Single-packet records a second through one switch on one core: reading and decoding IPFIX,
  * classifying, counting, evicting, and encoding the reports of the close. One operation is a whole
- * epoch of a {@code kestrel} switch; it goes round several different ones.
+ * epoch of a {@code kestrel} switch; it goes round several different ones. The coordinators' tuning
+ * is worked out beforehand. The traffic is new in each run, unless {@code -Dseed} is set.
  */
 @State(Scope.Thread)
 @Fork(
@@ -47,7 +48,7 @@ public class PacketPathBenchmark {
   public int queries;
 
   private final List<Path> traces = new ArrayList<>();
-  private StandaloneSwitch loneSwitch;
+  private StandaloneSwitch measuring;
 
   private int next;
 
@@ -65,7 +66,9 @@ public class PacketPathBenchmark {
 
   @Setup
   public void writeTraces() throws IOException {
-    Workload workload = Workload.of(Profile.KESTREL, new SplittableRandom().nextInt(1 << 30));
+    Workload workload =
+        Workload.of(
+            Profile.KESTREL, Integer.getInteger("seed", new SplittableRandom().nextInt(1 << 30)));
     double mean = workload.nominalRecords() / workload.switches();
     int typical =
         IntStream.range(0, workload.switches())
@@ -90,19 +93,24 @@ public class PacketPathBenchmark {
       }
     }
     Plan plan = StandaloneSwitch.planOf(workload, queries);
-    loneSwitch =
+    measuring =
         new StandaloneSwitch(
             plan,
             new PlanCompiler().compile(plan, 0),
             (epoch, frame, last) -> {},
             workload.switches());
+    for (int index = 0; index < EPOCHS; index++) {
+      try (RecordSource source = Traces.open(traces.get(index), 0)) {
+        measuring.run(source, FIRST_EPOCH + index);
+      }
+    }
   }
 
   @Benchmark
   public void epoch(Work work) throws IOException {
     int index = next++ % EPOCHS;
     try (RecordSource source = Traces.open(traces.get(index), 0)) {
-      work.records += loneSwitch.run(source, FIRST_EPOCH + index);
+      work.records += measuring.rerun(source, FIRST_EPOCH + index);
     }
   }
 

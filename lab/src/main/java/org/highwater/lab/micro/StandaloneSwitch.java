@@ -1,10 +1,14 @@
 package org.highwater.lab.micro;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.highwater.agent.count.Meter;
@@ -45,6 +49,7 @@ final class StandaloneSwitch {
   private final Meter meter;
   private final double likeSwitches;
   private final Set<Long> local;
+  private final Map<Long, List<Tuning>> tunings = new HashMap<>();
   private final RecordBatch batch = new RecordBatch();
 
   /**
@@ -82,10 +87,43 @@ final class StandaloneSwitch {
 
   /** As {@link #run(RecordSource, long)}, and shows the meter to an observer after each batch. */
   long run(RecordSource source, long epoch, Consumer<Meter> observer) {
-    meter.open(epoch, plan, program);
     Tuner tuner = new Tuner();
     tuner.setPlan(plan);
     tuner.tuning(Epochs.startMs(epoch));
+    List<Tuning> replies = new ArrayList<>();
+    tunings.put(epoch, replies);
+    return run(
+        source,
+        epoch,
+        observer,
+        (progress, elapsedMs) -> {
+          for (int id = 0; progress != null && id < STAND_INS; id++) {
+            tuner.hearSwitch(id, ofStandIn(local, progress, id, likeSwitches / STAND_INS));
+          }
+          Tuning reply = tuner.tuning(Epochs.startMs(epoch) + elapsedMs);
+          replies.add(reply.toBuilder().setElapsedMs(elapsedMs + TUNING_INTERVAL_MS).build());
+          return replies.get(replies.size() - 1);
+        });
+  }
+
+  /**
+   * Measures an epoch's traffic again, with the tuning that it got the last time. None of the
+   * coordinators' work is done, so all the time that it takes is the switch's.
+   */
+  long rerun(RecordSource source, long epoch) {
+    Iterator<Tuning> replies = tunings.get(epoch).iterator();
+    return run(source, epoch, unused -> {}, (progress, elapsedMs) -> replies.next());
+  }
+
+  /**
+   * @param coordinators their reply to the progress at so many milliseconds into the epoch
+   */
+  private long run(
+      RecordSource source,
+      long epoch,
+      Consumer<Meter> observer,
+      BiFunction<Progress, Integer, Tuning> coordinators) {
+    meter.open(epoch, plan, program);
     Tuning due = null;
     int tunedMs = FIRST_PROGRESS_MS - TUNING_INTERVAL_MS;
     for (source.read(batch); batch.size > 0; source.read(batch)) {
@@ -94,14 +132,7 @@ final class StandaloneSwitch {
         tunedMs = elapsedMs;
         meter.observe(elapsedMs, 0);
         Optional.ofNullable(due).ifPresent(meter::tune);
-        Progress progress = meter.progress(elapsedMs);
-        for (int id = 0; progress != null && id < STAND_INS; id++) {
-          tuner.hearSwitch(id, ofStandIn(local, progress, id, likeSwitches / STAND_INS));
-        }
-        due =
-            tuner.tuning(batch.timeMs[0]).toBuilder()
-                .setElapsedMs(elapsedMs + TUNING_INTERVAL_MS)
-                .build();
+        due = coordinators.apply(meter.progress(elapsedMs), elapsedMs);
       }
       meter.measure(batch, 0, batch.size);
       observer.accept(meter);
