@@ -17,6 +17,12 @@ final class PollSchedule {
   /** It lets no more records than this pile up meanwhile. */
   private static final int RECORDS_BEFORE_OPEN = 60_000;
 
+  /**
+   * A busy switch waits no longer into an epoch for the first tuning. That usually comes by 600 ms:
+   * the fleet opens the epoch by {@link #LATEST_OPEN_MS}, and its progress then makes a round trip.
+   */
+  private static final int LATEST_TUNING_MS = 900;
+
   private static final int RECORDS_A_REST = 3_000;
 
   /** Spreads the fleet's periodic work over time. */
@@ -49,6 +55,11 @@ final class PollSchedule {
     long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
     long latestMs = (live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS) + (isBusy(0) ? 0L : jitterMs);
     return Math.max(EARLIEST_OPEN_MS, Math.min(latestMs, pileUpMs));
+  }
+
+  /** Whether it may leave records in its source until tuning comes, so long after the start. */
+  boolean mayWaitForTuning(long sinceStartMs) {
+    return !live && sinceStartMs < LATEST_TUNING_MS;
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.function.BooleanSupplier;
 import org.highwater.agent.sample.SampledBatch;
 import org.highwater.agent.stats.StartupSample;
 import org.highwater.core.flow.RecordBatch;
@@ -58,9 +59,13 @@ final class SourceCursor {
     return batch.size == 0 && source.completeUntilMs(nowMs) != Long.MAX_VALUE;
   }
 
-  /** Hands out the records stamped before the limit; false if there are more of them. */
-  boolean read(long startMs, long limitMs, long nowMs) {
-    for (int budget = RECORDS_PER_READ; budget > 0; ) {
+  /**
+   * Hands out the records stamped before the limit; false if there may be more of them.
+   *
+   * @param paused asked before each batch
+   */
+  boolean read(long startMs, long limitMs, long nowMs, BooleanSupplier paused) {
+    for (int budget = RECORDS_PER_READ; budget > 0 && !paused.getAsBoolean(); ) {
       if (row == batch.size) {
         slot = source.next();
         batch = slot.batch;

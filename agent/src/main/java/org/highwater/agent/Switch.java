@@ -6,6 +6,7 @@ import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.sum.ParallelCounting;
 import org.highwater.agent.plan.PlanCompiler;
@@ -163,12 +164,16 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (now < restUntilMs && restUntilMs - now <= PollSchedule.LONGEST_REST_MS) {
       return Math.min(PollSchedule.SLOWEST_POLL_MS, restUntilMs - now);
     }
-    boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now);
+    boolean mayWait = pollSchedule.mayWaitForTuning(now - Epochs.startMs(epoch));
+    BooleanSupplier paused = () -> mayWait && meter.wantsTuningFirst();
+    boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now, paused);
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
     reportProgress();
     if (!caughtUp) {
-      return 0;
+      // A rest, so that its status does not say that it is behind.
+      restUntilMs = paused.getAsBoolean() ? now + WAITING_POLL_MS : 0;
+      return Math.max(0, restUntilMs - now);
     }
     if (cursor.readUntilMs() >= closeMs && now >= closeMs) {
       seal();

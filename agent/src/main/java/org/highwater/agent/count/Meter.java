@@ -262,6 +262,9 @@ public final class Meter {
   /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */
   public void tune(Tuning tuning) {
     if (tuning.getEpoch() == epoch) {
+      if (wantsTuningFirst()) {
+        preAggregation.endWhenFull();
+      }
       network.hear(tuning);
       for (SamplingLevel level : tuning.getLevelsList()) {
         int slot = compiled.pairSlotOf(level.getMeasurement());
@@ -289,9 +292,17 @@ public final class Meter {
     return progress.build();
   }
 
-  /** Whether it has had to sample less, which the fleet should hear of at once. */
+  /**
+   * Whether more records would be much cheaper to measure after the next tuning. The flow cache is
+   * full, and with the thresholds so far each of its flows would update every sum without a filter.
+   */
+  public boolean wantsTuningFirst() {
+    return samplesRecords && network.expectsFirstTuning() && preAggregation.isAboutToOverflow();
+  }
+
+  /** Whether it has had to sample less, or needs a reply, and so should send progress at once. */
   public boolean hasUrgentProgress() {
-    return pairs.hasNewLevel();
+    return pairs.hasNewLevel() || (wantsTuningFirst() && !network.hasTold());
   }
 
   /** Puts the reports made so far into a frame. */

@@ -168,6 +168,19 @@ public final class NetworkVolumeEstimate {
     return switches;
   }
 
+  /**
+   * Whether the epoch's first useful tuning has yet to come. A switch in a small fleet sets its
+   * sampling thresholds by its own traffic, and expects none.
+   */
+  public boolean expectsFirstTuning() {
+    return !heardBack && switches > ErrorBudgetAllocator.SMALL_FLEET;
+  }
+
+  /** Whether it has sent any progress in this epoch. */
+  public boolean hasTold() {
+    return firstToldMs < Epochs.LENGTH_MS;
+  }
+
   public void observe(int nowElapsedMs) {
     elapsedMs = nowElapsedMs;
   }

@@ -42,6 +42,8 @@ public final class PreAggregation {
   /** The first so many flows have been counted by the filtered sums, if those are deferred. */
   private int shown;
 
+  private boolean thins;
+
   /**
    * @param selection working space, which holds nothing between calls
    */
@@ -66,6 +68,7 @@ public final class PreAggregation {
   public void open(SamplingThresholds thresholds, boolean byInterface) {
     cache.clear(byInterface);
     shown = 0;
+    thins = true;
     int unfiltered = thresholds.unfiltered[0].length + thresholds.unfiltered[1].length;
     cached = unfiltered >= MIN_SUMS ? PreAggregatedSums.ALL : PreAggregatedSums.NONE;
   }
@@ -88,9 +91,23 @@ public final class PreAggregation {
     }
   }
 
+  /** Whether the next records would push out flows that no sum has counted yet. */
+  public boolean isAboutToOverflow() {
+    return cached == PreAggregatedSums.ALL && isFull();
+  }
+
+  /**
+   * Has it end when it is next full, and not thin its flows to keep them longer. That suits a
+   * switch which fills it early: its sums will need most of the counters, and could not count the
+   * flows later in the few that the cache leaves them.
+   */
+  public void endWhenFull() {
+    thins = false;
+  }
+
   private boolean makeRoom(SamplingRules rules) {
     cache.follow(rules.thresholds.leastUnfiltered(0), rules.thresholds.leastUnfiltered(1));
-    if (isFull() && cache.isWorthThinning() && showToFiltered(rules)) {
+    if (thins && isFull() && cache.isWorthThinning() && showToFiltered(rules)) {
       cache.thin();
     }
     return !isFull() && sums.canReserveForCache(cache.size() + RecordBatch.CAPACITY);
