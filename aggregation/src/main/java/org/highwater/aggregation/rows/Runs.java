@@ -107,7 +107,7 @@ public final class Runs {
         summary.startLevel() << 16
             | summary.evictionThresholdCode() << 8
             | summary.recordThresholdCode();
-    words[at + 3] = (long) summary.inputRate() << 32 | codes;
+    words[at + 3] = codes;
   }
 
   public void openRows(RowBatch batch) {
@@ -195,7 +195,6 @@ public final class Runs {
         Double.longBitsToDouble(words[from + 2]),
         codes & 0xff,
         codes >>> 8 & 0xff,
-        codes >>> 16,
-        (int) (words[from + 3] >>> 32));
+        codes >>> 16);
   }
 }

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * byte    flags                         varint  scale: a sum's quantum, or a sampling level
  * [varint mass] [varint slack] [varint deviation] [byte record threshold]
  * [byte eviction threshold] [varint start level]
- *         (a sum has no start level, so with a record threshold that is the input's sampling rate)
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
  * [varint the first report that has no count, and varint how many in a row have none]
  * of a sum: a packed key, then a varint count of quanta. Most counts are 1, and are left out
@@ -39,7 +38,6 @@ public final class Block {
   static final int START_LEVEL = 32;
   static final int EVICTION_THRESHOLD = 64;
   static final int ONES = 128;
-  static final int SAMPLED_INPUT = RECORD_THRESHOLD | START_LEVEL;
 
   private final ByteSource section = new ByteSource(new byte[0]);
   private final ByteSource body = new ByteSource(new byte[0]);
@@ -99,11 +97,6 @@ public final class Block {
     double variance = (flags & ROUNDED_ONCE) != 0 ? roundedOnce(scale) : deviation * deviation;
     int recordThresholdCode = (flags & RECORD_THRESHOLD) != 0 ? body.oneByte() : 0;
     int evictionThresholdCode = (flags & EVICTION_THRESHOLD) != 0 ? body.oneByte() : 0;
-    if ((flags & SAMPLED_INPUT) == SAMPLED_INPUT) {
-      int inputRate = Math.max(1, body.varintUpTo(Integer.MAX_VALUE));
-      return new Summary(
-          mass, slack, variance, recordThresholdCode, evictionThresholdCode, 0, inputRate);
-    }
     int startLevel = (flags & START_LEVEL) != 0 ? body.varintUpTo(PairSampling.MAX_LEVEL) : 0;
     return new Summary(
         mass, slack, variance, recordThresholdCode, evictionThresholdCode, startLevel);

@@ -175,7 +175,6 @@ public final class BlockBuilder {
     flags |= summary.recordThresholdCode() > 0 ? Block.RECORD_THRESHOLD : 0;
     flags |= summary.evictionThresholdCode() > 0 ? Block.EVICTION_THRESHOLD : 0;
     flags |= summary.startLevel() > 0 ? Block.START_LEVEL : 0;
-    flags |= summary.inputRate() > 1 ? Block.SAMPLED_INPUT : 0;
     head.oneByte(flags).varint(scale).varint(summary.mass());
     if ((flags & Block.SLACK) != 0) {
       head.varint(summary.slack());
@@ -190,7 +189,7 @@ public final class BlockBuilder {
       head.oneByte(summary.evictionThresholdCode());
     }
     if ((flags & Block.START_LEVEL) != 0) {
-      head.varint(summary.inputRate() > 1 ? summary.inputRate() : summary.startLevel());
+      head.varint(summary.startLevel());
     }
   }
 }

@@ -15,7 +15,6 @@ package org.highwater.wire.frame;
  * @param evictionThresholdCode a code that is not below the largest threshold at which it sampled
  *     evicted counts
  * @param startLevel for a distinct count, the sampling level at which it began the epoch
- * @param inputRate for a sum, n if the switch saw only a router's sample of 1 packet in n; else 1
  */
 public record Summary(
     long mass,
@@ -23,19 +22,7 @@ public record Summary(
     double variance,
     int recordThresholdCode,
     int evictionThresholdCode,
-    int startLevel,
-    int inputRate) {
-  /** From a switch that saw every packet. */
-  public Summary(
-      long mass,
-      long slack,
-      double variance,
-      int recordThresholdCode,
-      int evictionThresholdCode,
-      int startLevel) {
-    this(mass, slack, variance, recordThresholdCode, evictionThresholdCode, startLevel, 1);
-  }
-
+    int startLevel) {
   /** From a switch that sampled no evicted counts. */
   public Summary(long mass, long slack, double variance, int recordThresholdCode, int startLevel) {
     this(mass, slack, variance, recordThresholdCode, 0, startLevel);

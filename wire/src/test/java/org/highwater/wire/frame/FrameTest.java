@@ -243,8 +243,7 @@ class FrameTest {
         random.nextBoolean() ? scale * scale / 4.0 : deviation * deviation,
         (int) anySize(random, 7),
         (int) anySize(random, 7),
-        0,
-        1 + (int) anySize(random, 16));
+        (int) anySize(random, 8));
   }
 
   private static EpochTrailer randomTrailer(SplittableRandom random) {

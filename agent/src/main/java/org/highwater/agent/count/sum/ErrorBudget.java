@@ -202,12 +202,6 @@ final class ErrorBudget {
 
   Summary summary(int slot, long mass, int thresholdCode) {
     return new Summary(
-        mass,
-        slack[slot],
-        variance[slot],
-        thresholdCode,
-        evictionThresholdCodes[slot] & 0xff,
-        0,
-        network.inputRate());
+        mass, slack[slot], variance[slot], thresholdCode, evictionThresholdCodes[slot] & 0xff, 0);
   }
 }

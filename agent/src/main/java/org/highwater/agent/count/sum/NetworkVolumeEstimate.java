@@ -160,10 +160,6 @@ public final class NetworkVolumeEstimate {
     inputRate = rate;
   }
 
-  int inputRate() {
-    return inputRate;
-  }
-
   int switches() {
     return switches;
   }

@@ -110,7 +110,7 @@ final class Devices {
     if (missing.contains(device.id())
         && device.stats() != null
         && device.stats().input().sampling().isSampled()) {
-      return "sees only a sample of the packets, so it is missing from any distinct count; leave it out of those with a device filter";
+      return "sees only a sample of the packets, so it is missing from distinct counts, and from sums that it sampled nothing of; a device filter leaves it out of those";
     }
     if (waitsForExports(device)) {
       return String.format(
