@@ -38,6 +38,8 @@
     <!-- The first tier of tests. The profile "slow" runs all the others; see CONTRIBUTING.md. -->
     <unit.tags>!slow</unit.tags>
     <integration.tags>smoke</integration.tags>
+    <!-- Short tests end before the optimizing compiler has repaid the processor time it takes. -->
+    <unit.jvm.options>-XX:TieredStopAtLevel=1</unit.jvm.options>
   </properties>
 
   <dependencyManagement>
@@ -311,6 +313,7 @@
           <version>3.5.6</version>
           <configuration>
             <groups>${unit.tags}</groups>
+            <argLine>${unit.jvm.options}</argLine>
           </configuration>
         </plugin>
         <plugin>
@@ -378,6 +381,7 @@
       <properties>
         <unit.tags>slow</unit.tags>
         <integration.tags>!smoke</integration.tags>
+        <unit.jvm.options/>
       </properties>
     </profile>
     <!-- Measures which lines the unit tests run: system-tests/target/site/jacoco-aggregate. -->
@@ -418,7 +422,7 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <argLine>@{coverage.agent}</argLine>
+              <argLine>@{coverage.agent} ${unit.jvm.options}</argLine>
             </configuration>
           </plugin>
         </plugins>
@@ -434,6 +438,7 @@
       </activation>
       <properties>
         <unit.tags>any() | none()</unit.tags>
+        <unit.jvm.options/>
       </properties>
     </profile>
     <profile>

@@ -67,7 +67,7 @@
                 <configuration>
                   <outputDirectory>${project.build.directory}/licences</outputDirectory>
                   <excludedGroups>org\.highwater</excludedGroups>
-                  <excludedScopes>test,provided</excludedScopes>
+                  <excludedScopes>test</excludedScopes>
                   <failOnMissing>true</failOnMissing>
                   <force>true</force>
                 </configuration>

@@ -56,7 +56,7 @@ public final class FilteredTraffic {
   public final int rows;
 
   /** Which do, in order; null for a measurement that takes every record of its switches. */
-  final int[] matchingRows;
+  final int @Nullable [] matchingRows;
 
   /** Records for a sum, flows for a distinct count. */
   public final double[] draws;

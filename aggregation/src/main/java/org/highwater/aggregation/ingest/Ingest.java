@@ -34,6 +34,7 @@ import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /** Talks to switches: takes their connections and frames, and has them answered. */
 public final class Ingest implements Connection.Listener {
@@ -234,7 +235,7 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private static boolean isSamplingAllowed(SwitchSession session, EpochTrailer seal) {
+  private static boolean isSamplingAllowed(SwitchSession session, @Nullable EpochTrailer seal) {
     return seal == null || seal.samplingRate() <= session.identity.maxSamplingRate();
   }
 

@@ -17,6 +17,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.QueryIds;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Outlier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,7 +111,7 @@ public final class Exclusions {
   }
 
   /** Null unless some switch is left, none was in the revision before, and the answer is ok. */
-  private static Question ask(
+  private static @Nullable Question ask(
       Question all, DeviceSet excluded, ErrorSummary declared, Function<DeviceSet, Basis> without) {
     DeviceSet previous = all.wanted().previous();
     if (excluded.isEmpty()

@@ -127,7 +127,8 @@ final class Scanner {
       List<PlannedQuery> queries, List<Contributor> contributors, Map<Integer, Integer> indexes) {
     int slots = 1 + indexes.values().stream().mapToInt(index -> index).max().orElse(-1);
     int[] rates = new int[slots];
-    contributors.forEach(each -> rates[indexes.get(each.device())] = each.seal().samplingRate());
+    contributors.forEach(
+        each -> rates[requireNonNull(indexes.get(each.device()))] = each.seal().samplingRate());
     Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
     merge
         .answers
@@ -167,8 +168,8 @@ final class Scanner {
     Outliers outliers = new Outliers();
     Declaration.Builder declaration =
         Declaration.newBuilder()
-            .setDeclared(rows.declared(batches, outliers).toBytes())
-            .setWords(batches.stream().mapToLong(rows::words).sum());
+            .setDeclared(rows.declared(requireNonNull(batches), outliers).toBytes())
+            .setWords(requireNonNull(batches).stream().mapToLong(rows::words).sum());
     for (int device : outliers.devices()) {
       declaration.addOutliers(
           Outlier.newBuilder()
@@ -181,7 +182,7 @@ final class Scanner {
   }
 
   private RowScan rowsOf(Scan scan) {
-    RowScan rows = scans.get(scan.getQuery());
+    RowScan rows = requireNonNull(scans.get(scan.getQuery()));
     BitSet excluded = BitSet.valueOf(scan.getExcluded().asReadOnlyByteBuffer());
     return excluded.isEmpty() ? rows : rows.only(id -> !excluded.get(id));
   }
@@ -206,7 +207,7 @@ final class Scanner {
       Scan scan = request.getScans(index);
       int partition = partitionIn(request, scan, shard);
       if (partition < scan.getPartitions()) {
-        Sketch sketch = rowsOf(scan).sketch(batches, scan, partition);
+        Sketch sketch = rowsOf(scan).sketch(requireNonNull(batches), scan, partition);
         parts.add(Merge.part(index, sketch.toBytes()));
       }
     }

@@ -28,6 +28,8 @@ public final class ReportFuzzer {
 
   public static void fuzzerInitialize(String[] arguments) {
     fuzzedTarget = arguments[0];
+    // Jazzer instruments classes as they load, which would count against the first input's timeout.
+    check(fuzzedTarget, new byte[0]);
   }
 
   public static void fuzzerTestOneInput(byte[] input) {

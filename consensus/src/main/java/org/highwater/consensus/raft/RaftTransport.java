@@ -120,6 +120,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
             .orTimeout(VotePolicy.VOTING_WINDOW_MS, TimeUnit.MILLISECONDS));
   }
 
+  @SuppressWarnings("CollectionUndefinedEquality") // Futures are told apart by identity.
   private <T> T await(CompletableFuture<T> result) throws IOException {
     awaited.add(result);
     try {

@@ -23,6 +23,7 @@ import org.highwater.lab.history.Recording;
 import org.highwater.lab.history.Run;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everyone who uses the cluster while it is being broken, with all that they send and get recorded.
@@ -53,7 +54,7 @@ public final class Clients implements AutoCloseable {
   private volatile boolean finishing;
 
   /** Null if there is none. */
-  private Attacker attacker;
+  private @Nullable Attacker attacker;
 
   private interface Step {
     void run() throws InterruptedException;

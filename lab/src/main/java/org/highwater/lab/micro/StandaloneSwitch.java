@@ -1,5 +1,7 @@
 package org.highwater.lab.micro;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -111,7 +113,7 @@ final class StandaloneSwitch {
    * coordinators' work is done, so all the time that it takes is the switch's.
    */
   long rerun(RecordSource source, long epoch) {
-    Iterator<Tuning> replies = tunings.get(epoch).iterator();
+    Iterator<Tuning> replies = requireNonNull(tunings.get(epoch)).iterator();
     return run(source, epoch, unused -> {}, (progress, elapsedMs) -> replies.next());
   }
 

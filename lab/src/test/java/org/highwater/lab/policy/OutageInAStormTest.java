@@ -13,9 +13,11 @@ import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.oracle.Replay;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The fault campaign's seed 107: a storm begins while no coordinator can send tuning. */
+@Tag("slow")
 class OutageInAStormTest {
   private final Workload calm = Workload.parse("wide,switches=25,load=0.25,seed=107");
   private final PolicyRun run = new PolicyRun(calm, Policy.OURS, 2);

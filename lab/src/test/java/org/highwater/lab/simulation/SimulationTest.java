@@ -45,6 +45,7 @@ class SimulationTest {
 
   /** The fault campaign's failures of contributors: a storm, a full uplink and a failover. */
   @Test
+  @Tag("slow")
   void switchesWithFullUplinksStayInRevisionZeroThroughAFailover() {
     List<FaultKind> failovers =
         List.of(

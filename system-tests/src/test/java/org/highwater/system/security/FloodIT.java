@@ -115,6 +115,7 @@ class FloodIT {
 
   /** The first request never ends, so the second's body has nobody to read it. */
   @Test
+  @SuppressWarnings("StringConcatToTextBlock") // HTTP needs these exact line ends.
   void anEndlessBodyBehindAnotherRequestIsNotKept() throws Exception {
     String requests =
         "GET /v1/answers/stream HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n"

@@ -1,5 +1,7 @@
 package org.highwater.traffic.live;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -84,7 +86,7 @@ public final class Collector {
   private long nowMs;
   private long previousMs;
   private @Nullable Object sender;
-  private Exporter exporter;
+  private @Nullable Exporter exporter;
 
   public Collector(CollectorSettings settings, Counters counters, long startMs) {
     this.settings = settings;
@@ -155,7 +157,7 @@ public final class Collector {
   }
 
   /** Null if there is none, or if the open epoch is lost anyway and so need not wait for it. */
-  private StreamId exporterWithUnknownTimeout() {
+  private @Nullable StreamId exporterWithUnknownTimeout() {
     if (settings.timeoutStated() || losses.gap(openEpoch) != null) {
       return null;
     }
@@ -262,7 +264,7 @@ public final class Collector {
    * come as late, so no epoch is complete until twice that time has passed without another.
    */
   private void rejectLateExporter(long ageMs) {
-    exporter.showedTimeout = false;
+    requireNonNull(exporter).showedTimeout = false;
     counters.add(Counter.RECORDS_LATE);
     log.note(Counter.RECORDS_LATE, nowMs, () -> lateAdvice(ageMs));
     long untilMs = nowMs + Math.min(2 * ageMs, LONGEST_ABSENCE_MS);
@@ -299,7 +301,7 @@ public final class Collector {
     }
     long startMs = endMs - durationMs;
     extendDelayFor(nowMs - startMs);
-    if (!exporter.showedTimeout && nowMs - startMs <= delayMs) {
+    if (!requireNonNull(exporter).showedTimeout && nowMs - startMs <= delayMs) {
       exporter.showedTimeout = exporter.detector.observe(one, startMs, endMs);
     }
     if (Epochs.at(startMs) < openEpoch) {
@@ -378,7 +380,7 @@ public final class Collector {
   private final class Sink implements ExportSink {
     @Override
     public void flow(RecordBatch one, long durationMs, int statedRate) {
-      exporter.carriesFlows = true;
+      requireNonNull(exporter).carriesFlows = true;
       if (durationMs == NO_TIME && one.packets[0] > 1) {
         lose(Counter.RECORDS_WITHOUT_START);
         return;
@@ -409,7 +411,7 @@ public final class Collector {
 
     @Override
     public void timeout(long timeoutMs, boolean includesActive) {
-      exporter.statedTimeout = includesActive;
+      requireNonNull(exporter).statedTimeout = includesActive;
       extendDelayFor(timeoutMs);
       if (timeoutMs > delayMs) {
         rejectLateExporter(timeoutMs);

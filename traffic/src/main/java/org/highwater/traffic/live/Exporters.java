@@ -72,7 +72,7 @@ final class Exporters {
   }
 
   /** A stream heard after this time that may hold a flow for any length of time; null if none. */
-  StreamId withUnknownTimeout(long afterMs) {
+  @Nullable StreamId withUnknownTimeout(long afterMs) {
     for (Map.Entry<StreamId, Exporter> entry : byId.entrySet()) {
       Exporter each = entry.getValue();
       boolean counts = each.carriesFlows && !each.superseded;
