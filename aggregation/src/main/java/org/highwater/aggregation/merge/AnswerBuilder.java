@@ -317,7 +317,8 @@ final class AnswerBuilder {
           declared.startLevel(),
           mass,
           declared.noise().slack(),
-          query.delta());
+          query.delta(),
+          threshold);
     }
     return new SumBound(declared.noise(), mass, threshold, query.epsilon(), query.delta());
   }

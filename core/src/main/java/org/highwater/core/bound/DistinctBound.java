@@ -22,6 +22,12 @@ public final class DistinctBound implements Bound {
   /** The part that the start level gets. The levels beyond it share the rest. */
   private static final double START_PART = 7.0 / 8;
 
+  /**
+   * Of a key's share of delta, the part for the tail that would carry it across the threshold. The
+   * other tail only bounds its interval, which may be half as wide again as the band.
+   */
+  private static final double CROSSING_PART = 31.0 / 32;
+
   /** No network has this many pairs in an epoch: it is over 400 billion a second. */
   private static final double MAX_PAIRS = 0x1p41;
 
@@ -50,11 +56,15 @@ public final class DistinctBound implements Bound {
   private final double logUnion;
   private final long slack;
 
+  /** NaN if there is none, and both tails have the same part. */
+  private final double threshold;
+
   /**
    * @param level the highest that any contributor ended at
    * @param startLevel the highest that any began at, before this epoch's hashes could matter
    * @param reports how many pairs the contributors reported or withheld, repeats included
    * @param slack how many of them may have withheld a report of a key
+   * @param threshold the query's, which no data may have affected
    */
   public DistinctBound(
       PairSampling sampling,
@@ -62,7 +72,9 @@ public final class DistinctBound implements Bound {
       int startLevel,
       double reports,
       double slack,
-      double delta) {
+      double delta,
+      double threshold) {
+    this.threshold = threshold;
     this.sampling = sampling;
     this.slack = (long) Math.min(MAX_PAIRS, Math.ceil(slack));
     lossy = sampling == PairSampling.LOSSY;
@@ -85,13 +97,13 @@ public final class DistinctBound implements Bound {
       clash = totalWeight * CLASH;
       least = new CouponCells(sampling, level, leastPass - clash, 1);
     }
-    logUnion = Math.log(2 * totalWeight / (1 - PAIRS_PART)) - logDelta;
+    logUnion = Math.log(totalWeight / (1 - PAIRS_PART)) - logDelta;
   }
 
-  /** With nothing withheld. */
+  /** With nothing withheld, and no threshold to favour. */
   public DistinctBound(
       PairSampling sampling, int level, int startLevel, double reports, double delta) {
-    this(sampling, level, startLevel, reports, 0, delta);
+    this(sampling, level, startLevel, reports, 0, delta, Double.NaN);
   }
 
   /** The most different pairs that the contributors can have seen, over all keys. */
@@ -124,8 +136,9 @@ public final class DistinctBound implements Bound {
   public static double epsilonAt(
       Query query, PairSampling sampling, int level, double pairs, int slack) {
     double reports = pairs * sampling.reportedPart(level);
-    DistinctBound bound = new DistinctBound(sampling, level, level, reports, slack, query.delta());
     double threshold = query.threshold().value();
+    DistinctBound bound =
+        new DistinctBound(sampling, level, level, reports, slack, query.delta(), threshold);
     ListingCutoff listing = ListingCutoff.best(bound, threshold);
     long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold)));
     double width = bound.upper(typical) - bound.lower(typical);
@@ -140,7 +153,9 @@ public final class DistinctBound implements Bound {
     for (int round = 0; round < 2 && fewest > 0; round++) {
       double allowed = allowedExponent(lower);
       double floor = lower - 1;
-      lower = bracket(items -> tooMany(fewest, items) <= allowed, floor, possible).fails + 1;
+      DoublePredicate isPossible =
+          items -> tooMany(fewest, items) <= allowed - Math.log(partForTooMany(items));
+      lower = bracket(isPossible, floor, possible).fails + 1;
     }
     return lower;
   }
@@ -150,14 +165,28 @@ public final class DistinctBound implements Bound {
     long mostCoupons = observed + slack;
     double possible = itemsShowing(mostCoupons);
     double allowed = allowedExponent(possible);
+    DoublePredicate isRuledOut =
+        items -> tooFew(mostCoupons, items) > allowed - Math.log(1 - partForTooMany(items));
     double beyond = 2 * possible + 1;
-    while (tooFew(mostCoupons, beyond) <= allowed) {
+    while (!isRuledOut.test(beyond)) {
       beyond *= 2;
       if (beyond > 0x1p63) {
         return 0x1p63;
       }
     }
-    return bracket(items -> tooFew(mostCoupons, items) > allowed, possible, beyond).passes - 1;
+    return bracket(isRuledOut, possible, beyond).passes - 1;
+  }
+
+  /**
+   * Of the share of delta of a key with so many items, the part for its showing too many coupons.
+   * The rest is for too few. It never rises with the items, so what rules out one number of items
+   * rules out all that are further from the observation.
+   */
+  private double partForTooMany(double items) {
+    if (Double.isNaN(threshold)) {
+      return 0.5;
+    }
+    return items < threshold ? CROSSING_PART : 1 - CROSSING_PART;
   }
 
   /**

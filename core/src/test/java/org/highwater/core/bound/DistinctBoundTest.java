@@ -8,6 +8,8 @@ import java.util.SplittableRandom;
 import org.highwater.core.query.Query;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Holds intervals to exact tails, far beyond what trials can see. {@code -Dtails=N} tries more. */
 @Tag("slow")
@@ -28,8 +30,9 @@ class DistinctBoundTest {
         .isCloseTo(-7.7111, within(0.01));
   }
 
-  @Test
-  void aKeyJustOutsideAnIntervalIsAsUnlikelyAsItsShareOfDeltaRequires() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyJustOutsideAnIntervalIsAsUnlikelyAsItsShareOfDeltaRequires(boolean withThreshold) {
     SplittableRandom random = new SplittableRandom(1);
     DoubleSummaryStatistics used = new DoubleSummaryStatistics();
     while (used.getCount() < Integer.getInteger("tails", 200)) {
@@ -44,14 +47,18 @@ class DistinctBoundTest {
               new CouponCells(sampling, level, 1, 1)
                   .expected(sampled / sampling.probability(level));
       double reports = Math.floor(sampled * Math.pow(1e6, Math.max(0, random.nextDouble(-1, 1))));
-      DistinctBound bound = new DistinctBound(sampling, level, level - fallen, reports, delta);
+      double threshold =
+          withThreshold ? near(sampled / sampling.probability(level), random) : Double.NaN;
+      DistinctBound bound =
+          new DistinctBound(sampling, level, level - fallen, reports, 0, delta, threshold);
       double weight = fallen == 0 ? 7 / 8.0 : 1 / (8.0 * fallen * (fallen + 1));
       double pairs = bound.mostPairs();
       for (int side : new int[] {-1, 1}) {
         double items = side > 0 ? bound.lower(seen) - 1 : bound.upper(seen) + 1;
         if (seen > 0 && items > seen && items <= pairs) {
           double kept = side > 0 ? 1 : 1 - sampling.falseSuppression() - pairs * 0x1p-61;
-          double share = Math.log(15 / 16.0 * weight * delta * items / (2 * pairs));
+          double share =
+              Math.log(15 / 16.0 * weight * delta * items / pairs * partOf(side, items, threshold));
           double part =
               Math.exp(new ExactTail(sampling, level, kept, 1).log(items, seen, side) - share);
           assertThat(part)
@@ -66,8 +73,9 @@ class DistinctBoundTest {
   }
 
   /** The shares are worked out here from the cells themselves, and the total from the reports. */
-  @Test
-  void theSameHoldsBehindALossyFilter() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSameHoldsBehindALossyFilter(boolean withThreshold) {
     PairSampling sampling = PairSampling.LOSSY;
     SplittableRandom random = new SplittableRandom(2);
     DoubleSummaryStatistics used = new DoubleSummaryStatistics();
@@ -77,7 +85,8 @@ class DistinctBoundTest {
       double items = Math.pow(1e7, random.nextDouble()) / sampling.probability(level);
       long seen = (long) new ExactTail(sampling, level, 1, 0.75).meanShown(items);
       double reports = Math.floor(seen * Math.pow(1e6, Math.max(0, random.nextDouble(-1, 1))));
-      DistinctBound bound = new DistinctBound(sampling, level, level, reports, delta);
+      double threshold = withThreshold ? near(items, random) : Double.NaN;
+      DistinctBound bound = new DistinctBound(sampling, level, level, reports, 0, delta, threshold);
       double exponent = -Math.log(7 / 8.0 * delta / 16);
       double allCells = reports + exponent + Math.sqrt(exponent * (exponent + 2 * reports));
       ExactTail least = new ExactTail(sampling, level, 1, 0.75 - 0x1p-20);
@@ -85,7 +94,8 @@ class DistinctBoundTest {
       for (int side : new int[] {-1, 1}) {
         double outside = side > 0 ? bound.lower(seen) - 1 : bound.upper(seen) + 1;
         if (seen > 0 && outside > seen && outside <= bound.mostPairs()) {
-          double share = 15 / 16.0 * 7 / 8 * delta * least.meanShown(outside) / (2 * allCells);
+          double share = 15 / 16.0 * 7 / 8 * delta * least.meanShown(outside) / allCells;
+          share *= partOf(side, outside, threshold);
           double part = Math.exp((side > 0 ? most : least).log(outside, seen, side)) / share;
           assertThat(part)
               .as("level %d, %d coupons, delta %s", level, seen, delta)
@@ -96,6 +106,17 @@ class DistinctBoundTest {
     }
     System.out.println("The part of its share that a tail uses, behind a lossy filter: " + used);
     assertThat(used.getAverage()).isGreaterThan(0.3);
+  }
+
+  /** Inside a key's interval, or on either side of it. */
+  private static double near(double items, SplittableRandom random) {
+    return items * Math.exp(random.nextDouble(-1, 1) * Math.pow(1e-3, random.nextDouble()));
+  }
+
+  /** Of a key's share, for showing too many coupons (side 1) or too few (side -1). */
+  private static double partOf(int side, double items, double threshold) {
+    boolean towardsThreshold = (side > 0) == (items < threshold);
+    return Double.isNaN(threshold) ? 0.5 : towardsThreshold ? 31 / 32.0 : 1 / 32.0;
   }
 
   /** So no query is refused or degraded for having been given one. */
@@ -123,7 +144,7 @@ class DistinctBoundTest {
           .as("%s", query)
           .isLessThanOrEqualTo(query.epsilon());
       DistinctBound bound =
-          new DistinctBound(PairSampling.LOSSY, level, level, reports, slack, delta);
+          new DistinctBound(PairSampling.LOSSY, level, level, reports, slack, delta, threshold);
       CouponCells cells = new CouponCells(PairSampling.LOSSY, level, 1, 0.75);
       for (double items = threshold; items < 0x1p33; items *= 3) {
         long seen = (long) cells.expected(items);

@@ -241,7 +241,7 @@ public final class StormStudy {
     Bound bound =
         query.measure().isDistinct()
             ? new DistinctBound(
-                sampling, own.level, own.startLevel, own.mass, own.slack, query.delta())
+                sampling, own.level, own.startLevel, own.mass, own.slack, query.delta(), threshold)
             : new SumBound(noise, own.mass, threshold, query.epsilon(), query.delta());
     return ListingCutoff.best(bound, threshold).epsilon();
   }
