@@ -23,6 +23,7 @@ import org.openjdk.jmh.annotations.AuxCounters;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.Fork;
 import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Param;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
 import org.openjdk.jmh.annotations.State;
@@ -30,13 +31,13 @@ import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * Reports a second through one merge core, from the bytes of frames to answers. One operation is
- * one epoch of {@code wide}, with the standard mix and all 4,000 switches. Three coordinators take
+ * one epoch of a profile, with the standard mix and all 4,000 switches. Three coordinators take
  * part, on the one thread.
  */
 @State(Scope.Thread)
 @Fork(
     value = 1,
-    jvmArgsAppend = {"-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-Xms4g", "-Xmx4g"})
+    jvmArgsAppend = {"-XX:+UseParallelGC", "-XX:+UseTransparentHugePages", "-Xms8g", "-Xmx8g"})
 @Warmup(iterations = 2, time = 2)
 @org.openjdk.jmh.annotations.Measurement(iterations = 5, time = 2)
 public class MergeBenchmark {
@@ -53,6 +54,9 @@ public class MergeBenchmark {
   private Catalog catalog;
   private int turn;
 
+  @Param("wide")
+  public String profile = "wide";
+
   /** Reported as a rate. */
   @AuxCounters
   @State(Scope.Thread)
@@ -67,7 +71,7 @@ public class MergeBenchmark {
 
   @Setup
   public void measureTraffic() {
-    Workload workload = Workload.of(Profile.WIDE, random.nextInt(1 << 30));
+    Workload workload = Workload.of(Profile.named(profile), random.nextInt(1 << 30));
     Plan plan = StandaloneSwitch.planOf(workload, StandardMix.QUERIES);
     for (int i = 0; i < EPOCHS; i++) {
       sent.add(framesOf(workload, plan, EPOCH + i));
