@@ -22,8 +22,11 @@ public record AdmissionSettings(
     DeviceSet trustedSwitches,
     TimeBudget timeBudget,
     int mergeThreads) {
-  /** A little over half of eight cores, at the cost in journal/runs/growth.md. */
-  public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 16_000_000;
+  /**
+   * Half of eight cores, at the 100 ns that a report costs a coordinator in all
+   * (journal/sharded-merge.md).
+   */
+  public static final long DEFAULT_MERGE_REPORTS_PER_SECOND = 40_000_000;
 
   /** Traffic entering the whole network, and its busiest switch. */
   public record ExpectedLoad(double totalBitsPerSecond, double busiestBitsPerSecond) {

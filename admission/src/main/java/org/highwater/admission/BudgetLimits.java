@@ -39,8 +39,11 @@ public record BudgetLimits(
   /** And with so many, its filter needs over half of the counters. */
   private static final double FULL_LINK_PAIRS = 1_000_000;
 
-  /** Keeping in touch with a switch for an epoch costs a coordinator as much as these. */
-  private static final long REPORTS_A_SWITCH = 5_000;
+  /**
+   * A switch's connections, status and tuning cost the coordinators 3 ms an epoch, as much as these
+   * (journal/sharded-merge.md).
+   */
+  private static final long REPORTS_A_SWITCH = 30_000;
 
   public long of(Budget budget) {
     return switch (budget) {

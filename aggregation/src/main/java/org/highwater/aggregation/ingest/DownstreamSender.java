@@ -21,7 +21,10 @@ import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
 import org.highwater.wire.message.Tuning;
 
-/** What a coordinator tells its switches: plans, tuning, acknowledgements and what is settled. */
+/**
+ * What a coordinator tells its switches: plans, tuning, acknowledgements and which epochs are
+ * finalized.
+ */
 final class DownstreamSender {
   private static final int STANDBY_INTERVAL_MS = 1_000;
   private static final int QUIET_TUNING_INTERVAL_MS = 700;
@@ -71,8 +74,8 @@ final class DownstreamSender {
   }
 
   /** Tells that the plan is the log's latest. */
-  void vouchForPlan() {
-    plan.vouch(mesh.clusterTimeMs());
+  void advancePlanWatermark() {
+    plan.advanceWatermark(mesh.clusterTimeMs());
   }
 
   /**
@@ -109,7 +112,8 @@ final class DownstreamSender {
   void speak(SwitchSession session, long now) {
     boolean home = session.isHome();
     int interval = home ? TimeBudget.SWITCH_HEARTBEAT_MS : STANDBY_INTERVAL_MS;
-    // A word out of turn leaves the turn alone, or a new query would put the whole fleet in step.
+    // A message out of turn leaves the turn alone, or a new query would put the whole fleet in
+    // step.
     long nextMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
     session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
     boolean serving = mesh.isServing();

@@ -116,8 +116,8 @@ public final class Ingest implements Connection.Listener {
   }
 
   /** Tells that the catalog is the log's latest. */
-  public void vouchForPlan() {
-    downstream.vouchForPlan();
+  public void advancePlanWatermark() {
+    downstream.advancePlanWatermark();
   }
 
   public void setTuning(Tuning next) {

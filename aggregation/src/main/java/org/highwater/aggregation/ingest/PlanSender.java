@@ -28,7 +28,7 @@ final class PlanSender {
   private static final int CLOSED_AHEAD_MS = 1_200;
 
   /** Over the whole fleet. For 4,000 switches, one round takes as long as their usual turn. */
-  private static final int URGENT_WORDS_A_MS = 16;
+  private static final int URGENT_MESSAGES_PER_MS = 16;
 
   /** Updates are cached up to this size. A switch can claim any version, and each has its own. */
   private static final int MAX_CACHED_BYTES = 8 << 20;
@@ -86,7 +86,7 @@ final class PlanSender {
             .reduce(next.secrets().newest().version(), Math::max);
   }
 
-  void vouch(long clusterTimeMs) {
+  void advanceWatermark(long clusterTimeMs) {
     wholeThroughEpoch = Epochs.at(clusterTimeMs + CLOSED_AHEAD_MS);
   }
 
@@ -100,7 +100,7 @@ final class PlanSender {
 
   long urgentFromMs(SwitchSession session) {
     return session.isHome() && hasNewQueryFor(session)
-        ? session.newQueryMs + plan.switches() / URGENT_WORDS_A_MS
+        ? session.newQueryMs + plan.switches() / URGENT_MESSAGES_PER_MS
         : Long.MAX_VALUE;
   }
 

@@ -1,19 +1,23 @@
 package org.highwater.aggregation.merge;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.message.Scan;
 
 /**
  * The coupons of one partition's candidate keys, sorted by key and then by value. A scanner
- * collects them from its rows and {@linkplain #write writes} them. The reducer {@linkplain #read
- * reads} all scanners' and {@linkplain #count counts} them.
+ * collects them from its rows and {@linkplain #write writes} them. The reducer {@linkplain #count
+ * counts} those of all scanners.
  *
- * <p>A written set has the key, the number of coupons, and the differences between them in rising
- * order, as varints. A coupon is repeated for each further switch that counts towards it.
+ * <p>A written set has the key, the number of coupons, the length of the rest, and the differences
+ * between the coupons in rising order, as varints. A coupon is repeated for each further switch
+ * that counts towards it.
  *
  * <p>It takes 20 bytes for each coupon, in arrays that each thread keeps from one use to the next.
  */
@@ -21,7 +25,11 @@ final class CouponSets {
   /** A key with more coupons than this has several sets, so that each is small beside a message. */
   private static final int MAX_SET = 1 << 16;
 
-  /** A partition of kestrel has a quarter as many in a storm. Larger arrays are not kept. */
+  private static final int LENGTH_BYTES = 3;
+
+  /**
+   * One coordinator has a quarter as many in a partition of kestrel. Larger arrays are not kept.
+   */
   private static final int MAX_KEPT = 1 << 20;
 
   /** Up to this many, an insertion sort is the quickest; the JDK's own limit is similar. */
@@ -35,7 +43,7 @@ final class CouponSets {
   /** As added. Once they are grouped by key, it holds the one key's that is being sorted. */
   private long[] coupons = new long[FEW];
 
-  private long[] byKey = new long[0];
+  private long[] byKey = new long[FEW];
   private int[] bucketEnds = new int[0];
   private int size;
 
@@ -52,14 +60,11 @@ final class CouponSets {
   }
 
   /**
-   * @param key its number in the table that is later given to {@link #write} or {@link #count}
-   * @param coupon not negative; for {@link #write}, {@linkplain CouponCount#tagged tagged}
+   * @param key its number in the table that is later given to {@link #write}
+   * @param coupon {@linkplain CouponCount#tagged tagged}
    */
   void add(int key, long coupon) {
-    if (size == coupons.length) {
-      keyNumbers = Arrays.copyOf(keyNumbers, 2 * size);
-      coupons = Arrays.copyOf(coupons, 2 * size);
-    }
+    reserve(size + 1);
     keyNumbers[size] = key;
     coupons[size++] = coupon;
   }
@@ -76,48 +81,77 @@ final class CouponSets {
         ByteSink sink = sets.next();
         keys.set(key, to - from);
         keys.writeSum(key, sink);
+        int setAt = sink.fixed(0, LENGTH_BYTES).size();
         long last = 0;
         for (int i = from; i < to; last = coupons[i++]) {
           sink.varint(coupons[i] - last);
+        }
+        for (int i = 0; i < LENGTH_BYTES; i++) {
+          sink.array()[setAt - LENGTH_BYTES + i] =
+              (byte) ((sink.size() - setAt) >>> (Byte.SIZE * i));
         }
       }
     }
     return sets;
   }
 
-  /** Adds what {@link #write} wrote. */
-  void read(List<byte[]> sets, KeyTable keys) {
-    for (byte[] part : sets) {
+  /**
+   * Sets each key's sum in an empty table to its observation, from all that scanners have written.
+   * A key with fewer than {@code cutoff} coupons keeps their number, which is no less, and its
+   * coupons are never read.
+   */
+  void count(List<byte[]> written, KeyTable keys, PairSampling sampling, Scan scan, long seed) {
+    List<ByteSource> sets = new ArrayList<>();
+    // Links each key's sets into a list, from its last.
+    IntArrayList lastSets = new IntArrayList();
+    IntArrayList previousSets = new IntArrayList();
+    for (byte[] part : written) {
       for (ByteSource source = new ByteSource(part); source.remaining() > 0; ) {
         int key = keys.readKey(source);
-        long coupon = 0;
-        for (long left = source.varint(); left > 0; left--) {
-          coupon += source.varint();
-          add(key, coupon);
+        keys.add(key, source.varint());
+        int from = source.skip((int) source.fixed(LENGTH_BYTES));
+        if (key == lastSets.size()) {
+          lastSets.add(-1);
         }
+        previousSets.add(lastSets.set(key, sets.size()));
+        sets.add(new ByteSource(part).reset(part, from, source.position()));
+      }
+    }
+    long cut = sampling.cut(scan.getLevel());
+    for (int key = 0; key < keys.size(); key++) {
+      if (keys.sum(key) >= scan.getCutoff()) {
+        reserve(Math.toIntExact(keys.sum(key)));
+        int number = 0;
+        for (int set = lastSets.getInt(key); set >= 0; set = previousSets.getInt(set)) {
+          number = read(sets.get(set), number);
+        }
+        sort(0, number);
+        keys.set(key, CouponCount.count(sampling, coupons, number, cut, seed));
       }
     }
   }
 
-  /**
-   * Sets each key's sum to its observation. One with fewer than {@code cutoff} coupons keeps their
-   * number, which is no less.
-   */
-  void count(KeyTable keys, PairSampling sampling, int level, long cutoff, long seed) {
-    int[] ends = groupByKey(keys.size());
-    for (int key = 0, start = 0; key < keys.size(); start = ends[key++]) {
-      int number = ends[key] - start;
-      keys.set(key, number);
-      if (number >= cutoff) {
-        sort(start, ends[key]);
-        keys.set(key, CouponCount.count(sampling, coupons, number, sampling.cut(level), seed));
-      }
+  /** Appends a set to so many coupons in {@link #byKey}, and returns their new number. */
+  private int read(ByteSource set, int before) {
+    int number = before;
+    for (long coupon = 0; set.remaining() > 0; byKey[number++] = coupon) {
+      coupon += set.varint();
+    }
+    return number;
+  }
+
+  /** Makes room for so many coupons. */
+  private void reserve(int number) {
+    if (number > coupons.length) {
+      int length = Math.max(number, 2 * coupons.length);
+      keyNumbers = Arrays.copyOf(keyNumbers, length);
+      coupons = Arrays.copyOf(coupons, length);
+      byKey = new long[length];
     }
   }
 
   /** A counting sort into {@link #byKey}. Returns where each key's coupons end. */
   private int[] groupByKey(int keyCount) {
-    byKey = byKey.length < size ? new long[coupons.length] : byKey;
     int[] ends = new int[keyCount + 1];
     for (int i = 0; i < size; i++) {
       ends[keyNumbers[i] + 1]++;

@@ -99,14 +99,8 @@ final class Reducer {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     KeyTable keys = merge.newTable(scan.getQuery());
     if (measurement.measure().isDistinct()) {
-      CouponSets coupons = CouponSets.ofThread();
-      coupons.read(counts, keys);
-      coupons.count(
-          keys,
-          PairSampling.of(measurement),
-          scan.getLevel(),
-          scan.getCutoff(),
-          merge.request.getSeed());
+      CouponSets.ofThread()
+          .count(counts, keys, PairSampling.of(measurement), scan, merge.request.getSeed());
     } else {
       counts.forEach(keys::addSums);
     }

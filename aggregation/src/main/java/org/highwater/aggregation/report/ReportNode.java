@@ -143,7 +143,7 @@ public final class ReportNode {
       boolean inTouch = log.inTouch();
       followCatalog();
       if (inTouch) {
-        ingest.vouchForPlan();
+        ingest.advancePlanWatermark();
       }
       List<String> viewBefore = mesh.view().members();
       mesh.tick(

@@ -162,7 +162,10 @@ public final class EpochReports {
     return own;
   }
 
-  /** The switches that abstain or sent unreadable frames, and are not waited for. Not a copy. */
+  /**
+   * The switches that saw only part of the epoch or sent unreadable frames, and are not waited for.
+   * Not a copy.
+   */
   public BitSet excused() {
     return excused;
   }

@@ -11,7 +11,10 @@ enum Quantity {
   BYTES,
   PACKETS,
   REPORTS,
-  /** Forecasts of the epoch's bytes at the switches that lend, that do not, and that borrow. */
+  /**
+   * Forecasts of the epoch's bytes at light switches, at all others, and at those short of
+   * counters.
+   */
   LIGHT_BYTES,
   BUSY_BYTES,
   SHORT_BYTES;

@@ -61,7 +61,7 @@ public final class Tuner {
   }
 
   private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
-  private final Int2ObjectMap<SwitchProgress> accounts = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<SwitchProgress> bySwitch = new Int2ObjectOpenHashMap<>();
   private final Set<Long> toldLate = new TreeSet<>();
 
   /** By rising measurement, the widest envelope of its queries, for the whole network. */
@@ -99,43 +99,43 @@ public final class Tuner {
 
   public void hearSwitch(int device, Progress progress) {
     long told = progress.getEpoch();
-    SwitchProgress account = accounts.computeIfAbsent(device, unused -> new SwitchProgress());
-    if (!isKept(told) || told < account.epoch()) {
+    SwitchProgress ofSwitch = bySwitch.computeIfAbsent(device, unused -> new SwitchProgress());
+    if (!isKept(told) || told < ofSwitch.epoch()) {
       return;
     }
-    if (told > account.epoch()) {
-      account.open(told);
+    if (told > ofSwitch.epoch()) {
+      ofSwitch.open(told);
     }
     if (told < epoch) {
       toldLate.add(told);
     }
-    account.forecastBytes = progress.getForecastBytes();
-    account.load = progress.getLoad();
-    account.noteTraffic(progress.getBytes(), progress.getPackets());
+    ofSwitch.forecastBytes = progress.getForecastBytes();
+    ofSwitch.load = progress.getLoad();
+    ofSwitch.noteTraffic(progress.getBytes(), progress.getPackets());
     EpochProgress own = at(told).own;
-    add(device, account, own, Quantity.BYTES.key(), progress.getBytes());
-    add(device, account, own, Quantity.PACKETS.key(), progress.getPackets());
-    add(device, account, own, Quantity.REPORTS.key(), progress.getReports());
+    add(device, ofSwitch, own, Quantity.BYTES.key(), progress.getBytes());
+    add(device, ofSwitch, own, Quantity.PACKETS.key(), progress.getPackets());
+    add(device, ofSwitch, own, Quantity.REPORTS.key(), progress.getReports());
     VolumeList.read(
         progress.getMeasurements(),
         (id, more, unused) -> {
           if (sums.containsKey(id)) {
-            account.noteMatched(
-                add(device, account, own, Quantity.MATCHED.key(id), LogScale.value(more)));
+            ofSwitch.noteMatched(
+                add(device, ofSwitch, own, Quantity.MATCHED.key(id), LogScale.value(more)));
           }
         });
     VolumeList.read(
         progress.getDistinctCounts(),
         (id, demand, pairs) -> {
           if (distinctCounts.containsKey(id)) {
-            add(device, account, own, Quantity.DEMAND.key(id), LogScale.value(demand));
-            add(device, account, own, Quantity.PAIRS.key(id), LogScale.value(pairs));
+            add(device, ofSwitch, own, Quantity.DEMAND.key(id), LogScale.value(demand));
+            add(device, ofSwitch, own, Quantity.PAIRS.key(id), LogScale.value(pairs));
           }
         });
-    account.compareWith(
+    ofSwitch.compareWith(
         lastEpoch.get(Quantity.BYTES.key()).others, lastEpoch.get(Quantity.PACKETS.key()).others);
     for (SamplingLevel level : progress.getLevelsList()) {
-      if (distinctCounts.containsKey(level.getMeasurement()) && account.implausible() == null) {
+      if (distinctCounts.containsKey(level.getMeasurement()) && ofSwitch.implausible() == null) {
         own.addLevel(
             SamplingLevel.newBuilder()
                 .setMeasurement(level.getMeasurement())
@@ -147,10 +147,10 @@ public final class Tuner {
   }
 
   /** Returns the switch's part so far. */
-  private long add(int device, SwitchProgress account, EpochProgress own, long key, long more) {
+  private long add(int device, SwitchProgress ofSwitch, EpochProgress own, long key, long more) {
     Volume volume = own.volume(key);
-    long before = account.add(volume.place, more);
-    if (account.implausible() == null) {
+    long before = ofSwitch.add(volume.place, more);
+    if (ofSwitch.implausible() == null) {
       volume.add(device, before, more);
     }
     return Volume.plus(before, more);
@@ -158,17 +158,19 @@ public final class Tuner {
 
   /** A statistics message confirms what the switch has told of that epoch, or contradicts it. */
   public void onStats(int device, StatsMessage stats) {
-    SwitchProgress account = accounts.get(device);
-    if (account != null) {
-      account.hear(stats);
+    SwitchProgress ofSwitch = bySwitch.get(device);
+    if (ofSwitch != null) {
+      ofSwitch.hear(stats);
     }
   }
 
   /** Takes back what a revoked switch has told of its latest epoch. */
   public void forget(int device) {
-    SwitchProgress account = accounts.remove(device);
-    if (account != null && account.implausible() == null && epochs.containsKey(account.epoch())) {
-      at(account.epoch()).own.remove(device, account.parts);
+    SwitchProgress ofSwitch = bySwitch.remove(device);
+    if (ofSwitch != null
+        && ofSwitch.implausible() == null
+        && epochs.containsKey(ofSwitch.epoch())) {
+      at(ofSwitch.epoch()).own.remove(device, ofSwitch.parts);
     }
   }
 
@@ -202,18 +204,19 @@ public final class Tuner {
     EpochProgress forecasts = new EpochProgress();
     Volume light = forecasts.volume(Quantity.LIGHT_BYTES.key());
     Volume busy = forecasts.volume(Quantity.BUSY_BYTES.key());
-    Volume borrowing = forecasts.volume(Quantity.SHORT_BYTES.key());
-    for (Int2ObjectMap.Entry<SwitchProgress> entry : accounts.int2ObjectEntrySet()) {
+    Volume shortOfCounters = forecasts.volume(Quantity.SHORT_BYTES.key());
+    for (Int2ObjectMap.Entry<SwitchProgress> entry : bySwitch.int2ObjectEntrySet()) {
       int device = entry.getIntKey();
-      SwitchProgress account = entry.getValue();
-      if (account.implausible() != null) {
+      SwitchProgress ofSwitch = entry.getValue();
+      if (ofSwitch.implausible() != null) {
         own.putImplausible(
             device,
-            "Switch " + device + " " + account.implausible() + ". Its progress is ignored.");
-      } else if (account.epoch() >= forEpoch - 1) {
-        (account.load == Progress.Load.LIGHT ? light : busy).add(device, 0, account.forecastBytes);
-        if (account.load == Progress.Load.SHORT_OF_COUNTERS) {
-          borrowing.add(device, 0, account.forecastBytes);
+            "Switch " + device + " " + ofSwitch.implausible() + ". Its progress is ignored.");
+      } else if (ofSwitch.epoch() >= forEpoch - 1) {
+        (ofSwitch.load == Progress.Load.LIGHT ? light : busy)
+            .add(device, 0, ofSwitch.forecastBytes);
+        if (ofSwitch.load == Progress.Load.SHORT_OF_COUNTERS) {
+          shortOfCounters.add(device, 0, ofSwitch.forecastBytes);
         }
       }
     }
@@ -226,7 +229,7 @@ public final class Tuner {
     if (Epochs.at(unixMs) != epoch) {
       epoch = Epochs.at(unixMs);
       epochs.headMap(epoch - EPOCHS_KEPT).clear();
-      accounts.values().removeIf(account -> !isKept(account.epoch()));
+      bySwitch.values().removeIf(ofSwitch -> !isKept(ofSwitch.epoch()));
       lastEpoch = fleet;
     }
     List<Progress> coordinators = toldOf(epoch);

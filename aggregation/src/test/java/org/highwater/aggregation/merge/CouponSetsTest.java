@@ -9,6 +9,7 @@ import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.message.Scan;
 import org.junit.jupiter.api.Test;
 
 class CouponSetsTest {
@@ -27,9 +28,7 @@ class CouponSetsTest {
 
     List<byte[]> sets = writer.write(scanned, exact).sinks.stream().map(ByteSink::toArray).toList();
     KeyTable counted = new KeyTable(layout, 1);
-    CouponSets reader = CouponSets.ofThread();
-    reader.read(sets, counted);
-    reader.count(counted, exact, 0, 1, 1);
+    CouponSets.ofThread().count(sets, counted, exact, Scan.newBuilder().setCutoff(1).build(), 1);
 
     assertThat(sets)
         .allSatisfy(set -> assertThat(set.length).isLessThan(2 * MessageSplitter.FULL_BYTES));
