@@ -114,7 +114,7 @@ final class FilterGroup {
       states[row] = first[numbers[row]];
     }
     for (int step = 1; step < last; step++) {
-      earlyFlush(steps[step], numbersOfField[steps[step].field], from, to, states);
+      advance(steps[step], numbersOfField[steps[step].field], from, to, states);
     }
     char[] columns = steps[last].columns;
     numbers = numbersOfField[steps[last].field];
@@ -135,7 +135,7 @@ final class FilterGroup {
     return count;
   }
 
-  private static void earlyFlush(Step step, int[] numbers, int from, int to, int[] states) {
+  private static void advance(Step step, int[] numbers, int from, int to, int[] states) {
     for (int row = from; row < to; row++) {
       states[row] = step.next[states[row] + step.columns[numbers[row]]];
     }

@@ -57,11 +57,11 @@ final class EarlyFlush {
    * Reports what is worth it. That about halves those sums' closing reports, so it pays if at least
    * half of it has left by the close, beside the uplink's usual load.
    */
-  void make(int[] held, int switches) {
+  void make(SumTables tables, int slots, int switches) {
     dueMs = Integer.MAX_VALUE;
-    long[] quanta = new long[held.length];
-    for (int slot = 0; slot < held.length; slot++) {
-      if (held[slot] >= MIN_ENTRIES) {
+    long[] quanta = new long[slots];
+    for (int slot = 0; slot < slots; slot++) {
+      if (tables.entriesOf(slot) >= MIN_ENTRIES) {
         long quantum = errorBudget.earlyQuantum(slot);
         quanta[slot] = quantum < 0 || errorBudget.evictionThreshold(slot) > 0 ? quantum : 0;
       }
@@ -69,7 +69,7 @@ final class EarlyFlush {
     long bytes = reports.roughBytes(quanta);
     long stillToCome = reporter.epochBytes() * reporter.remainingMs() / reporter.elapsedMs();
     if (bytes * switches > HARMLESS_BYTES && bytes / 2 + stillToCome < reporter.roomUntilClose()) {
-      reports.reportEarly(quanta, held);
+      reports.reportEarly(quanta);
     }
   }
 }

@@ -1,7 +1,6 @@
 package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.plan.CompiledPlan;
@@ -34,7 +33,7 @@ final class Evictor {
   /** The maximum undercount is at most one part in so many of the matching traffic. */
   private static final int MIN_UNDERCOUNTS = 24;
 
-  private final List<SumTable> tables;
+  private final SumTables tables;
   private final ErrorBudget errorBudget;
   private final CounterBudget budget;
   private final SplittableRandom random;
@@ -58,10 +57,7 @@ final class Evictor {
   private long[] lightUpTo;
 
   Evictor(
-      List<SumTable> tables,
-      ErrorBudget errorBudget,
-      CounterBudget budget,
-      SplittableRandom random) {
+      SumTables tables, ErrorBudget errorBudget, CounterBudget budget, SplittableRandom random) {
     this.tables = tables;
     this.errorBudget = errorBudget;
     this.budget = budget;
@@ -85,11 +81,7 @@ final class Evictor {
 
   /** Of the tables and the count-min filter. */
   int counters() {
-    int counters = countMinCounters;
-    for (int i = 0; i < tables.size(); i++) {
-      counters += tables.get(i).size();
-    }
-    return counters;
+    return countMinCounters + tables.entries();
   }
 
   int countMinCounters(int slot) {
@@ -97,16 +89,17 @@ final class Evictor {
   }
 
   /**
-   * @param held each slot's entries, which this keeps up to date
    * @param hard whether eviction thresholds go as high as the error budget allows
    */
-  void evict(int[] held, boolean hard) {
-    for (int slot = 0; slot < held.length; slot++) {
+  void evict(boolean hard) {
+    for (int slot = 0; slot < slots.length; slot++) {
       boolean worthIt =
-          held[slot] > FEW_ENTRIES || countMins[slot] != null || errorBudget.isDegraded(slot);
+          tables.entriesOf(slot) > FEW_ENTRIES
+              || countMins[slot] != null
+              || errorBudget.isDegraded(slot);
       lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
     }
-    clearOut(held);
+    clearOut();
   }
 
   /**
@@ -130,9 +123,9 @@ final class Evictor {
   }
 
   /** Before the close, where slots that sample are better served by one coarse rounding. */
-  void absorbOnly(int[] held) {
+  void absorbOnly() {
     Arrays.setAll(lightUpTo, slot -> countMins[slot] != null ? undercountAllowed(slot) : 0);
-    clearOut(held);
+    clearOut();
   }
 
   private long choose(int slot, boolean hard) {
@@ -177,16 +170,16 @@ final class Evictor {
         (long) (counted * Math.min(allowed, errorBudget.matched(slot) / MIN_UNDERCOUNTS)));
   }
 
-  private void clearOut(int[] held) {
-    long[] light = new long[held.length];
-    int[] entries = new int[held.length];
+  private void clearOut() {
+    long[] light = new long[slots.length];
+    int[] entries = new int[slots.length];
     tables.forEach(table -> addLight(table, light, entries));
-    for (int slot = 0; slot < held.length; slot++) {
+    for (int slot = 0; slot < slots.length; slot++) {
       if (errorBudget.evictionThreshold(slot) > 0) {
         continue;
       }
       if (errorBudget.isDegraded(slot)
-          && entries[slot] == held[slot]
+          && entries[slot] == tables.entriesOf(slot)
           && light[slot] < errorBudget.threshold(slot, ErrorBudgetAllocator.SWEEP_PART) / 4) {
         // Dropping them all needs no cells, so that degrading can always get down to nothing.
         dropCountMin(slot);
@@ -195,7 +188,7 @@ final class Evictor {
         lightUpTo[slot] = 0;
       }
     }
-    tables.forEach(table -> clearOut(table, held));
+    tables.forEach(this::clearOut);
   }
 
   /** Adds up, by slot, the counts that may go, and how many they are. */
@@ -227,7 +220,7 @@ final class Evictor {
   }
 
   /** Which entries go is as good as random, so no branch depends on it. */
-  private void clearOut(SumTable table, int[] held) {
+  private void clearOut(SumTable table) {
     for (int first = 0; first < table.size(); first += listed.length) {
       int count = listLight(table, first);
       for (int i = 0; i < count; i++) {
@@ -236,7 +229,6 @@ final class Evictor {
         long left =
             dropsAll ? 0 : admit(slot, table.keyHash(listed[i]), table.count(listed[i]), random);
         table.setCount(listed[i], left);
-        held[slot] -= (int) ((left - 1) >>> 63);
       }
     }
     table.dropZeros();

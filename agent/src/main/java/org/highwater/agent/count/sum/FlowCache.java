@@ -64,8 +64,7 @@ final class FlowCache {
    */
   void clear(boolean keepInterfaces) {
     byInterface = keepInterfaces;
-    v4.clear(byInterface ? 1 : 0);
-    v6.clear(byInterface ? 1 : 0);
+    dropAll();
     follow(0, 0);
     thinnedAtBytes = 1;
     thinnedAtPackets = 1;
@@ -74,8 +73,8 @@ final class FlowCache {
 
   /** Forgets the flows, once they have been counted. */
   void dropAll() {
-    v4.clear();
-    v6.clear();
+    v4.reset(0, byInterface ? 1 : 0);
+    v6.reset(0, byInterface ? 1 : 0);
   }
 
   int size() {
@@ -135,14 +134,16 @@ final class FlowCache {
     for (int i = 0; i < count; i++) {
       int row = rows[i] & 0xff;
       long addresses = batch.srcLow[row] << 32 | batch.dstLow[row];
-      v4.stageV4(i - v6Count, batch.header[row] & mask, addresses, values[row]);
+      long tag = batch.header[row] & mask;
+      if (byInterface) {
+        v4.stageV4(i - v6Count, tag, addresses, batch.inIf[row], values[row]);
+      } else {
+        v4.stageV4(i - v6Count, tag, addresses, values[row]);
+      }
       v6Rows[v6Count] = (byte) row;
       v6Count += Header.family(batch.header[row]);
     }
-    if (byInterface) {
-      stageInterfaces(batch, count);
-    }
-    v4.apply(count - v6Count, null, null);
+    v4.apply(count - v6Count, null);
     for (int i = 0; i < v6Count; i++) {
       int row = v6Rows[i] & 0xff;
       v6.stageV6(
@@ -153,19 +154,11 @@ final class FlowCache {
           batch.dstHigh[row],
           batch.dstLow[row],
           values[row]);
-    }
-    v6.apply(v6Count, null, null);
-  }
-
-  private void stageInterfaces(RecordBatch batch, int count) {
-    for (int i = 0, v6Count = 0; i < count; i++) {
-      int row = rows[i] & 0xff;
-      if (Header.isV6(batch.header[row])) {
-        v6.stageExtra(v6Count++, 0, batch.inIf[row]);
-      } else {
-        v4.stageExtra(i - v6Count, 0, batch.inIf[row]);
+      if (byInterface) {
+        v6.stageExtra(i, 0, batch.inIf[row]);
       }
     }
+    v6.apply(v6Count, null);
   }
 
   private int listAll(RecordBatch batch, int from, int to) {

@@ -1,21 +1,15 @@
 package org.highwater.agent.count.sum;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.CompiledPlan;
-import org.highwater.agent.plan.ExtendedKeyFields;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SampledBatch;
-import org.highwater.agent.sample.SamplingRules;
 import org.highwater.agent.sample.SamplingThresholds;
-import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
@@ -64,14 +58,6 @@ public final class SumCounter {
   /** The flow cache may stay if evicting brings them down to this part. */
   private static final double KEEP_CACHE_BELOW = 0.6;
 
-  /**
-   * While any sum has a wide key, the IPv6 table holds those of both families, and has these extra
-   * words. The first has its top bit set for IPv6.
-   */
-  static final int INGRESS = 0;
-
-  static final int LABELS = 1;
-
   private final CounterBudget budget;
   private final NetworkVolumeEstimate network;
   private final ReportWriter reporter;
@@ -79,12 +65,11 @@ public final class SumCounter {
   private final long tableSeed;
   private final List<SumPartition> partitions = new ArrayList<>();
   private final List<SumTable.InsertPolicy> insertPolicies = new ArrayList<>();
-  private final List<SumTable> tables = new ArrayList<>();
+  private final SumTables tables = new SumTables();
 
   /** The partition that the switch's own thread counts in. */
   private final SumPartition own;
 
-  private final int[] v6Items = new int[SumTable.STAGED];
   private final ErrorBudget errorBudget;
   private final Evictor evictor;
   private final SumReports reports;
@@ -97,9 +82,6 @@ public final class SumCounter {
   private SumSlot[] slots = {};
 
   @SuppressWarnings("NullAway.Init")
-  private long[] keyMasks;
-
-  @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
 
   private int limit;
@@ -107,13 +89,6 @@ public final class SumCounter {
   private int evictAtRoom;
   private int needed;
   private int evictionPasses;
-
-  @SuppressWarnings("NullAway.Init")
-  private int[] held;
-
-  /** How many of its entries eviction passes have removed in this epoch. */
-  @SuppressWarnings("NullAway.Init")
-  private int[] removed;
 
   public SumCounter(
       CounterBudget budget,
@@ -129,7 +104,7 @@ public final class SumCounter {
     errorBudget = new ErrorBudget(totals, network);
     evictor = new Evictor(tables, errorBudget, budget, random);
     reports = new SumReports(tables, errorBudget, totals, reporter, random);
-    overflow = new TableFullPolicy(errorBudget, evictor, reports, reporter);
+    overflow = new TableFullPolicy(tables, errorBudget, evictor, reports, reporter);
     earlyFlush = new EarlyFlush(errorBudget, reports, reporter, random);
     own = addPartition();
   }
@@ -138,14 +113,15 @@ public final class SumCounter {
     SumPartition partition = new SumPartition(tableSeed, random.split());
     partitions.add(partition);
     insertPolicies.add(evictor.insertPolicy(partition.random));
-    tables.addAll(List.of(partition.v4, partition.v6));
+    tables.add(partition.v4);
+    tables.add(partition.v6);
     return partition;
   }
 
   /** Gives each of so many helpers a partition, from now on. Once only, in an open epoch. */
   public ParallelCounting share(int helpers) {
     for (int i = 0; i < helpers; i++) {
-      addPartition().open(compiled, held);
+      addPartition().open(compiled);
     }
     parallel = new ParallelCounting(partitions.subList(1, partitions.size()), this::makeRoom);
     stop();
@@ -176,17 +152,14 @@ public final class SumCounter {
   public void open(CompiledPlan next) {
     stop();
     slots = next.sums;
-    keyMasks = next.sumKeyMasks;
     compiled = next;
-    held = new int[slots.length];
-    overflow.open(slots, held);
+    overflow.open(slots);
     errorBudget.open(slots);
     reports.open(slots);
     earlyFlush.open();
-    removed = new int[slots.length];
     evictor.open(next);
 
-    partitions.forEach(partition -> partition.open(next, held));
+    partitions.forEach(partition -> partition.open(next));
     assignSums();
     limit = budget.entryLimit();
     cacheCounters = 0;
@@ -232,13 +205,7 @@ public final class SumCounter {
         makeRoom(own);
       }
       int to = Math.min(selection.sumCount, from + own.room());
-      int v6Updates = stageV4(batch, selection, from, to);
-      own.apply(own.v4, to - from - v6Updates);
-      stageV6(batch, requireNonNull(selection.rules).thresholds, v6Updates);
-      if (compiled.hasWideSums) {
-        stageWide(batch, selection.rules, v6Updates);
-      }
-      own.apply(own.v6, v6Updates);
+      own.countSelected(batch, selection, from, to);
       from = to;
     }
   }
@@ -292,60 +259,6 @@ public final class SumCounter {
     stop();
   }
 
-  /** Lists the IPv6 and the wide items instead, and returns how many they are. */
-  private int stageV4(RecordBatch batch, SampledBatch selection, int from, int to) {
-    long[] masks = keyMasks;
-    byte[] isWide = compiled.sumIsWide;
-    SamplingThresholds thresholds = requireNonNull(selection.rules).thresholds;
-    int[] items = selection.sums;
-    int v6Updates = 0;
-    for (int i = from; i < to; i++) {
-      int item = items[i];
-      int slot = item >>> SampledBatch.SLOT_SHIFT;
-      int row = item >>> 1 & 0xff;
-      long header = batch.header[row] & masks[2 * slot];
-      long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
-      long weight = SamplingThresholds.lift(thresholds.of(slot), weightOf(batch, item));
-      own.v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, weight);
-      v6Items[v6Updates] = item;
-      v6Updates += Header.family(header) | isWide[slot];
-    }
-    return v6Updates;
-  }
-
-  private void stageV6(RecordBatch batch, SamplingThresholds thresholds, int count) {
-    for (int i = 0; i < count; i++) {
-      int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
-      int row = v6Items[i] >>> 1 & 0xff;
-      long weight = SamplingThresholds.lift(thresholds.of(slot), weightOf(batch, v6Items[i]));
-      own.stageV6(i, slot, slots[slot].key(), batch, row, weight);
-    }
-  }
-
-  /** Completes what {@link #stageV6} staged, and stages again the wide keys that are not IPv6. */
-  private void stageWide(RecordBatch batch, SamplingRules rules, int count) {
-    for (int i = 0; i < count; i++) {
-      int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
-      int row = v6Items[i] >>> 1 & 0xff;
-      long header = batch.header[row] & keyMasks[2 * slot];
-      if (!Header.isV6(header)) {
-        long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & keyMasks[2 * slot + 1];
-        long weight =
-            SamplingThresholds.lift(rules.thresholds.of(slot), weightOf(batch, v6Items[i]));
-        own.v6.stageV6(i, SumTable.tag(slot, header), addresses, 0, 0, 0, weight);
-      }
-      ExtendedKeyFields parts = compiled.sumKeyParts[slot];
-      own.v6.stageExtra(
-          i, INGRESS, (long) Header.family(header) << 63 | parts.ingress(rules.device, batch, row));
-      own.v6.stageExtra(i, LABELS, parts.labels(batch, row));
-    }
-  }
-
-  private static long weightOf(RecordBatch batch, int item) {
-    long bytes = batch.bytes[item >>> 1 & 0xff];
-    return bytes ^ ((bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L));
-  }
-
   /** Whether the {@link FlowCache} can have so many counters, for which it may evict. */
   boolean canReserveForCache(int wanted) {
     int left = limit + cacheCounters - wanted;
@@ -354,7 +267,7 @@ public final class SumCounter {
     if (!fits) {
       budget.holdEntries(evictor.counters());
       evictionPasses++;
-      evictor.evict(held, true);
+      evictor.evict(true);
       fits = evictor.counters() <= KEEP_CACHE_BELOW * left;
     }
     resume();
@@ -397,29 +310,31 @@ public final class SumCounter {
     evictionPasses++;
     network.transfer.noteEvictionPass(Epochs.LENGTH_MS - reporter.remainingMs());
     int target = (int) (Budgets.MAX_FILL_AFTER_EVICTION * limit);
-    Arrays.setAll(removed, slot -> removed[slot] + held[slot]);
-    evictor.evict(held, needed > target / 2);
     // A transfer costs every lender reports, so it is asked for only if this would not fit without.
     double unaided =
         (limit + cacheCounters)
             * Budgets.MAX_FILL_AFTER_EVICTION
             / Math.pow(Math.max(1, network.transfer.factor()), COUNTERS_BY_ERROR_BUDGET);
-    // What one round of eviction frees, the count-min filter can grow into in the next.
-    for (int before = Integer.MAX_VALUE;
-        evictor.counters() > Math.min(target, unaided)
-            && evictor.counters() < before - limit / KEPT_FREE; ) {
-      before = evictor.counters();
-      evictor.evict(held, true);
-    }
-    Arrays.setAll(removed, slot -> removed[slot] - held[slot]);
+    double enough = Math.min(target, unaided);
+    overflow.noteRemovedBy(() -> evictDownTo(enough, needed > target / 2));
     needed = Math.max(needed, evictor.counters());
-    if (evictor.counters() > Math.min(target, unaided)) {
+    if (evictor.counters() > enough) {
       network.transfer.noteShortOfCounters();
     }
-    overflow.relieve(target, removed);
+    overflow.relieve(target);
     evictAtRoom =
         (int) Math.max(0, Math.min(room() * LEFT_AT_NEXT_PASS, room() - limit * MIN_GROWTH));
     budget.holdEntries(evictor.counters());
+  }
+
+  /** What one round of eviction frees, the count-min filters can grow into in the next. */
+  private void evictDownTo(double counters, boolean hardAtOnce) {
+    evictor.evict(hardAtOnce);
+    for (int before = Integer.MAX_VALUE;
+        evictor.counters() > counters && evictor.counters() < before - limit / KEPT_FREE; ) {
+      before = evictor.counters();
+      evictor.evict(true);
+    }
   }
 
   /** When in the epoch {@link #flushEarly} is due; beyond its end afterwards. */
@@ -431,7 +346,7 @@ public final class SumCounter {
   public void flushEarly() {
     finishAndStop();
     budget.holdEntries(evictor.counters());
-    earlyFlush.make(held, network.switches());
+    earlyFlush.make(tables, slots.length, network.switches());
     budget.holdEntries(evictor.counters());
     resume();
   }
@@ -441,9 +356,9 @@ public final class SumCounter {
     finishAndStop();
     budget.holdEntries(evictor.counters());
     if (evictionPasses > 0) {
-      evictor.absorbOnly(held);
+      evictor.absorbOnly();
     }
-    reports.close(held, thresholds, network.switches());
+    reports.close(thresholds, network.switches());
     network.envelopes.close();
     budget.holdEntries(0);
     resume();
@@ -452,7 +367,7 @@ public final class SumCounter {
   /** Roughly what {@link #close} would report now, or the part of that which was reserved. */
   public long closingBytes(boolean onlyReserved) {
     stop();
-    long bytes = reports.closingBytes(held, onlyReserved);
+    long bytes = reports.closingBytes(onlyReserved);
     resume();
     return bytes;
   }

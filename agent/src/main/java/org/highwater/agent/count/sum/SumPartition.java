@@ -1,7 +1,12 @@
 package org.highwater.agent.count.sum;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.ExtendedKeyFields;
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.sample.SamplingRules;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.Hashing;
@@ -25,6 +30,14 @@ final class SumPartition extends CacheLinePadding {
   /** SplitMix's step. */
   private static final long NEXT_DRAW = 0x9e3779b97f4a7c15L;
 
+  /**
+   * While any sum has a wide key, the IPv6 table holds those of both families, and has these extra
+   * words. The first has its top bit set for IPv6.
+   */
+  static final int INGRESS = 0;
+
+  static final int LABELS = 1;
+
   final SumTable v4;
   final SumTable v6;
   final SplittableRandom random;
@@ -39,6 +52,10 @@ final class SumPartition extends CacheLinePadding {
   private final int[] v4Rows = new int[ROWS];
 
   private final int[] v6Rows = new int[ROWS];
+
+  /** The selected updates that go to the IPv6 table. */
+  private final int[] v6Items = new int[SumTable.STAGED];
+
   private int v4Count;
   private int v6Count;
   private int v4Staged;
@@ -46,9 +63,6 @@ final class SumPartition extends CacheLinePadding {
 
   @SuppressWarnings("NullAway.Init")
   private CompiledPlan compiled;
-
-  @SuppressWarnings("NullAway.Init")
-  private int[] held;
 
   @SuppressWarnings("NullAway.Init")
   private SumTable.@Nullable InsertPolicy insertPolicy;
@@ -91,14 +105,10 @@ final class SumPartition extends CacheLinePadding {
     this.random = random;
   }
 
-  /**
-   * @param entries by slot, which it keeps up to date for its own sums
-   */
-  void open(CompiledPlan next, int[] entries) {
+  void open(CompiledPlan next) {
     compiled = next;
-    held = entries;
-    v4.clear();
-    v6.clear(next.hasWideSums ? 2 : 0);
+    v4.reset(next.sums.length, 0);
+    v6.reset(next.sums.length, next.hasWideSums ? 2 : 0);
   }
 
   void own(boolean[] unfilteredSums) {
@@ -125,10 +135,74 @@ final class SumPartition extends CacheLinePadding {
     return size() >= askAtSize ? 0 : Math.min(SumTable.STAGED, mostSize - size());
   }
 
-  void apply(SumTable table, int updates) {
-    if (updates > 0) {
-      table.apply(updates, held, insertPolicy);
+  /** Applies a selection's updates {@code [first, end)}, for which it must have {@link #room}. */
+  void countSelected(RecordBatch records, SampledBatch selection, int first, int end) {
+    SamplingRules rules = requireNonNull(selection.rules);
+    int v6Updates = stageSelectedV4(records, selection, first, end);
+    v4.apply(end - first - v6Updates, insertPolicy);
+    stageSelectedV6(records, rules.thresholds, v6Updates);
+    if (compiled.hasWideSums) {
+      stageWide(records, rules, v6Updates);
     }
+    v6.apply(v6Updates, insertPolicy);
+  }
+
+  /** Lists the IPv6 and the wide items instead, and returns how many they are. */
+  private int stageSelectedV4(RecordBatch batch, SampledBatch selection, int from, int to) {
+    long[] masks = compiled.sumKeyMasks;
+    byte[] isWide = compiled.sumIsWide;
+    SamplingThresholds thresholds = requireNonNull(selection.rules).thresholds;
+    int[] items = selection.sums;
+    int v6Updates = 0;
+    for (int i = from; i < to; i++) {
+      int item = items[i];
+      int slot = item >>> SampledBatch.SLOT_SHIFT;
+      int row = item >>> 1 & 0xff;
+      long header = batch.header[row] & masks[2 * slot];
+      long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & masks[2 * slot + 1];
+      long weight = SamplingThresholds.lift(thresholds.of(slot), weightOf(batch, item));
+      v4.stageV4(i - from - v6Updates, SumTable.tag(slot, header), addresses, weight);
+      v6Items[v6Updates] = item;
+      v6Updates += Header.family(header) | isWide[slot];
+    }
+    return v6Updates;
+  }
+
+  private void stageSelectedV6(RecordBatch batch, SamplingThresholds thresholds, int count) {
+    for (int i = 0; i < count; i++) {
+      int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
+      int row = v6Items[i] >>> 1 & 0xff;
+      long weight = SamplingThresholds.lift(thresholds.of(slot), weightOf(batch, v6Items[i]));
+      stageV6(i, slot, compiled.sums[slot].key(), batch, row, weight);
+    }
+  }
+
+  /**
+   * Completes what {@link #stageSelectedV6} staged, and stages again the wide keys that are not
+   * IPv6.
+   */
+  private void stageWide(RecordBatch batch, SamplingRules rules, int count) {
+    for (int i = 0; i < count; i++) {
+      int slot = v6Items[i] >>> SampledBatch.SLOT_SHIFT;
+      int row = v6Items[i] >>> 1 & 0xff;
+      long header = batch.header[row] & compiled.sumKeyMasks[2 * slot];
+      if (!Header.isV6(header)) {
+        long addresses =
+            (batch.srcLow[row] << 32 | batch.dstLow[row]) & compiled.sumKeyMasks[2 * slot + 1];
+        long weight =
+            SamplingThresholds.lift(rules.thresholds.of(slot), weightOf(batch, v6Items[i]));
+        v6.stageV6(i, SumTable.tag(slot, header), addresses, 0, 0, 0, weight);
+      }
+      ExtendedKeyFields parts = compiled.sumKeyParts[slot];
+      v6.stageExtra(
+          i, INGRESS, (long) Header.family(header) << 63 | parts.ingress(rules.device, batch, row));
+      v6.stageExtra(i, LABELS, parts.labels(batch, row));
+    }
+  }
+
+  private static long weightOf(RecordBatch batch, int item) {
+    long bytes = batch.bytes[item >>> 1 & 0xff];
+    return bytes ^ ((bytes ^ batch.packets[item >>> 1 & 0xff]) & -(item & 1L));
   }
 
   /** Draws for rows {@code [first, end)}, which must not change until they have been counted. */
@@ -178,8 +252,8 @@ final class SumPartition extends CacheLinePadding {
         v6Staged += ofV6;
         room -= ofV4 + ofV6;
       }
-      apply(v4, v4Updates);
-      apply(v6, v6Updates);
+      v4.apply(v4Updates, insertPolicy);
+      v6.apply(v6Updates, insertPolicy);
     }
     return true;
   }
@@ -267,16 +341,15 @@ final class SumPartition extends CacheLinePadding {
     long[] headers = batch.header;
     long[] weights = weights();
     long[] both = addresses;
-    long[] staged = v4.staged();
     long tag = SumTable.tag(slot, 0);
     long headerMask = key.headerMask & ~Header.V6;
     long addressMask = key.v4Mask;
     long least = threshold;
-    for (int i = first, end = i + count, at = 3 * firstUpdate; i < end; i++, at += 3) {
-      int row = rows[i];
-      staged[at] = (headers[row] & headerMask) | tag;
-      staged[at + 1] = both[row] & addressMask;
-      staged[at + 2] = SamplingThresholds.lift(least, weights[row]);
+    for (int i = 0; i < count; i++) {
+      int row = rows[first + i];
+      long weight = SamplingThresholds.lift(least, weights[row]);
+      v4.stageV4(
+          firstUpdate + i, (headers[row] & headerMask) | tag, both[row] & addressMask, weight);
     }
   }
 
@@ -288,12 +361,13 @@ final class SumPartition extends CacheLinePadding {
           firstUpdate + i, slot, key, batch, row, SamplingThresholds.lift(threshold, weights[row]));
     }
     for (int i = 0; i < count && compiled.hasWideSums; i++) {
-      v6.stageExtra(firstUpdate + i, SumCounter.INGRESS, 0);
-      v6.stageExtra(firstUpdate + i, SumCounter.LABELS, 0);
+      v6.stageExtra(firstUpdate + i, INGRESS, 0);
+      v6.stageExtra(firstUpdate + i, LABELS, 0);
     }
   }
 
-  void stageV6(int update, int ofSlot, KeyLayout key, RecordBatch records, int row, long weight) {
+  private void stageV6(
+      int update, int ofSlot, KeyLayout key, RecordBatch records, int row, long weight) {
     v6.stageV6(
         update,
         SumTable.tag(ofSlot, records.header[row] & key.headerMask),

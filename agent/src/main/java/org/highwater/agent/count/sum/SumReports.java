@@ -1,6 +1,5 @@
 package org.highwater.agent.count.sum;
 
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.ReportWriter;
@@ -36,7 +35,7 @@ final class SumReports {
   /** SplitMix's step. */
   private static final long NEXT_COIN = 0x9e3779b97f4a7c15L;
 
-  private final List<SumTable> tables;
+  private final SumTables tables;
   private final ErrorBudget errorBudget;
   private final TrafficTotals totals;
   private final ReportWriter reporter;
@@ -47,7 +46,7 @@ final class SumReports {
   private int reported;
 
   SumReports(
-      List<SumTable> tables,
+      SumTables tables,
       ErrorBudget errorBudget,
       TrafficTotals totals,
       ReportWriter reporter,
@@ -69,16 +68,15 @@ final class SumReports {
   }
 
   /** Reports the slots whose quantum is not 0 before the close, and frees their entries. */
-  void reportEarly(long[] quanta, int[] held) {
+  void reportEarly(long[] quanta) {
     roundAndReport(quanta, null);
-    tables.forEach(table -> forgetReported(table, quanta, held));
+    tables.forEach(table -> forgetReported(table, quanta));
   }
 
-  private static void forgetReported(SumTable table, long[] quanta, int[] held) {
+  private static void forgetReported(SumTable table, long[] quanta) {
     for (int entry = 0; entry < table.size(); entry++) {
       if (quanta[table.slot(entry)] != 0) {
         table.setCount(entry, 0);
-        held[table.slot(entry)]--;
       }
     }
     table.dropZeros();
@@ -89,10 +87,10 @@ final class SumReports {
    *
    * @param switches in the fleet
    */
-  void close(int[] held, SamplingThresholds thresholds, int switches) {
+  void close(SamplingThresholds thresholds, int switches) {
     boolean roomy =
         switches <= ErrorBudgetAllocator.SMALL_FLEET && reporter.room() > Budgets.CLOSING_BYTES / 2;
-    long[] quanta = closingQuanta(held, roomy ? FEW_ENTRIES : 0);
+    long[] quanta = closingQuanta(roomy ? FEW_ENTRIES : 0);
     long least = (long) (LoadShedding.MIN_PART * Budgets.CLOSING_BYTES);
     long room = Math.max(least, reporter.ownRoom());
     fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes, room));
@@ -103,10 +101,10 @@ final class SumReports {
   }
 
   /** What the close would report now. */
-  long closingBytes(int[] held, boolean onlyReserved) {
+  long closingBytes(boolean onlyReserved) {
     int[] bytes = new int[slots.length];
-    // A glance is too rough to hold each slot against its reservation.
-    long all = expectBytes(closingQuanta(held, 0), onlyReserved ? 1 : ESTIMATE_STRIDE, bytes);
+    // A sample is too rough to hold each slot against its reservation.
+    long all = expectBytes(closingQuanta(0), onlyReserved ? 1 : ESTIMATE_STRIDE, bytes);
     return onlyReserved ? all - keepOverruns(bytes) : all;
   }
 
@@ -124,11 +122,11 @@ final class SumReports {
   /**
    * @param exactEntries a measurement with no more entries than this is not rounded
    */
-  private long[] closingQuanta(int[] held, int exactEntries) {
+  private long[] closingQuanta(int exactEntries) {
     long[] quanta = new long[slots.length];
     for (int slot = 0; slot < quanta.length; slot++) {
-      quanta[slot] =
-          held[slot] == 0 ? 0 : errorBudget.quantum(slot, held[slot] > exactEntries ? 1 : 0);
+      int held = tables.entriesOf(slot);
+      quanta[slot] = held == 0 ? 0 : errorBudget.quantum(slot, held > exactEntries ? 1 : 0);
     }
     return quanta;
   }
@@ -157,7 +155,7 @@ final class SumReports {
     }
   }
 
-  /** What reports with these quanta would take, from a glance at the tables. */
+  /** What reports with these quanta would take, from a sample of the entries. */
   long roughBytes(long[] quanta) {
     return expectBytes(quanta, ESTIMATE_STRIDE, new int[slots.length]);
   }
@@ -185,13 +183,13 @@ final class SumReports {
   }
 
   /**
-   * Reports the slots whose quantum is not 0. The tables' indexes are of no use afterwards.
+   * Reports the slots whose quantum is not 0.
    *
    * @param closing the last sampling thresholds, for the summaries; null before the close
    */
   private void roundAndReport(long[] quanta, @Nullable SamplingThresholds closing) {
     long[] lost = new long[slots.length];
-    char[][] first = new char[tables.size()][];
+    char[][] first = new char[tables.count()][];
     for (int i = 0; i < first.length; i++) {
       first[i] = round(tables.get(i), quanta, lost);
     }
@@ -247,7 +245,7 @@ final class SumReports {
   }
 
   private boolean isV6(SumTable table, int entry, KeyLayout key) {
-    return !table.isV4() && (!key.isWide() || table.extra(entry, SumCounter.INGRESS) < 0);
+    return !table.isV4() && (!key.isWide() || table.extra(entry, SumPartition.INGRESS) < 0);
   }
 
   private void addToBlock(SumTable table, int entry, KeyLayout key) {
@@ -264,8 +262,8 @@ final class SumReports {
           table.word(entry, 3),
           table.word(entry, 4),
           tag,
-          table.extra(entry, SumCounter.INGRESS),
-          table.extra(entry, SumCounter.LABELS),
+          table.extra(entry, SumPartition.INGRESS),
+          table.extra(entry, SumPartition.LABELS),
           table.count(entry));
     } else {
       block.addV6(

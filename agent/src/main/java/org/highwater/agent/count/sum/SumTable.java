@@ -8,26 +8,36 @@ import org.highwater.core.flow.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts of one address family, for all sum measurements together. Entries lie back to back as
- * {@code tag, address words, any extra words, count}, where the tag is the masked header and the
- * slot; a separate index finds them, so that an eviction pass is one pass over memory.
+ * A hash table from keys to exact counts, for one address family and any number of sums. It holds
+ * fewer than 65,536 entries, and one thread at a time may use it.
  *
- * <p>Updates are staged, and then applied a step at a time for the whole list. That way the
- * processor has many cache misses in flight, and only a new key can cost it a mispredicted branch.
+ * <p>Entries lie back to back, in the order of their insertion, as {@code tag, address words, any
+ * extra words, count}. The tag is the masked header and the sum's slot. A separate index finds them
+ * by linear probing, so an eviction pass is one pass over dense memory. An IPv4 entry takes 24
+ * bytes, an IPv6 one 48, and the index about 8 more.
+ *
+ * <p>Updates are staged, and then applied a step at a time for the whole list (group prefetching:
+ * Chen, Ailamaki, Gibbons and Mowry 2004). That way the processor has many cache misses in flight,
+ * and only a key that is not in its first cell can cost it a mispredicted branch.
  */
 final class SumTable extends CacheLinePadding {
-  /** The most updates that may be staged. */
+  /** The most updates that may be staged: one for each record of a batch. */
   static final int STAGED = 256;
 
+  /** Above the bits of a header that a key can have. */
   private static final int SLOT_SHIFT = 40;
+
+  private static final int V4_STRIDE = 3;
+  private static final int V6_STRIDE = 6;
   private static final int FIRST_CAPACITY = 2 * STAGED;
 
-  /** Cells of the index for each entry, as long as it is no larger than a part of the cache. */
+  /** Cells of the index for each entry. Seven keys in eight are then in their first cell. */
   private static final int SPARSENESS = 4;
 
+  /** The index grows no further than 256 kB, a quarter of a core's second-level cache. */
   private static final int MAX_CELLS = 1 << 17;
 
-  /** The tag of the first entry while there is none. */
+  /** No key has this tag. */
   private static final long NO_TAG = -1;
 
   /** Deals with a key that has no entry. */
@@ -37,23 +47,28 @@ final class SumTable extends CacheLinePadding {
   }
 
   private final int addressWords;
-  private int stride;
   private final long seedA;
   private final long seedB;
+  private int stride;
+
+  /** Entry e begins at {@code (e + 1) * stride}, after a sentinel that empty cells lead to. */
   private long[] entries;
 
-  /** An entry's number plus 1. */
+  /** An entry's number plus 1, or 0 in an empty cell. */
   private char[] index;
 
-  /** An eviction pass may evict many times, so the index is only rebuilt for the next update. */
+  /** An eviction pass may drop entries many times, so the index is rebuilt at the next update. */
   private boolean indexed;
 
   private int size;
 
+  /** Empty in a table whose keys are whole headers, which have no slot. */
+  private int[] entriesOfSlot = {};
+
   /** Staged updates, laid out as entries. */
   private long[] staged;
 
-  /** By update: its key's hash, and where the entry in its home cell begins. */
+  /** By update: its key's hash, and where the entry in its first cell begins. */
   private final long[] hashes = new long[STAGED];
 
   private final int[] found = new int[STAGED];
@@ -64,6 +79,7 @@ final class SumTable extends CacheLinePadding {
 
   /**
    * @param addressWords 1 for IPv4, 4 for IPv6
+   * @param random gives the hash's secret seeds
    */
   SumTable(int addressWords, SplittableRandom random) {
     this.addressWords = addressWords;
@@ -72,12 +88,19 @@ final class SumTable extends CacheLinePadding {
     allocate(addressWords + 2);
   }
 
-  /** Empties it. From now on each key has so many words after its addresses. */
-  void clear(int extraWords) {
+  /**
+   * Empties it, for keys of another shape.
+   *
+   * @param slots how many sums there are; 0 if tags are whole headers
+   * @param extraWords that each key has after its addresses
+   */
+  void reset(int slots, int extraWords) {
     if (stride != addressWords + extraWords + 2) {
       allocate(addressWords + extraWords + 2);
     }
-    clear();
+    entriesOfSlot = new int[slots];
+    size = 0;
+    indexed = false;
   }
 
   private void allocate(int words) {
@@ -92,20 +115,25 @@ final class SumTable extends CacheLinePadding {
     return (long) slot << SLOT_SHIFT | (maskedHeader & ~Header.V6);
   }
 
-  /** For a caller that stages a run of updates itself, laid out as entries are. */
-  long[] staged() {
-    return staged;
-  }
-
   boolean isV4() {
     return addressWords == 1;
   }
 
+  /** For a table whose keys have no extra words. Its fixed stride makes a loop of these faster. */
   void stageV4(int update, long tag, long addresses, long weight) {
+    long[] words = staged;
+    words[V4_STRIDE * update] = tag;
+    words[V4_STRIDE * update + 1] = addresses;
+    words[V4_STRIDE * update + 2] = weight;
+  }
+
+  /** For an IPv4 table whose keys have one extra word. */
+  void stageV4(int update, long tag, long addresses, long extra, long weight) {
     int at = stride * update;
     staged[at] = tag;
     staged[at + 1] = addresses;
-    staged[at + stride - 1] = weight;
+    staged[at + 2] = extra;
+    staged[at + 3] = weight;
   }
 
   void stageV6(
@@ -124,51 +152,33 @@ final class SumTable extends CacheLinePadding {
     staged[stride * update + 1 + addressWords + extra] = word;
   }
 
-  long extra(int entry, int extra) {
-    return word(entry, 1 + addressWords + extra);
-  }
-
   /**
-   * Applies the first {@code count} staged updates, and counts new keys by slot in {@code held}.
+   * Adds the first {@code count} staged updates to their keys' entries.
    *
-   * @param held null for a table without slots
-   * @param insertPolicy null to let every new key in
+   * @param insertPolicy null to give every new key an entry
    */
-  void apply(int count, int @Nullable [] held, @Nullable InsertPolicy insertPolicy) {
-    makeRoom(size + count + 1);
+  void apply(int count, @Nullable InsertPolicy insertPolicy) {
+    if (count == 0) {
+      return;
+    }
+    makeRoom(size + count);
     if (!indexed) {
       reindex();
     }
-    if (stride == 3) {
-      hashV4(count);
+    if (stride == V4_STRIDE) {
+      locateV4(count);
     } else {
-      hashLong(count);
+      locateLong(count);
     }
     fetch(count);
-    int missed = stride == 3 ? addV4(count) : addLong(count);
+    int missed = stride == V4_STRIDE ? addV4(count) : addLong(count);
     for (int i = 0; i < missed; i++) {
-      insert(found[i], held, insertPolicy);
-    }
-  }
-
-  private void hashV4(int count) {
-    long[] words = staged;
-    long[] into = hashes;
-    long first = seedA;
-    long second = seedB;
-    for (int update = 0; update < count; update++) {
-      into[update] = Hashing.fold(words[3 * update] ^ first, words[3 * update + 1] ^ second);
-    }
-  }
-
-  private void hashLong(int count) {
-    for (int update = 0; update < count; update++) {
-      hashes[update] = hash(staged, update * stride);
+      insert(found[i], insertPolicy);
     }
   }
 
   private void makeRoom(int needed) {
-    if (needed * stride > entries.length) {
+    if ((needed + 1) * stride > entries.length) {
       entries = Arrays.copyOf(entries, 2 * entries.length);
     }
     while (needed * SPARSENESS > index.length && index.length < MAX_CELLS) {
@@ -177,12 +187,32 @@ final class SumTable extends CacheLinePadding {
     }
   }
 
+  /** Hashes each update's key, and reads its first cell. */
+  private void locateV4(int count) {
+    long[] words = staged;
+    char[] cells = index;
+    for (int update = 0; update < count; update++) {
+      long hash =
+          Hashing.fold(words[V4_STRIDE * update] ^ seedA, words[V4_STRIDE * update + 1] ^ seedB);
+      hashes[update] = hash;
+      found[update] = V4_STRIDE * cells[firstCell(hash, cells)];
+    }
+  }
+
+  private void locateLong(int count) {
+    char[] cells = index;
+    for (int update = 0; update < count; update++) {
+      hashes[update] = hash(staged, update * stride);
+      found[update] = stride * cells[firstCell(hashes[update], cells)];
+    }
+  }
+
   private long hash(long[] words, int at) {
     long hash = Hashing.fold(words[at] ^ seedA, words[at + 1] ^ seedB);
-    if (stride == 6) {
+    if (stride == V6_STRIDE) {
       hash += Hashing.fold(words[at + 2] ^ seedB, words[at + 3] ^ seedA);
       hash = Hashing.fold(hash ^ seedA, words[at + 4] ^ seedB);
-    } else if (stride != 3) {
+    } else if (stride != V4_STRIDE) {
       for (int word = 2; word < stride - 1; word++) {
         hash = Hashing.fold(hash ^ seedA, words[at + word] ^ seedB);
       }
@@ -190,20 +220,12 @@ final class SumTable extends CacheLinePadding {
     return hash;
   }
 
-  private static int home(long hash, char[] cells) {
+  private static int firstCell(long hash, char[] cells) {
     return (int) (hash >>> 32) & cells.length - 1;
   }
 
-  /**
-   * Finds the entry in each update's home cell, or else the first, and touches it. The shorter a
-   * loop, the more of its cache misses the processor has in flight at once.
-   */
+  /** The shorter a loop, the more of its cache misses the processor has in flight at once. */
   private void fetch(int count) {
-    char[] cells = index;
-    for (int update = 0; update < count; update++) {
-      int entry = cells[home(hashes[update], cells)] - 1;
-      found[update] = (entry & ~(entry >> 31)) * stride;
-    }
     long[] all = entries;
     long sum = 0;
     for (int update = 0; update < count; update++) {
@@ -218,7 +240,7 @@ final class SumTable extends CacheLinePadding {
     int missed = 0;
     for (int update = 0; update < count; update++) {
       int at = found[update];
-      int from = 3 * update;
+      int from = V4_STRIDE * update;
       long difference = (all[at] ^ staged[from]) | (all[at + 1] ^ staged[from + 1]);
       long other = (difference | -difference) >> 63;
       all[at + 2] += staged[from + 2] & ~other;
@@ -240,13 +262,14 @@ final class SumTable extends CacheLinePadding {
     return missed;
   }
 
+  /** 0 if the entry and the staged update that begin at these places have the same key. */
   private long difference(int at, int from) {
     long[] all = entries;
     long bits = (all[at] ^ staged[from]) | (all[at + 1] ^ staged[from + 1]);
-    if (stride == 6) {
+    if (stride == V6_STRIDE) {
       bits |= (all[at + 2] ^ staged[from + 2]) | (all[at + 3] ^ staged[from + 3]);
       bits |= all[at + 4] ^ staged[from + 4];
-    } else if (stride != 3) {
+    } else if (stride != V4_STRIDE) {
       for (int word = 2; word < stride - 1; word++) {
         bits |= all[at + word] ^ staged[from + word];
       }
@@ -254,77 +277,94 @@ final class SumTable extends CacheLinePadding {
     return bits;
   }
 
-  /** Most often the home cell is empty. */
-  private void insert(int update, int @Nullable [] held, @Nullable InsertPolicy insertPolicy) {
-    long[] all = entries;
+  /** Most often the first cell is empty. */
+  private void insert(int update, @Nullable InsertPolicy insertPolicy) {
     char[] cells = index;
     int from = update * stride;
-    int cell = home(hashes[update], cells);
-    for (; cells[cell] != 0; cell = cell + 1 & cells.length - 1) {
-      int at = (cells[cell] - 1) * stride;
+    long weight = staged[from + stride - 1];
+    int cell = firstCell(hashes[update], cells);
+    for (; cells[cell] != 0; cell = (cell + 1) & cells.length - 1) {
+      int at = cells[cell] * stride;
       if (difference(at, from) == 0) {
-        all[at + stride - 1] += staged[from + stride - 1];
+        entries[at + stride - 1] += weight;
         return;
       }
     }
     int slot = (int) (staged[from] >>> SLOT_SHIFT);
-    long weight = staged[from + stride - 1];
     weight = insertPolicy == null ? weight : insertPolicy.admit(slot, hashes[update], weight);
     if (weight != 0) {
-      copy(staged, from, size * stride);
+      copy(staged, from, size);
       setCount(size, weight);
       cells[cell] = (char) ++size;
-      if (held != null) {
-        held[slot]++;
-      }
+      noteEntries(slot, 1);
     }
   }
 
-  private void copy(long[] words, int from, int to) {
+  private void noteEntries(int slot, int more) {
+    if (entriesOfSlot.length > 0) {
+      entriesOfSlot[slot] += more;
+    }
+  }
+
+  private void copy(long[] words, int from, int toEntry) {
     long[] all = entries;
+    int to = startOf(toEntry);
     all[to] = words[from];
     all[to + 1] = words[from + 1];
     all[to + 2] = words[from + 2];
-    if (stride == 6) {
+    if (stride == V6_STRIDE) {
       all[to + 3] = words[from + 3];
       all[to + 4] = words[from + 4];
       all[to + 5] = words[from + 5];
-    } else if (stride != 3) {
+    } else if (stride != V4_STRIDE) {
       System.arraycopy(words, from + 3, all, to + 3, stride - 3);
     }
+  }
+
+  private int startOf(int entry) {
+    return (entry + 1) * stride;
   }
 
   int size() {
     return size;
   }
 
+  int entriesOf(int slot) {
+    return entriesOfSlot[slot];
+  }
+
   int slot(int entry) {
-    return (int) (entries[entry * stride] >>> SLOT_SHIFT);
+    return (int) (entries[startOf(entry)] >>> SLOT_SHIFT);
   }
 
   /** Of its key: the tag, and then the addresses. */
   long word(int entry, int word) {
-    return entries[entry * stride + word];
+    return entries[startOf(entry) + word];
+  }
+
+  long extra(int entry, int extra) {
+    return word(entry, 1 + addressWords + extra);
   }
 
   long count(int entry) {
-    return entries[entry * stride + stride - 1];
+    return word(entry, stride - 1);
   }
 
+  /** An entry whose count is set to 0 stays until {@link #dropZeros}. */
   void setCount(int entry, long count) {
-    entries[entry * stride + stride - 1] = count;
+    entries[startOf(entry) + stride - 1] = count;
   }
 
   /** The same for a key throughout the epoch. */
   long keyHash(int entry) {
-    return hash(entries, entry * stride);
+    return hash(entries, startOf(entry));
   }
 
   /**
-   * Chains an entry to another, or to -1, in the index's space: the index is of no use again until
-   * {@link #dropZeros} or {@link #clear}.
+   * Chains an entry to another, or to -1. The links take the index's space until the next update.
    */
   void link(int entry, int next) {
+    indexed = false;
     index[entry] = (char) (next + 1);
   }
 
@@ -336,8 +376,9 @@ final class SumTable extends CacheLinePadding {
   void moveTo(SumTable other, boolean[] ofSlot) {
     for (int entry = 0; entry < size; entry++) {
       if (ofSlot[slot(entry)]) {
-        other.makeRoom(other.size + 2);
-        other.copy(entries, entry * stride, other.size++ * stride);
+        other.makeRoom(other.size + 1);
+        other.copy(entries, startOf(entry), other.size++);
+        other.noteEntries(slot(entry), 1);
         setCount(entry, 0);
       }
     }
@@ -345,30 +386,26 @@ final class SumTable extends CacheLinePadding {
     dropZeros();
   }
 
-  /** Forgets the entries whose count is 0. */
+  /** Forgets the entries whose count is 0. The others keep their order. */
   void dropZeros() {
     int kept = 0;
     for (int entry = 0; entry < size; entry++) {
-      copy(entries, entry * stride, kept * stride);
-      kept += (int) (-count(entry) >>> 63);
+      int keeps = (int) (-count(entry) >>> 63);
+      noteEntries(slot(entry), keeps - 1);
+      copy(entries, startOf(entry), kept);
+      kept += keeps;
     }
     size = kept;
-    entries[kept * stride] = NO_TAG;
     indexed = false;
-  }
-
-  void clear() {
-    size = 0;
-    dropZeros();
   }
 
   private void reindex() {
     Arrays.fill(index, (char) 0);
     indexed = true;
     for (int entry = 0; entry < size; entry++) {
-      int cell = home(keyHash(entry), index);
+      int cell = firstCell(keyHash(entry), index);
       while (index[cell] != 0) {
-        cell = cell + 1 & index.length - 1;
+        cell = (cell + 1) & index.length - 1;
       }
       index[cell] = (char) (entry + 1);
     }

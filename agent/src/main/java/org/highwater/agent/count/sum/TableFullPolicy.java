@@ -20,6 +20,7 @@ final class TableFullPolicy {
   /** Keeps measurements with a handful of entries from being reported early for no gain. */
   private static final int PRIOR_REMOVED = 200;
 
+  private final SumTables tables;
   private final ErrorBudget errorBudget;
   private final Evictor evictor;
   private final SumReports reports;
@@ -28,37 +29,45 @@ final class TableFullPolicy {
   @SuppressWarnings("NullAway.Init")
   private SumSlot[] slots;
 
-  @SuppressWarnings("NullAway.Init")
-  private int[] held;
+  /** By slot, the entries that eviction passes have removed in this epoch. */
+  private int[] removed = {};
 
   TableFullPolicy(
-      ErrorBudget errorBudget, Evictor evictor, SumReports reports, ReportWriter reporter) {
+      SumTables tables,
+      ErrorBudget errorBudget,
+      Evictor evictor,
+      SumReports reports,
+      ReportWriter reporter) {
+    this.tables = tables;
     this.errorBudget = errorBudget;
     this.evictor = evictor;
     this.reports = reports;
     this.reporter = reporter;
   }
 
-  /**
-   * @param entries by slot, which this keeps up to date
-   */
-  void open(SumSlot[] next, int[] entries) {
+  void open(SumSlot[] next) {
     slots = next;
-    held = entries;
+    removed = new int[slots.length];
+  }
+
+  /** Runs the evictions of one pass, and notes how many entries they remove from each sum. */
+  void noteRemovedBy(Runnable evictions) {
+    Arrays.setAll(removed, slot -> removed[slot] + tables.entriesOf(slot));
+    evictions.run();
+    Arrays.setAll(removed, slot -> removed[slot] - tables.entriesOf(slot));
   }
 
   /**
    * @param target the most counters that may stay in use
-   * @param removed by slot, the entries that evicting has removed in this epoch
    */
-  void relieve(int target, int[] removed) {
+  void relieve(int target) {
     if (evictor.counters() <= target) {
       return;
     }
-    long kept = reports.closingBytes(held, false) + reporter.pairBytesToCome();
-    reportEarly(target, reporter.room() - kept, reporter.idleRoom(), removed);
+    long kept = reports.closingBytes(false) + reporter.pairBytesToCome();
+    reportEarly(target, reporter.room() - kept, reporter.idleRoom());
     degrade(target, true);
-    reportEarly(target, reporter.ownRoom() - kept, Long.MAX_VALUE, removed);
+    reportEarly(target, reporter.ownRoom() - kept, Long.MAX_VALUE);
     degrade(target, false);
   }
 
@@ -69,7 +78,7 @@ final class TableFullPolicy {
   private void degrade(int target, boolean onlyBeyondEnvelope) {
     while (evictor.counters() > target) {
       int[] each = new int[slots.length];
-      Arrays.setAll(each, slot -> held[slot] + evictor.countMinCounters(slot));
+      Arrays.setAll(each, slot -> tables.entriesOf(slot) + evictor.countMinCounters(slot));
       long wanted = (long) evictor.counters() - target;
       if (onlyBeyondEnvelope) {
         wanted = Math.min(wanted, errorBudget.spareThoseInside(each, target));
@@ -84,7 +93,7 @@ final class TableFullPolicy {
         wanted -= freed;
         each[slot] -= freed;
       }
-      evictor.evict(held, true);
+      evictor.evict(true);
     }
   }
 
@@ -92,13 +101,12 @@ final class TableFullPolicy {
    * @param roomBytes the most that it may report
    * @param enoughBytes it begins no further measurement after so many
    */
-  private void reportEarly(int target, long roomBytes, long enoughBytes, int[] removed) {
+  private void reportEarly(int target, long roomBytes, long enoughBytes) {
     int wanted = evictor.counters() - target;
     long[] quanta = new long[slots.length];
     long bytes = 0;
-    for (int slot;
-        wanted > 0 && bytes < enoughBytes && (slot = slowestToRefill(quanta, removed)) >= 0; ) {
-      long more = (long) held[slot] * (slots[slot].key().bytes(false) + 1);
+    for (int slot; wanted > 0 && bytes < enoughBytes && (slot = slowestToRefill(quanta)) >= 0; ) {
+      long more = (long) tables.entriesOf(slot) * (slots[slot].key().bytes(false) + 1);
       if (bytes + more > roomBytes) {
         // The others would spend their error budget and the last room, for the few counters they
         // hold.
@@ -106,19 +114,21 @@ final class TableFullPolicy {
       }
       quanta[slot] = errorBudget.earlyQuantum(slot);
       bytes += more;
-      wanted -= held[slot];
+      wanted -= tables.entriesOf(slot);
     }
     if (bytes > 0) {
-      reports.reportEarly(quanta, held);
+      reports.reportEarly(quanta);
     }
   }
 
   /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
-  private int slowestToRefill(long[] chosen, int[] removed) {
+  private int slowestToRefill(long[] chosen) {
     int best = -1;
     double most = 0;
-    for (int slot = 0; slot < held.length; slot++) {
-      double staying = held[slot] / ((double) removed[slot] + held[slot] + PRIOR_REMOVED);
+    for (int slot = 0; slot < slots.length; slot++) {
+      double staying =
+          tables.entriesOf(slot)
+              / ((double) removed[slot] + tables.entriesOf(slot) + PRIOR_REMOVED);
       if (staying > most && chosen[slot] == 0) {
         most = staying;
         best = slot;
