@@ -207,7 +207,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     observedMs = cursor.readUntilMs();
     if (helpers > 0
         && !source.isHelped()
-        && meter.records() * Epochs.LENGTH_MS > TrafficStats.HELPED_RECORDS * (elapsedMs() + 50L)) {
+        && meter.records() * Epochs.forecastFactor(elapsedMs()) > TrafficStats.HELPED_RECORDS) {
       ParallelCounting counting = meter.shareCounting(helpers);
       source.startHelpers(helpers, meter::rules, counting::help, counting::finish, random.split());
     }

@@ -74,7 +74,7 @@ public final class TrafficForecast {
       return null;
     }
     StatsMessage.Builder seen = soFar.get();
-    double times = Math.max(1, (double) Epochs.LENGTH_MS / coveredMs);
+    double times = timesToWhole(coveredMs);
     double timesLastLook = (double) coveredMs / lookedMs;
     StatsMessage.Builder whole =
         lookedMs == 0
@@ -95,8 +95,7 @@ public final class TrafficForecast {
     if (untilMs < surgeLookAtMs) {
       return null;
     }
-    double times =
-        Math.max(1, (double) Epochs.LENGTH_MS / (untilMs - surgeLookAtMs + SURGE_LOOK_MS));
+    double times = timesToWhole(untilMs - surgeLookAtMs + SURGE_LOOK_MS);
     surgeLookAtMs = NONE;
     StatsMessage.Builder seen = soFar.get();
     return times * seen.getRecords() > SURGE * recordsLastEpoch
@@ -120,6 +119,10 @@ public final class TrafficForecast {
         .addAllSampleInIf(seen.getSampleInIfList())
         .addAllFlowSample(seen.getFlowSampleList())
         .addAllFlowSampleInIf(seen.getFlowSampleInIfList());
+  }
+
+  private static double timesToWhole(long coveredMs) {
+    return Epochs.forecastFactor((int) Math.min(coveredMs, Epochs.LENGTH_MS));
   }
 
   /** Heaps' law through the last two looks. Real growth slows down, so this errs high. */

@@ -20,7 +20,14 @@ public final class Epochs {
    * {@link #MIN_FORECAST_MS} it underestimates.
    */
   public static double forecastFactor(int elapsedMs) {
-    return (double) LENGTH_MS / Math.max(MIN_FORECAST_MS, elapsedMs);
+    return forecastFactor(elapsedMs, MIN_FORECAST_MS);
+  }
+
+  /**
+   * The same for a caller that fears a low forecast more than a noisy one, and so starts sooner.
+   */
+  public static double forecastFactor(int elapsedMs, int minElapsedMs) {
+    return (double) LENGTH_MS / Math.max(minElapsedMs, elapsedMs);
   }
 
   public static long at(long unixMs) {

@@ -10,7 +10,10 @@ import org.highwater.wire.message.Tuning;
  * This switch's side of {@link TransferRates}: whether it lends or borrows, and how much so far.
  */
 final class BudgetTransfer {
-  /** A forecast from less of the epoch than this would be mostly noise. */
+  /**
+   * Its forecasts must not start out low, or a borrower would take more than is lent. So they count
+   * from the earliest time at which a busy switch sends progress.
+   */
   private static final int MIN_ELAPSED_MS = 50;
 
   private final TrafficTotals own;
@@ -45,7 +48,9 @@ final class BudgetTransfer {
   /** A switch that was light until now may not be able to wait until it next tells. */
   void noteEvictionPass(int elapsedMs) {
     accrue();
-    light &= own.records * scaleAt(elapsedMs) < TransferRates.LIGHT_RECORDS;
+    light &=
+        own.records * Epochs.forecastFactor(elapsedMs, MIN_ELAPSED_MS)
+            < TransferRates.LIGHT_RECORDS;
     hasEvicted = true;
   }
 
@@ -64,7 +69,7 @@ final class BudgetTransfer {
   /** Adds its forecast for the epoch, and whether it lends or borrows. */
   void tell(int elapsedMs, Progress.Builder progress) {
     accrue();
-    double scale = scaleAt(elapsedMs);
+    double scale = Epochs.forecastFactor(elapsedMs, MIN_ELAPSED_MS);
     light = own.records * scale < TransferRates.LIGHT_RECORDS;
     forecastBytes = (long) (own.bytes * scale);
     Progress.Load busy = borrows() ? Progress.Load.SHORT_OF_COUNTERS : Progress.Load.BUSY;
@@ -96,10 +101,6 @@ final class BudgetTransfer {
     double keeps = rates.lenderKeeps();
     double dealt = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
     return part > 0 ? Math.min(factor(), Math.max(1, keeps + dealt / part)) : 1;
-  }
-
-  private static double scaleAt(int elapsedMs) {
-    return (double) Epochs.LENGTH_MS / Math.max(MIN_ELAPSED_MS, elapsedMs);
   }
 
   boolean borrows() {

@@ -2,6 +2,7 @@ package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.core.time.Epochs;
 
 /**
  * Decides when, and for which sums, a switch reports most of an epoch ahead of the close.
@@ -67,7 +68,7 @@ final class EarlyFlush {
       }
     }
     long bytes = reports.roughBytes(quanta);
-    long stillToCome = reporter.epochBytes() * reporter.remainingMs() / reporter.elapsedMs();
+    double stillToCome = reporter.epochBytes() * (Epochs.forecastFactor(reporter.elapsedMs()) - 1);
     if (bytes * switches > HARMLESS_BYTES && bytes / 2 + stillToCome < reporter.roomUntilClose()) {
       reports.reportEarly(quanta);
     }
