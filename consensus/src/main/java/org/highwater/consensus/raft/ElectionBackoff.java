@@ -10,8 +10,7 @@ import org.highwater.core.time.Epochs;
  * after several short terms, this node withholds its pre-vote until the last winner has been silent
  * for longer.
  *
- * <p>The constants were chosen by hand. journal/log-transport.md has what the backoff costs a
- * failover.
+ * <p>The constants were chosen by hand.
  */
 final class ElectionBackoff {
   private static final int WINDOW_MS = 30_000;

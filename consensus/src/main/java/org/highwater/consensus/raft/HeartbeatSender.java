@@ -22,12 +22,12 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
   private static final long MAX_ACK_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /**
-   * Ratis deposes a leader after 300 ms without a majority, which a pause on a busy machine can
-   * cause. This adds to that time. With a follower paused for 550 ms, it took elections from 8 in
-   * 10 to none (journal/log-transport.md). Reads do not rely on it, and a majority need not wait
-   * for it.
+   * Ratis deposes a leader after an election timeout without a majority, which a pause on a busy
+   * machine can cause. This brings that time to 700 ms. With a follower paused for 550 ms, it took
+   * elections from 8 in 10 to none (journal/log-elections.md). Reads do not rely on it, and a
+   * majority need not wait for it.
    */
-  private static final int STEP_DOWN_GRACE_MS = 400;
+  private static final int STEP_DOWN_GRACE_MS = 700 - TimeBudget.ELECTION_TIMEOUT_MS;
 
   /** Only frees the memory of a call that is never answered. */
   private static final int REPLY_TIMEOUT_MS = 2_000;

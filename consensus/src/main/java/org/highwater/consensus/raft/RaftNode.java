@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.transport.MessageKind;
+import org.highwater.core.time.TimeBudget;
 
 /**
  * One run of this coordinator's part in Raft, from its start to its first failure. It puts the
@@ -15,9 +16,6 @@ import org.highwater.consensus.transport.MessageKind;
 public final class RaftNode implements AutoCloseable {
   /** Ratis refuses appends during a transfer, so one may take about as long as an election. */
   private static final int TRANSFER_TIMEOUT_MS = 700;
-
-  /** On sound links a transfer takes two round trips. A lost packet costs 200 ms or more. */
-  private static final int RESIGN_TIMEOUT_MS = 150;
 
   private final RatisServer server;
   private final RatisStateMachine stateMachine;
@@ -66,7 +64,7 @@ public final class RaftNode implements AutoCloseable {
   public CompletableFuture<?> resign() throws IOException {
     long term = server.info().getCurrentTerm();
     votes.onResigned(term);
-    return transferLeadership(RESIGN_TIMEOUT_MS)
+    return transferLeadership(TimeBudget.LEAD_TRANSFER_MS)
         .handleAsync((reply, failure) -> stepDown(term))
         .thenCompose(steppedDown -> steppedDown);
   }

@@ -30,8 +30,9 @@ final class RatisProperties {
     RaftServerConfigKeys.setStorageDir(p, List.of(storage.toFile()));
     RaftConfigKeys.Rpc.setType(p, rpc);
 
-    // The defaults, pinned: twice these miss a failover of 1.5 s.
-    Rpc.setTimeoutMin(p, TimeDuration.valueOf(TimeBudget.ELECTION_TIMEOUT_MS / 2, MILLISECONDS));
+    // Narrower than the default of 150 to 300 ms, since VotePolicy breaks ties between candidates.
+    // journal/log-elections.md has the measurements.
+    Rpc.setTimeoutMin(p, TimeDuration.valueOf(TimeBudget.PAUSE_TOLERANCE_MS, MILLISECONDS));
     Rpc.setTimeoutMax(p, TimeDuration.valueOf(TimeBudget.ELECTION_TIMEOUT_MS, MILLISECONDS));
     // By default a deposed leader may not stand for 10 s, even when only it can win.
     LeaderElection.setLeaderStepDownWaitTime(p, TimeDuration.valueOf(500, MILLISECONDS));

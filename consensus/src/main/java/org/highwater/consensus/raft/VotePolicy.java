@@ -23,7 +23,7 @@ public final class VotePolicy {
    */
   public static final int VOTING_WINDOW_MS = 400;
 
-  /** With 700 ms, the lossy node that had resigned often won again (journal/log-transport.md). */
+  /** With 700 ms, the lossy node that had resigned often won again (journal/log-elections.md). */
   private static final int STAND_ASIDE_MS = 2_000;
 
   /** Allows for the rival's sync of its own vote. Chosen by hand, not measured. */

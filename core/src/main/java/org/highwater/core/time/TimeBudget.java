@@ -46,8 +46,18 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** A switch is waited for this long after a coordinator last named it, since it may be moving. */
   public static final int EXPECTED_MS = 1_400;
 
-  /** The upper end of the log's random election timeout; the lower end is half of it. */
-  public static final int ELECTION_TIMEOUT_MS = 300;
+  /**
+   * The upper end of the log's random election timeout; the lower end is the pause tolerance. Ratis
+   * looks for a silent leader only once in each timeout, so it can take two to notice one.
+   */
+  public static final int ELECTION_TIMEOUT_MS = PAUSE_TOLERANCE_MS + HEARTBEAT_MS;
+
+  /**
+   * How long a leader that is out of the view tries to transfer the lead, before it leaves the
+   * others to an election. On sound links that takes a round trip and a half, and a lost packet
+   * costs 200 ms or more.
+   */
+  public static final int LEAD_TRANSFER_MS = 120;
 
   /** The pacer's sliding window. A switch plans no more for after the close than fits in one. */
   public static final int UPLINK_WINDOW_MS = 1_060;
@@ -222,9 +232,12 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return 4 * roundTripMs + ASSEMBLY_MS;
   }
 
-  /** Allows for one split vote, and then a pre-vote, a vote and the new leader's first entry. */
+  /**
+   * Allows for a failed transfer, for noticing the silence, and then for a pre-vote, a vote and the
+   * new leader's first entry.
+   */
   private int electionMs() {
-    return 2 * ELECTION_TIMEOUT_MS + 3 * roundTripMs;
+    return LEAD_TRANSFER_MS + 2 * ELECTION_TIMEOUT_MS + 3 * roundTripMs;
   }
 
   private int commitMs() {
