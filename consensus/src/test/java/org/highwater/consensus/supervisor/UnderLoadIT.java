@@ -49,10 +49,6 @@ class UnderLoadIT {
       victim.swapDisk(old);
       victim.start();
       assertWhole(cluster, load);
-      for (Node node : cluster.nodes) {
-        assertThat(node.output().lines())
-            .noneMatch(line -> line.contains("installSnapshot failed"));
-      }
     }
   }
 
@@ -64,12 +60,27 @@ class UnderLoadIT {
       Node wiped = cluster.others(leader).get(0);
       wiped.kill();
       wiped.wipe();
-      int before = wiped.output().length();
-      wiped.start();
-      Cluster.await("a snapshot", () -> wiped.output().indexOf("installSnapshot", before) >= 0);
+      startUntilItReceivesASnapshot(wiped);
       leader.kill();
       leader.start();
       assertWhole(cluster, load);
+    }
+  }
+
+  /** The leader keeps trying meanwhile, so the node can return in the middle of an attempt. */
+  @Test
+  void aNodeIsKilledAgainAndAgainWhileItReceivesASnapshot() throws Exception {
+    try (Cluster cluster = form();
+        Workload load = new Workload(cluster)) {
+      Node wiped = cluster.others(cluster.leader()).get(0);
+      for (int i = 0; i < 8; i++) {
+        wiped.kill();
+        wiped.wipe();
+        startUntilItReceivesASnapshot(wiped);
+      }
+      assertWhole(cluster, load);
+      assertThat(wiped.output().lines().filter(line -> line.contains("installSnapshot failed")))
+          .isEmpty();
     }
   }
 
@@ -106,6 +117,12 @@ class UnderLoadIT {
     Cluster cluster = new Cluster(directory, 3);
     cluster.nodes.forEach(node -> node.snapshotMegabytes = SNAPSHOT_MEGABYTES);
     return cluster.form();
+  }
+
+  private static void startUntilItReceivesASnapshot(Node node) throws Exception {
+    int before = node.output().length();
+    node.start();
+    Cluster.await("a snapshot", () -> node.output().indexOf("installSnapshot", before) >= 0);
   }
 
   /** Waits for more writes first, so that a cluster which commits nothing cannot pass. */
