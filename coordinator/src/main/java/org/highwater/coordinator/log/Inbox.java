@@ -59,6 +59,15 @@ final class Inbox implements AutoCloseable {
     };
   }
 
+  CompletableFuture<AppendEntriesReplyProto> grpcHeartbeat(AppendEntriesRequestProto request)
+      throws IOException {
+    return node.server().appendEntriesAsync(request).whenComplete((reply, failure) -> {
+      if (reply != null && reply.getResult() != AppendResult.NOT_LEADER) {
+        loyalty.heardLeader(reply.getTerm(), Clock.SYSTEM.monotonicMs());
+      }
+    });
+  }
+
   private CompletableFuture<byte[]> heartbeat(Heartbeat heartbeat) throws IOException {
     return node.server()
         .appendEntriesAsync(heartbeat.request())

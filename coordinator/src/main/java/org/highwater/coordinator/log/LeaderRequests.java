@@ -71,6 +71,13 @@ final class LeaderRequests implements AutoCloseable {
     if (probe.isDone()) {
       probe = send(Kind.PROBE, new byte[0], PROBE_LIFE);
     }
+    RaftNode node = running.get();
+    if (GrpcTransport.ENABLED && node != null) {
+      // Ratis's heartbeats do not say that the leader has a majority. A read index does.
+      long askedNanos = System.nanoTime();
+      send(Kind.READ_INDEX, new byte[0], PROBE_LIFE)
+          .thenAccept(i -> node.touch().record(askedNanos, java.nio.ByteBuffer.wrap(i).getLong()));
+    }
   }
 
   CompletableFuture<byte[]> send(Kind kind, byte[] body, Duration timeout) {

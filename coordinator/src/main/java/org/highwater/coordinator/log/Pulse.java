@@ -12,7 +12,7 @@ import org.highwater.coordinator.log.link.Periodic;
 import org.highwater.core.time.Clock;
 
 /** The leader's heartbeats to one follower. They wait for no disk and no entries. */
-final class Pulse implements AutoCloseable {
+final class Pulse implements Quorum.Follower, AutoCloseable {
   private static final int INTERVAL_MS = 40;
   private static final long ECHO_LIFE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -46,25 +46,30 @@ final class Pulse implements AutoCloseable {
     beating = Periodic.start(node.timer(), INTERVAL_MS, this::beat);
   }
 
-  String name() {
+  @Override
+  public String name() {
     return follower.getId().toString();
   }
 
-  long term() {
+  @Override
+  public long term() {
     return term;
   }
 
-  long matchIndex() {
+  @Override
+  public long matchIndex() {
     return follower.getMatchIndex();
   }
 
   /** The follower still accepted this leader at some moment after this one. */
-  long acceptedNanos() {
+  @Override
+  public long acceptedNanos() {
     Echo last = echo;
     return last == null ? Heartbeat.NEVER : last.sentNanos();
   }
 
-  void beatNow() {
+  @Override
+  public void beatNow() {
     if (hurried.compareAndSet(false, true)) {
       node.timer().execute(this::beat);
     }

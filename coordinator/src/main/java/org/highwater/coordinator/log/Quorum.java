@@ -23,21 +23,34 @@ final class Quorum {
   private static final long RESPONSIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final long ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(TimeBudget.SILENCE_MS);
 
+  /** What a leader knows of one follower. */
+  interface Follower {
+    String name();
+
+    long term();
+
+    long matchIndex();
+
+    long acceptedNanos();
+
+    void beatNow();
+  }
+
   private record Read(long term, long index, long askedNanos, CompletableFuture<Long> result) {}
 
   private final RaftNode node;
-  private final Set<Pulse> pulses = ConcurrentHashMap.newKeySet();
+  private final Set<Follower> pulses = ConcurrentHashMap.newKeySet();
   private final Deque<Read> reads = new ArrayDeque<>();
 
   Quorum(RaftNode node) {
     this.node = node;
   }
 
-  void add(Pulse pulse) {
+  void add(Follower pulse) {
     pulses.add(pulse);
   }
 
-  void remove(Pulse pulse) {
+  void remove(Follower pulse) {
     pulses.remove(pulse);
   }
 
@@ -53,7 +66,7 @@ final class Quorum {
 
   private long heardFrom(String name, long term) {
     long heard = name.equals(node.name()) ? Long.MAX_VALUE : Heartbeat.NEVER;
-    for (Pulse pulse : pulses) {
+    for (Follower pulse : pulses) {
       if (pulse.term() == term && pulse.name().equals(name)) {
         heard = Math.max(heard, pulse.acceptedNanos());
       }
@@ -71,7 +84,7 @@ final class Quorum {
       }
       reads.add(new Read(term, node.commitIndex(), System.nanoTime(), result));
     }
-    pulses.forEach(Pulse::beatNow);
+    pulses.forEach(Follower::beatNow);
     review();
     return result;
   }
@@ -102,7 +115,7 @@ final class Quorum {
     long alive =
         pulses.stream()
             .filter(pulse -> pulse.acceptedNanos() > since)
-            .map(Pulse::name)
+            .map(Follower::name)
             .filter(voters::contains)
             .distinct()
             .count();
@@ -110,11 +123,11 @@ final class Quorum {
   }
 
   /** The voter best placed to lead instead. */
-  Optional<Pulse> successor() {
+  Optional<Follower> successor() {
     Set<String> voters = node.roster().voters().keySet();
     long since = System.nanoTime() - RESPONSIVE_NANOS;
     return pulses.stream()
         .filter(pulse -> voters.contains(pulse.name()) && pulse.acceptedNanos() > since)
-        .max(Comparator.comparingLong(Pulse::matchIndex));
+        .max(Comparator.comparingLong(Follower::matchIndex));
   }
 }

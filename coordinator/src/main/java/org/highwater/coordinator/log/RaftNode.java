@@ -86,8 +86,11 @@ final class RaftNode implements AutoCloseable {
             .setServerId(id)
             .setGroup(RaftGroup.valueOf(LogDisk.GROUP, peers))
             .setStateMachine(machine)
-            .setProperties(RatisProperties.of(disk().root()))
-            .setParameters(new Transport(this).asParameters())
+            .setProperties(GrpcTransport.configure(RatisProperties.of(disk().root()), this))
+            .setParameters(
+                GrpcTransport.ENABLED
+                    ? new GrpcTransport(this, host.settings()).asParameters()
+                    : new Transport(this).asParameters())
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
     this.division = server.getDivision(LogDisk.GROUP);
@@ -129,6 +132,10 @@ final class RaftNode implements AutoCloseable {
 
   CompletableFuture<byte[]> call(String peer, Kind kind, byte[] body) {
     return peer.equals(name()) ? inbox.serve(kind, body) : host.links().call(peer, kind, era, body);
+  }
+
+  Inbox inbox() {
+    return inbox;
   }
 
   CompletableFuture<RaftClientReply> submit(byte[] command) throws IOException {
@@ -188,7 +195,7 @@ final class RaftNode implements AutoCloseable {
   }
 
   private CompletableFuture<?> handOver(int timeoutMs) throws IOException {
-    Optional<Pulse> successor = quorum.successor();
+    Optional<Quorum.Follower> successor = quorum.successor();
     if (!info().isLeader() || successor.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }

@@ -67,8 +67,20 @@ final class Transport implements ServerFactory, RaftServerRpc {
     return parameters;
   }
 
+  /** Carries a request for a vote. */
+  interface Ballot {
+    RequestVoteReplyProto send(RequestVoteRequestProto request) throws IOException;
+  }
+
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return requestVote(
+        request,
+        r -> RequestVoteReplyProto.parseFrom(call(r.getServerRequest(), Kind.VOTE, r.toByteArray())));
+  }
+
+  RequestVoteReplyProto requestVote(RequestVoteRequestProto request, Ballot ballot)
+      throws IOException {
     if (!node.mayElect(request)) {
       throw new IOException("this node may not stand until it has caught up");
     }
@@ -77,12 +89,12 @@ final class Transport implements ServerFactory, RaftServerRpc {
     }
     long ends = request.getPreVote() ? windowFromNow() : endOf(request.getCandidateTerm());
     node.promise(request.getCandidateTerm(), Position.NONE).join();
-    byte[] reply = call(request.getServerRequest(), Kind.VOTE, request.toByteArray());
+    RequestVoteReplyProto reply = ballot.send(request);
     if (System.nanoTime() - ends > 0) {
       throw new IOException("the vote came too late");
     }
     // Ratis distrusts votes from empty logs. The voter's floor does that job, and does it exactly.
-    return RequestVoteReplyProto.parseFrom(reply).toBuilder().clearLastEntry().build();
+    return reply.toBuilder().clearLastEntry().build();
   }
 
   private synchronized long endOf(long term) throws IOException {
