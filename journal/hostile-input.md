@@ -1,13 +1,15 @@
 # Stolen keys, floods and switches that lie
 
 **Outcome.** Three searches, by fuzzing, by audit and by attack, each found faults that the one before could not see. Every port now limits connections, bytes and waiting time, each switch has a quota, and the hash secret changes every minute and on every revocation.
-A switch can still lie about its own traffic. **At the end of these searches, false statistics could still get queries refused** until the switch was revoked.
+A fourth pass tied the claim of sampled input to the certificate, and left out of an answer any switch whose declared error would ruin it.
+**A switch can still lie about its own traffic:** by claiming a flood it can degrade answers, and have expensive queries refused with an offer that leaves it out, until it is revoked.
 
 The parts, in the order of the work:
 
 1. [A switch that turns hostile](#a-switch-that-turns-hostile)
 2. [Limits on every port, and revocation that undoes the damage](#limits-on-every-port-and-revocation-that-undoes-the-damage)
 3. [Attacks on a running cluster](#attacks-on-a-running-cluster)
+4. [What one switch may claim](#what-one-switch-may-claim)
 
 ## A switch that turns hostile
 
@@ -233,3 +235,54 @@ Without processes, 536 seals and summaries with extreme sampling figures left ev
 
 After these fixes `EnvelopeIT` failed once: in its storm, a query that needed 141 bytes found none free at switch 2. It passed once on the commit before, and twice more with the
 new limit on what is promised logged. That limit never took effect in those two runs, and can only lower a reservation. So the cause is probably older, but it was not found.
+
+## What one switch may claim
+
+The attacks above left two ways for one key to harm everyone: a false sampling rate had 38 of 39 queries refused, and a false slack or level degraded every answer.
+Both are closed unless the certificate allows sampling, or the switch also claims most of the traffic. A test of pipelined requests found a third hole, which needed no key or token.
+
+### Who may say that a switch is sampled
+
+| option | why not |
+| --- | --- |
+| believe no rate beyond some limit | 1 in 1,024 is an ordinary rate, and already has every distinct count refused |
+| a list in the coordinators' configuration | adding a router would mean restarting every coordinator, and they could disagree meanwhile |
+| a list in the log | a new command, endpoint and snapshot field, and the switch could not tell its operator what is wrong |
+| **the switch's certificate, with the coarsest rate** | chosen. The coordinator checks it where it reads the identity, and the switch reads the same file and says what to do |
+
+These were reasoned, not measured. The lab's certificates allow 1 in 65,536, so that any of its switches can be given a router's samples.
+
+### A declared error
+
+| option | why not |
+| --- | --- |
+| limit a switch's slack to its own mass | true, but it declares the mass too |
+| leave out any switch without which the answer is `ok` | it would hide a flood that enters at one switch, and turn every fault of our own into a missing contributor |
+| decide at the switch's own coordinator | with one switch at each coordinator, it knows neither the total nor the threshold |
+| **leave it out if it more than doubles epsilon, has at most half of the traffic, and the traffic is inside the envelope** | chosen |
+
+Each participant sends, for a switch whose figures stand out among its own, the declaration of that switch and of the rest. So the assembler can try both answers without another round. It costs two more passes over that
+measurement's declarations, and was not timed by itself. A liar that claims more traffic stays in, as before. No rule can tell it from an honest switch under attack.
+
+While writing this it turned out that the merge took a switch's sampling rate from each block, and the list of sampled switches from the seal. A liar could have made them differ, and left its mass in the total of an answer that
+did not list it. The seal now decides both, and blocks no longer carry the rate.
+
+### Pipelined bodies
+
+The limit of 16 pipelined requests counted requests, and bodies were counted only once their request's turn had come. `FloodIT` now sends ten requests for `/metrics` and then a body of 256 kB, on 7,000 connections,
+with no token. Within 4 s all 384 MB of direct memory were gone, and **they never came back:** the coordinator lived on, but two minutes later no port of it worked. By the symptoms, Vert.x keeps the buffers that it
+has read behind a request in progress, and does not free them when the connection closes. Bodies are now copied to the heap first, and waiting requests count against the API's bytes. One connection with an endless body
+behind a stream is held back by TCP, as it should be.
+
+### Checks that can fail
+
+`lab chaos --attack` runs an attacker beside the faults, and `lab check` has five more promises for it. All runs were on 4 cores of a 32-core AMD EPYC VM at a load of about 20, with
+`--attack --live --seed 1201 --workload wide,switches=9,load=0.1 --queries 100`.
+
+| code | faults | result |
+| --- | --- | --- |
+| `f2421b0` | `kill-leader,pause-switch,kill-switch,pause-leader,kill-all` | every promise held in 2,544 answers and revisions. The longest wait was 2,411 ms, since the attacker never seals |
+| `4d83c57`, with the rate taken out of blocks | `pause-switch,pause-leader` | every promise held |
+| `1178f7c`, with the new rules turned off by hand | the same | `FALSE_CLAIMS` broke in 3 of 3, `BOUND` in 467 of 1,981 and `EXACT_TOTAL` in 549 of 1,428. The last two come from the router that holds flows |
+
+With the rules turned off, the two new tests of `StolenKeyIT` and the two of `AwkwardInputIT` failed too.

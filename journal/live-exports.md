@@ -2,7 +2,7 @@
 
 **Outcome.** A flow record is spread over its duration, and the switch waits 17 s for it, in a buffer that grows with the rate. Routers with timeouts of up to 15 s then need
 no settings, and their switch is in a revision 18.5 s after the close. The first design, below, counted a flow whole where it ended and asked for timeouts of a second, which
-routers do not have. [Long flows](#long-flows) says what replaced it. Samples have [their own page](sampled-input.md).
+routers do not have. [Long flows](#long-flows) says what replaced it. A router counts only once [its timeout is known](#a-timeout-that-nobody-stated). Samples have [their own page](sampled-input.md).
 
 ## The problem
 
@@ -94,6 +94,36 @@ eight switches do not carry even when replayed, and the scenario no longer asks 
 An attack of 40 Gbit/s that began a second before a close fired a 10 Gbit/s alert after 24.5 s. softflowd with `maxlife=10`, as IPFIX and as NetFlow v5, read exactly the 25,000 packets an epoch that were sent.
 
 Waiting 17 s made the 3 s of patience with a silent exporter too short for one that has a single flow, and speaks every 10 s. It now lasts until 28 s after the close.
+
+## A timeout that nobody stated
+
+A router with a timeout of 60 s or 30 minutes exports its short flows on time, and holds the attack. Its answers were `ok` and too low until the first long record came. No wait can close that, since a
+router that holds nothing looks the same. So a flow exporter now counts only once its active timeout is known.
+
+| evidence | verdict |
+| --- | --- |
+| the operator or an options record states it | taken. Alone it would need a setting for softflowd and for NetFlow v5 |
+| a minute, or many records, without a late one | rejected: it is no evidence against a timeout of 30 minutes on a link whose first long flow is the attack |
+| a long record that is exported as soon as it ends | rejected: a FIN or a full cache does the same |
+| flowEndReason says "active timeout" | sound, but not built. Any exporter that sends it also shows the next kind |
+| **two records of one flow, of the same length and back to back** | taken, from 4 s up. Below that, any two lengths agree within an exporter's 2 s of jitter |
+
+The second record comes at most 30 s after a flow starts, and an epoch may wait until 28 s after its close. So even an attack that is its router's first long flow loses no time with timeouts of 10 s: in `RouterExportsIT` it fired after
+24.2 s, against 24.5 before. **The price is that a router with no long flow at all is `missing`** until `active_timeout_ms` is set, and says so. That setting used to shorten records too, which turned a wrong statement into
+wrong rates. Shortening is now a setting of its own.
+
+`LongFlowTest` had a case with a timeout of 60 s all along, and it passed, because it asked about each epoch afterwards. By then the late record had spoiled the epochs that a switch would already have reported. The new property judges each epoch
+when it is finalized.
+
+### Uneven flows
+
+2,000 slow flows that expire together read from 3,760 to 4,200 packets a second for a steady 4,000. This was left as it is. The true value of an exported flow is *defined* by spreading it evenly, and the answers are exact for that. A bound on what really
+flowed would have to let each record's packets fall anywhere in it, so a steady 8 Gbit/s in records of 10 s would read "0 to 32", and no alert could use it.
+
+### A restart on another port
+
+Templates belong to a source port, so a restarted exporter was a second stream, and the dead one was waited for through 12 epochs. Now a new stream supersedes those with the same address, version and domain, until they speak again.
+Ignoring the port was rejected, because two exporters on one host would then spoil each other's sequence numbers for good.
 
 ## A record from the future
 

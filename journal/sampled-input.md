@@ -2,7 +2,7 @@
 
 **Outcome.** Sums and shares are answered from sFlow, IPFIX 315 and sampled flow records, with the sampling inside the bound. At 1 in 1,024, "over
 10 Gbit/s" achieves an epsilon of 0.11 to 0.12 while 0.1% of datagrams are lost; it was 0.36, and ten epochs in twelve had no data. What samples cannot give is refused.
-One aim is met only in part: a sampled switch still widens the bound of a query whose traffic it never sees, though by far less.
+A sampled switch that would degrade a sum whose traffic it never sees is [left out of that answer](#traffic-that-a-sampled-switch-never-sees).
 
 ## The problem
 
@@ -30,6 +30,25 @@ A mixture bound, with a term of Bennett's for each class, was considered and not
 
 **What remains.** A sampler that picked nothing may have missed about 17n packets, and no true bound can say less. For 1 Gbit/s at 1 in 1,024 that is an epsilon of 0.13, or 0.02
 with `max_packet_bytes: 1500`. So a query for 1 Gbit/s within 10% needs that setting or a `device` filter, and admission offers the filter.
+
+## Traffic that a sampled switch never sees
+
+That refusal was still wrong for the operator: 1 Gbit/s to one address, which entered at an unsampled switch, was offered an epsilon of 0.8.
+
+| option | why not |
+| --- | --- |
+| take no samples to mean no traffic | a wrong `ok` answer about 17n packets |
+| add the `device` filter at admission | the query would stay blind to that router when an attack moved there |
+| leave sampled switches out whenever they degrade the answer | the same |
+| **leave them out of an answer only while they sample none of its traffic** | chosen. When they do sample some, the answer has it and is `degraded` |
+
+The choice depends on the samples, so the answer without them gets a quarter of δ, and the keys of the answer with them half in place of three quarters. Admission takes such a query only if its traffic has been seen elsewhere, and would have been
+seen five times in the sampled switches' statistics. Its envelope says `covers_sampled_input: false`. Distinct counts are still refused, since a scan is just what samples miss.
+
+## Follow-ups
+
+The console's follow-ups ask for 2% of a key's traffic, and took admission's offer if that was refused. For 20 Gbit/s at 1 in 1,024 the offer was 80%. A share is planned for three quarters of the traffic, its total is itself
+an estimate, and the follow-ups kept an epsilon of 0.25. They now ask for the lowest *rate* that fits at 0.5. That was 1.6 Gbit/s, or 8%, and `ConsoleRevisionsIT` sees vectors of 2, 7 and 11 Gbit/s listed. A rate also stays `ok` when the attack ends.
 
 ## Lost datagrams
 

@@ -221,8 +221,20 @@ Checked, and found sound: Chernoff's ranges and the starting points of their sea
 a sample; the upper end in place of N; the two ends of a share's threshold; and that a switch declares one rate in its summaries and its seal. The page did not say that jumbo samples must be lost
 *independently*, or that a key's share of δ goes by its whole value when a part is set aside. It now does.
 
+### The second review of those three fixes
+
+Another reader, who wrote none of them, read `d57fdd8` against the proof and the listeners. The first fix is sound, and the other two were incomplete. Each new fault has a test in `LongFlowTest` that failed before it was fixed.
+
+| fix | finding |
+| --- | --- |
+| lost samples | Sound. Loss can only lower an observation, so lower ends need no change, and the cutoff uses the same upper end |
+| no start time | **A start after the end was taken for a duration of 0,** so that flow was still counted whole at its end. It is now a record without a start |
+| a stated timeout | **The last statement replaced all others.** With 60 s in one options template and 10 s in another, the longer was forgotten after two minutes. Each template's is now kept |
+| found beside them | **NetFlow v9's header has whole seconds,** and the time of boot was worked out anew from each. A steady flow's records then overlapped or left gaps, and it read from 86% to 106% with exact intervals. The estimate now moves only when a header forces it |
+
 ### Ways to a wrong `ok` answer that remain
 
+The first has [since been closed](../live-exports.md#a-timeout-that-nobody-stated), and the third now needs `repeats_flow_start` too.
 All are in what the routers tell us, and the docs state each.
 
 - **A timeout of over 17 s that the router does not state.** Answers lack a held flow until its record comes. That is not only at the start: the lesson lasts for twice the record's age, and is

@@ -273,3 +273,14 @@ in total and at the busiest switch. The contract excuses neither storms, nor fai
 - A run with fewer than 200 admitted queries is not checked, and `CheckerTest` has no case that breaks this promise.
 
 Nobody has counted how many of the campaign's low envelopes belong to retried requests or to distinct counts.
+
+## With the rule that a flow timeout must be known
+
+No limit, seed or timing was changed.
+
+| test | change |
+| --- | --- |
+| `lab chaos --live`, `lab bench live` | Their routers now state an active timeout of 5 s in an options record, since no generated record is long enough to show one. The records are the same. With `--attack`, one router states none |
+| `CollectorTest`, `LongFlowTest` | Their older cases run with the timeout stated, and keep their assertions. New cases leave it unstated |
+| `AwkwardInputIT` | It has a fifth switch, whose router holds a flow for half an hour |
+| `FrameTest` | A block's summary no longer has a sampling rate, so the random summaries have a start level in its place |
