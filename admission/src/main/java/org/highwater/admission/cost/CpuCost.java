@@ -213,6 +213,7 @@ public final class CpuCost {
   private static double finalGate(Query query, Envelope envelope, FilteredTraffic matching) {
     ErrorBudgetAllocator allowance = new ErrorBudgetAllocator(query, envelope);
     return Math.max(
-        1, allowance.gate(allowance.thresholdAtLeast(matching.total, matching.wholeTotal)));
+        1,
+        allowance.recordThreshold(allowance.thresholdAtLeast(matching.total, matching.wholeTotal)));
   }
 }

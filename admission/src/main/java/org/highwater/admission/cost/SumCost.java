@@ -104,14 +104,15 @@ final class SumCost {
     double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
     double threshold = allowance.thresholdAtLeast(total, wholeTotal);
     price = allowance.variancePrice(allowance.surviving(threshold, matching.survey.switches()));
-    gate = allowance.gate(threshold);
+    gate = allowance.recordThreshold(threshold);
     double doubt = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - DOUBT_PART * doubt);
     double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.survey.switches()));
     double small = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
     breadth = Math.min(1, Math.sqrt(matching.total / Math.max(1, matching.wholeTotal)));
     margin = 1 + small * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
-    lending = allowance.takesLoans() ? matching.survey.lending(wholeGrowth) : TransferRates.NONE;
+    lending =
+        allowance.takesTransfers() ? matching.survey.lending(wholeGrowth) : TransferRates.NONE;
   }
 
   void addTo(SwitchLoads load, int enrolled) {
@@ -128,15 +129,17 @@ final class SumCost {
     double switchRecords = matching.survey.records[at] * wholeGrowth;
     boolean light = switchRecords < TransferRates.LIGHT_RECORDS;
     double whole = Math.max(mass, requireNonNull(matching.whole)[at] * wholeGrowth);
-    double credit = allowance.credit(mass, whole, total, enrolled);
-    credit *= light ? lending.lenderKeeps() : lending.borrowerGets();
+    double credit = allowance.errorBudget(mass, whole, total, enrolled);
+    credit *= light ? lending.donorKeeps() : lending.recipientGets();
     double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
-    double depth = ErrorBudgetAllocator.slackFor(ErrorBudgetAllocator.SWEEP_PART * credit);
-    double floor = ErrorBudgetAllocator.floorFor(ErrorBudgetAllocator.SWEEP_PART * credit, price);
+    double depth = ErrorBudgetAllocator.slackFor(ErrorBudgetAllocator.EVICTION_PART * credit);
+    double floor =
+        ErrorBudgetAllocator.evictionThresholdFor(
+            ErrorBudgetAllocator.EVICTION_PART * credit, price);
 
     double entries;
     double cells = 0;
-    if (floor > ErrorBudgetAllocator.BREAK_EVEN_DEPTHS * depth) {
+    if (floor > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * depth) {
       entries = Math.min(present, keysAt(mass, floor));
     } else {
       double heavy = Math.min(present, matching.keys.keysAbove(depth / mass));

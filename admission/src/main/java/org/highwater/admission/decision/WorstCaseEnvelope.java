@@ -34,7 +34,7 @@ final class WorstCaseEnvelope {
   private static final int VALUE_BYTES = 9;
 
   /** The part of a measurement's credit that is sure to go to its local threshold. */
-  private static final double SWEEP_PART = 0.9;
+  private static final double EVICTION_PART = 0.9;
 
   /** Of a switch's counters, what is left when the plan is as large as it may be. */
   private static final double SPARE_PART = 0.5;
@@ -64,8 +64,8 @@ final class WorstCaseEnvelope {
     for (; total > exact.total(); total /= 1.25) {
       Envelope swept = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
       double mass = swept.busiestSwitch();
-      double credit = new ErrorBudgetAllocator(query, swept).credit(mass, mass, 0, switches);
-      if (mass <= entries * ErrorBudgetAllocator.slackFor(SWEEP_PART * credit)) {
+      double credit = new ErrorBudgetAllocator(query, swept).errorBudget(mass, mass, 0, switches);
+      if (mass <= entries * ErrorBudgetAllocator.slackFor(EVICTION_PART * credit)) {
         return swept;
       }
     }

@@ -152,7 +152,7 @@ public final class Meter {
 
   private boolean isDegraded(int index) {
     int firstPair = compiled.sums.length;
-    return index < firstPair ? sums.isDegraded(index) : pairs.isCoarsened(index - firstPair);
+    return index < firstPair ? sums.isDegraded(index) : pairs.isDegraded(index - firstPair);
   }
 
   /** Measures rows {@code [from, to)}, which all belong to the open epoch. */

@@ -35,7 +35,9 @@ public record SumSlot(
     double least = Double.POSITIVE_INFINITY;
     for (ErrorBudgetAllocator allocator : allowances) {
       least =
-          Math.min(least, allocator.gate(allocator.thresholdAtLeast(1e9 * weight, 1e9 * weight)));
+          Math.min(
+              least,
+              allocator.recordThreshold(allocator.thresholdAtLeast(1e9 * weight, 1e9 * weight)));
     }
     return least / weight;
   }

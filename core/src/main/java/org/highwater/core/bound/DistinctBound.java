@@ -4,7 +4,9 @@ import java.util.function.DoublePredicate;
 import org.highwater.core.query.Query;
 
 /**
- * The bound for distinct counts.
+ * The error bound of a distinct count, from the number of a key's sampled items. The sample is
+ * coordinated across switches by a shared hash (Gibbons and Tirthapura 2001); docs/accuracy.md has
+ * the proof.
  *
  * <p>A key with {@code n} items shows at most {@code Binomial(n, p)} coupons, and at least a
  * binomial with {@code p} reduced by false suppression and by collisions. Where collisions matter,
@@ -152,10 +154,10 @@ public final class DistinctBound implements Bound {
     double possible = Math.max(observed, itemsShowing(fewest)) + 1;
     for (int round = 0; round < 2 && fewest > 0; round++) {
       double allowed = allowedExponent(lower);
-      double floor = lower - 1;
+      double ruledOut = lower - 1;
       DoublePredicate isPossible =
           items -> tooMany(fewest, items) <= allowed - Math.log(partForTooMany(items));
-      lower = bracket(isPossible, floor, possible).fails + 1;
+      lower = bracket(isPossible, ruledOut, possible).fails + 1;
     }
     return lower;
   }

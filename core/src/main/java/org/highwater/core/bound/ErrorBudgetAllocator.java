@@ -9,18 +9,20 @@ import org.highwater.core.query.Threshold;
  * over all switches stays within the query's epsilon.
  *
  * <p>At the central tilt the bound is linear in slack and variance, so the allowed error is a
- * budget that can be dealt out. A switch earns <em>credit</em> in proportion to its own traffic,
- * which adds up to the whole wherever the traffic enters, and spends it on slack or on random
- * rounding, whichever buys more. Only the price of rounding and the gate depend on the network's
- * traffic, and only through a lower bound on this epoch's threshold, so no forecast can be wrong.
+ * budget that can be divided. A switch earns its error budget in proportion to its own traffic,
+ * which adds up to the whole wherever the traffic enters. It spends that on slack or on random
+ * rounding, whichever buys more. Only the price of rounding and the threshold for sampling records
+ * depend on the network's traffic, and only through a lower bound on this epoch's threshold, so no
+ * forecast can be wrong. journal/error-as-a-budget.md compares this with the alternatives.
  *
  * <p>Not final, so that the lab can run switches on other ways of dealing out the error.
  */
 public class ErrorBudgetAllocator {
-  /** Parts of the allowed error. What they and the tail leave is dealt out as credit. */
+  /** Of the allowed error, a margin that nothing spends. The value was not measured. */
   private static final double SPARE_PART = 0.03;
 
-  private static final double GATE_PART = 0.08;
+  /** Of the allowed error, the part for sampling records. Measured: journal/packet-path.md. */
+  private static final double RECORD_SAMPLING_PART = 0.08;
 
   /**
    * Takes that part's place for a sum that {@linkplain Envelope#samplesCoarsely samples coarsely}.
@@ -31,13 +33,20 @@ public class ErrorBudgetAllocator {
   /**
    * Where no switch has more than one part in so many of the traffic, errors that cancel beat slack
    * everywhere. So the plan is for half the tilt, which halves their price and doubles the tail.
+   * See docs/accuracy.md.
    */
   public static final int THIN_SPREAD = 400;
 
-  /** In a fleet this small, coordinators have time for whatever switches send. */
+  /**
+   * In a fleet this small, coordinators have time for whatever switches send. The value was not
+   * measured.
+   */
   public static final int SMALL_FLEET = 100;
 
-  /** Traffic enters at few switches if its busiest has more than one part in so many. */
+  /**
+   * Traffic enters at few switches if its busiest has more than one part in so many. Half of the
+   * standard mix's customers enter at 8 or fewer.
+   */
   private static final int FEW_SWITCHES = 8;
 
   /**
@@ -46,13 +55,22 @@ public class ErrorBudgetAllocator {
    */
   private static final double SURVIVING_PART = 0.7;
 
-  /** Sweeps may spend this much of the credit. The rest is left for rounding the reports. */
-  public static final double SWEEP_PART = 0.95;
+  /**
+   * Eviction may spend this much of the error budget, and the rest is left for rounding the
+   * reports. The value was not measured.
+   */
+  public static final double EVICTION_PART = 0.95;
 
-  /** A sieve holds about as many counters as sampling does with a floor of so many depths. */
-  public static final double BREAK_EVEN_DEPTHS = 2;
+  /**
+   * A count-min filter takes about as many counters as eviction sampling does with a threshold of
+   * so many maximum undercounts. See journal/light-keys.md.
+   */
+  public static final double BREAK_EVEN_UNDERCOUNTS = 2;
 
-  /** Of an absolute threshold's credit, this much is dealt evenly and the rest by traffic. */
+  /**
+   * Of an absolute threshold's error budget, this much is divided evenly, so that a switch with
+   * little of the traffic has some, and the rest by traffic. The value was not measured.
+   */
   private static final double EVEN_PART = 0.05;
 
   private final Threshold threshold;
@@ -61,7 +79,7 @@ public class ErrorBudgetAllocator {
   private final double logUnion;
   private final double tailPart;
   private final double samplingPart;
-  private final double creditPart;
+  private final double budgetPart;
 
   public ErrorBudgetAllocator(Query query, Envelope envelope) {
     threshold = query.threshold();
@@ -79,8 +97,8 @@ public class ErrorBudgetAllocator {
     tailPart = thin ? 2 * SumBound.TAIL_PART : SumBound.TAIL_PART;
     // The grid gives the central tilt's neighbour a quarter of its share of delta.
     double tail = thin ? tailPart * (1 + Math.log(4) / logUnion) : tailPart;
-    samplingPart = envelope.samplesCoarsely() ? COARSE_SAMPLING_PART : GATE_PART;
-    creditPart = 1 - SPARE_PART - samplingPart - tail;
+    samplingPart = envelope.samplesCoarsely() ? COARSE_SAMPLING_PART : RECORD_SAMPLING_PART;
+    budgetPart = 1 - SPARE_PART - samplingPart - tail;
   }
 
   /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
@@ -109,18 +127,22 @@ public class ErrorBudgetAllocator {
    * @param expectedMatched a high guess at the network's matching traffic for the whole epoch; used
    *     only for an absolute threshold, and only beyond the envelope
    */
-  public double credit(double ownMatched, double ownWhole, double expectedMatched, int switches) {
+  public double errorBudget(
+      double ownMatched, double ownWhole, double expectedMatched, int switches) {
     double ownPart = thresholdAtLeast(ownMatched, ownWhole);
     if (!threshold.isShare()) {
       double all = Math.max(Math.max(envelope.total(), expectedMatched), Math.max(ownMatched, 1));
       ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
     }
-    return creditPart * epsilon * ownPart;
+    return budgetPart * epsilon * ownPart;
   }
 
-  /** The worst that all switches together do at this threshold, if they keep to their credit. */
+  /**
+   * The worst that all switches together do at this threshold, if they keep to their error budget.
+   */
   public SumNoise mostNoise(double threshold) {
-    return new SumNoise(slackFor(creditPart * epsilon * threshold), 0, gate(threshold), 0);
+    return new SumNoise(
+        slackFor(budgetPart * epsilon * threshold), 0, recordThreshold(threshold), 0);
   }
 
   /** The matching traffic that admission assumed. */
@@ -144,39 +166,45 @@ public class ErrorBudgetAllocator {
         : SURVIVING_PART * thresholdAtLeast;
   }
 
-  /** Whether {@link TransferRates} applies to its credit, unless it {@link #standsAlone}. */
-  public boolean takesLoans() {
+  /** Whether {@link TransferRates} applies to its error budget, unless it {@link #standsAlone}. */
+  public boolean takesTransfers() {
     return !isShareOfMatched();
   }
 
-  /** The credit that one unit of variance costs. Infinite while the threshold may be 0. */
+  /** The error budget that one unit of variance costs. Infinite while the threshold may be 0. */
   public double variancePrice(double thresholdAtLeast) {
     return logUnion / (2 * tailPart * epsilon * thresholdAtLeast);
   }
 
   /** Records lighter than this may be sampled up to it before they are counted. */
-  public double gate(double thresholdAtLeast) {
+  public double recordThreshold(double thresholdAtLeast) {
     return samplingPart * epsilon / ((1 + epsilon) * variancePrice(thresholdAtLeast));
   }
 
-  /** The quantum that this much credit buys for one random rounding of all keys. */
-  public static double randomQuantum(double credit, double variancePrice) {
-    return 2 * Math.sqrt(credit / variancePrice);
+  /** The quantum that this much error budget buys for one random rounding of all keys. */
+  public static double randomQuantum(double errorBudget, double variancePrice) {
+    return 2 * Math.sqrt(errorBudget / variancePrice);
   }
 
-  /** The floor that this much credit buys: counts below it may be sampled up to it. */
-  public static double floorFor(double credit, double variancePrice) {
+  /**
+   * The eviction threshold that this much error budget buys: counts below it may be sampled up to
+   * it.
+   */
+  public static double evictionThresholdFor(double errorBudget, double variancePrice) {
     return Math.min(
-        Math.sqrt(credit / variancePrice / SumBound.FLOOR_TAIL), highestFloor(variancePrice));
+        Math.sqrt(errorBudget / variancePrice / SumBound.EVICTION_VARIANCE),
+        highestEvictionThreshold(variancePrice));
   }
 
   /** A higher one would rule out the planned tilt, which is twice the price. */
-  public static double highestFloor(double variancePrice) {
-    return 0.99 * SumBound.MAX_TILT_TIMES_FLOOR / (2 * variancePrice);
+  public static double highestEvictionThreshold(double variancePrice) {
+    return 0.99 * SumBound.MAX_TILT_TIMES_EVICTION / (2 * variancePrice);
   }
 
-  /** The local threshold that this much credit buys: counts below it may simply be dropped. */
-  public static double slackFor(double credit) {
-    return 2 * credit;
+  /**
+   * The local threshold that this much error budget buys: counts below it may simply be dropped.
+   */
+  public static double slackFor(double errorBudget) {
+    return 2 * errorBudget;
   }
 }

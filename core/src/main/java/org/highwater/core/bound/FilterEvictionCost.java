@@ -11,13 +11,17 @@ package org.highwater.core.bound;
 public record FilterEvictionCost(double filterPart, double sends) {
   public static final FilterEvictionCost NONE = new FilterEvictionCost(1, 1);
 
+  /** The figures below were measured at 5 records a pair, and are not trusted far beyond. */
   private static final double MAX_RECORDS_A_PAIR = 8;
 
   /** With two records a pair; each further one is resent as often. Fitted to the lab's traffic. */
   private static final FilterEvictionCost COMPACT = new FilterEvictionCost(0.55, 1.033);
 
-  /** This filter cannot move on once it is full, so it fails less gently. */
-  private static final FilterEvictionCost LOSSY = new FilterEvictionCost(0.85, 1.004);
+  /**
+   * This filter cannot move on once it is full, so it fails less gently. A smaller one gains
+   * nothing more for the sums: journal/distinct-counts.md.
+   */
+  private static final FilterEvictionCost LOSSY = new FilterEvictionCost(0.75, 1.007);
 
   /** For a switch with so many records and address pairs in an epoch. */
   public static FilterEvictionCost at(PairSampling sampling, double records, double addressPairs) {

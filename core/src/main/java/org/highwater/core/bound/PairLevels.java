@@ -18,8 +18,8 @@ import org.highwater.core.query.Query;
  * Chooses the sampling level of distinct counts. The more pairs an epoch has, the more keys can lie
  * near the threshold, and the finer the sample must be. So a query gets a level that is
  * <em>ample</em> for any traffic while uplinks have room, and one that is <em>thrifty</em>, and
- * covers its envelope twice over, once they are crowded. Admission books the thrifty one. Safe for
- * any thread.
+ * covers its envelope twice over, once they are nearly full. Admission reserves the thrifty one.
+ * Safe for any thread.
  */
 public final class PairLevels {
   /** An ample level is good for at least so many pairs in the network. */
@@ -28,18 +28,25 @@ public final class PairLevels {
   /** Resent pairs count towards what the bound takes for the traffic, and storms pass envelopes. */
   private static final double ENVELOPE_MARGIN = 2;
 
-  /** A query that costs its busiest switch no more reports than this always gets an ample level. */
+  /**
+   * A query that costs its busiest switch no more reports than this always gets an ample level,
+   * which adds under 0.1% of an uplink.
+   */
   private static final double FEW_REPORTS = 300;
 
-  /** A plan is crowded if ample levels could cost a switch more reports than this. */
+  /**
+   * Ample levels are given up once they could cost a switch more reports than this, about a sixth
+   * of its uplink.
+   */
   private static final double MANY_REPORTS = 40_000;
 
-  /** A crowded plan still covers so many times its envelopes, for about a tenth more reports. */
+  /** Levels then still cover so many times the envelopes, for about a tenth more reports. */
   private static final double SURGE_MARGIN = 16;
 
   /** But only while that costs a switch no more reports than this, about half of its uplink. */
   private static final double ROOM_FOR_SURGES = 110_000;
 
+  /** Several levels for each of 2,000 queries. */
   private static final int MAX_KEPT = 8_192;
 
   /** A query, with how its measurement runs. */

@@ -3,8 +3,8 @@ package org.highwater.core.bound;
 import java.util.function.LongToDoubleFunction;
 
 /**
- * Finds where a rising function that is dear to evaluate reaches zero. Bounds are nearly straight,
- * so secants take about four steps where bisection takes twenty, and searches are nested.
+ * Finds where a rising function that is expensive to evaluate reaches zero. Bounds are nearly
+ * straight, so secants take about four steps where bisection takes twenty, and searches are nested.
  */
 final class RootFinder {
   /** After these it bisects, so that no shape of function takes much longer than that would. */

@@ -7,12 +7,12 @@ import org.highwater.core.query.Threshold;
  * The bound for bytes and packets when some contributors see only a router's packet samples. It is
  * about the traffic before sampling.
  *
- * <p>A 1 in n sampler is a gate of n times the packet's weight, so {@link SumBound} applies. But
- * one coarse gate would widen every key's interval, however little traffic passed it. So a class of
- * traffic can be <i>set aside</i>: the most that it can truly hold widens the upper end, all its
- * samples widen the lower end, and its gate no longer counts. The classes are jumbo packets, and
- * the switches from any sampling rate up. Each choice has its own share of delta, and the tightest
- * is used. docs/accuracy.md has the proof.
+ * <p>A 1 in n sampler is threshold sampling at n times the packet's weight, so {@link SumBound}
+ * applies. But one coarse record threshold would widen every key's interval, however little traffic
+ * passed it. So a class of traffic can be <i>set aside</i>: the most that it can truly hold widens
+ * the upper end, all its samples widen the lower end, and its record threshold no longer counts.
+ * The classes are jumbo packets, and the switches from any sampling rate up. Each choice has its
+ * own share of delta, and the tightest is used. docs/accuracy.md has the proof.
  */
 public final class SampledSumBound implements Bound {
   /**
@@ -25,7 +25,8 @@ public final class SampledSumBound implements Bound {
   private static final double RANGES_PART = 0.25;
 
   /**
-   * The best tilt times the gate is the epsilon achieved, which is usually this part of the asked.
+   * The best tilt times the record threshold is the epsilon achieved, which is usually this part of
+   * the asked.
    */
   private static final double USUAL_PART = 0.7;
 
@@ -70,16 +71,21 @@ public final class SampledSumBound implements Bound {
       SampledVolume aside = matched.from(kept);
       for (int size = 0; size < (kept == 0 ? 1 : sizes); size++) {
         boolean standard = size == 1;
-        double gate =
+        double recordThreshold =
             kept == 0 ? 0 : matched.strata().get(kept - 1).rate() * matched.packetWeight(standard);
         // The grid of tilts must not depend on the samples, so it cannot go by a share's threshold.
         double tilt =
-            gate > 0 || share
-                ? USUAL_PART * epsilon / (gate > 0 ? gate : whole.sampling().rate())
+            recordThreshold > 0 || share
+                ? USUAL_PART
+                    * epsilon
+                    / (recordThreshold > 0 ? recordThreshold : whole.sampling().rate())
                 : 2 * SumBound.MIN_LOG_UNION / (SumBound.TAIL_PART * epsilon * threshold);
         SumNoise rest =
             new SumNoise(
-                noise.slack(), noise.variance(), Math.max(noise.gate(), gate), noise.floor());
+                noise.slack(),
+                noise.variance(),
+                Math.max(noise.recordThreshold(), recordThreshold),
+                noise.evictionThreshold());
         Choice best = choice;
         choice =
             new Choice(

@@ -17,6 +17,7 @@ public record SampledVolume(
   /** {@link #atLeast} and {@link #atMost} together rest on so many events. */
   static final int EVENTS = 5;
 
+  /** They leave a range 2⁻⁴⁰ of its width too wide. */
   private static final int BISECTIONS = 40;
 
   /**
@@ -71,8 +72,8 @@ public record SampledVolume(
   double atLeast(double logOdds) {
     return exact
         + Math.max(
-            leastMean(sampledMass(), gate(false), logOdds),
-            leastMean(sampledMass() - jumboMass(), gate(true), logOdds));
+            leastMean(sampledMass(), recordThreshold(false), logOdds),
+            leastMean(sampledMass() - jumboMass(), recordThreshold(true), logOdds));
   }
 
   double atMost(double logOdds) {
@@ -81,30 +82,33 @@ public record SampledVolume(
     }
     return exact
         + Math.min(
-            mostMean(sampledMass() + lost(false), gate(false), logOdds),
-            mostMean(sampledMass() + lost(true), gate(true), logOdds) + jumbosAtMost(logOdds));
+            mostMean(sampledMass() + lost(false), recordThreshold(false), logOdds),
+            mostMean(sampledMass() + lost(true), recordThreshold(true), logOdds)
+                + jumbosAtMost(logOdds));
   }
 
   /** The true bytes in jumbo packets. For them, the loss of samples is part of the sampling. */
   double jumbosAtMost(double logOdds) {
     return mayHaveJumbos()
-        ? mostMean(jumboMass(), gate(false), logOdds) / (1 - InputSampling.MAX_LOST_PART)
+        ? mostMean(jumboMass(), recordThreshold(false), logOdds) / (1 - InputSampling.MAX_LOST_PART)
         : 0;
   }
 
-  private double gate(boolean standard) {
+  private double recordThreshold(boolean standard) {
     return (strata.isEmpty() ? 1 : strata.get(strata.size() - 1).rate()) * packetWeight(standard);
   }
 
-  private static double mostMean(double observed, double gate, double logOdds) {
-    double seen = observed / gate;
+  private static double mostMean(double observed, double recordThreshold, double logOdds) {
+    double seen = observed / recordThreshold;
     double safe = seen + 2 * logOdds + Math.sqrt(2 * logOdds * seen);
-    return gate * nearest(safe, seen, mean -> divergence(seen, mean) >= logOdds);
+    return recordThreshold * nearest(safe, seen, mean -> divergence(seen, mean) >= logOdds);
   }
 
-  private static double leastMean(double observed, double gate, double logOdds) {
-    double seen = observed / gate;
-    return seen <= 0 ? 0 : gate * nearest(0, seen, mean -> divergence(seen, mean) >= logOdds);
+  private static double leastMean(double observed, double recordThreshold, double logOdds) {
+    double seen = observed / recordThreshold;
+    return seen <= 0
+        ? 0
+        : recordThreshold * nearest(0, seen, mean -> divergence(seen, mean) >= logOdds);
   }
 
   /** Minus the logarithm of Chernoff's bound on seeing this much, or anything further from mean. */

@@ -1,17 +1,21 @@
 package org.highwater.core.bound;
 
 /**
- * The bound for bytes and packets.
+ * The error bound of a sum of bytes or packets, from what its contributors declare. It is a
+ * martingale bound for threshold sampling (Duffield, Lund and Thorup 2005); docs/accuracy.md has
+ * the proof.
  *
  * <p>A key's reported sum is its true value {@code v}, less at most the slack, plus a zero-mean
  * term. A Chernoff bound at tilt {@code θ} limits that term to {@code L(v)/θ + θV/2 + βv}:
- * Hoeffding for roundings, Bennett for the gate, and an exponential tail for floors. A key gets the
- * share {@code v / mass} of delta, which covers all keys, unseen ones too, however many there are.
- * The tilt is picked from a fixed grid after the fact, and pays for that with its own share, so
- * switches may adapt in any way they like.
+ * Hoeffding for roundings, Bennett for record sampling, and an exponential tail for eviction
+ * sampling. A key gets the share {@code v / mass} of delta, which covers all keys, unseen ones too,
+ * however many there are. The tilt is picked from a fixed grid after the fact, and pays for that
+ * with its own share, so switches may adapt in any way they like.
  */
 public final class SumBound implements Bound {
-  /** The central tilt spends this much of the allowed error on {@code L/θ}. */
+  /**
+   * The central tilt spends this much of the allowed error on {@code L/θ}. See docs/accuracy.md.
+   */
   static final double TAIL_PART = 0.20;
 
   /** Looser requests are served at this, which keeps the lower end of the band away from 0. */
@@ -20,12 +24,13 @@ public final class SumBound implements Bound {
   /** A large delta is planned for as if its logarithm were this, or tiny keys could not be told. */
   static final double MIN_LOG_UNION = 11;
 
-  /** A floor's variance holds for tilts up to this over the floor. */
-  static final double MAX_TILT_TIMES_FLOOR = 0.3;
+  /** The variance of eviction sampling holds for tilts up to this over its threshold. */
+  static final double MAX_TILT_TIMES_EVICTION = 0.3;
 
   /** {@code (-x - ln(1 - x)) / (x² / 2)} there, rounded up. */
-  static final double FLOOR_TAIL = 1.26;
+  static final double EVICTION_VARIANCE = 1.26;
 
+  /** The grid reaches 2⁴⁰ times to either side of the central tilt, as in the proof. */
   private static final int GRID_STEPS = 40;
 
   private final double slack;
@@ -61,7 +66,7 @@ public final class SumBound implements Bound {
     }
     double logMass = logMass(mass, delta);
     double logThreshold = logThreshold(threshold, mass);
-    double gate = noise.gate() > 1 ? noise.gate() : 0;
+    double recordThreshold = noise.recordThreshold() > 1 ? noise.recordThreshold() : 0;
     double least = Double.POSITIVE_INFINITY;
     slope = 1;
     tilt = centralTilt;
@@ -69,7 +74,7 @@ public final class SumBound implements Bound {
       int distance = Math.abs(step);
       double logShare = Math.log(distance == 0 ? 2 : 4.0 * distance * (distance + 1));
       double candidate = Math.scalb(centralTilt, step);
-      double candidateSlope = bennettSlope(candidate * gate);
+      double candidateSlope = bennettSlope(candidate * recordThreshold);
       double candidateOffset = candidate * noise.variance() / 2;
       double error =
           ((logMass + logShare - logThreshold) / candidate
@@ -80,7 +85,8 @@ public final class SumBound implements Bound {
       if (smallestKeysMargin + slack / 2 > 0.9 * threshold) {
         error = Math.max(error, smallestKeysMargin);
       }
-      boolean holds = candidateSlope < 1 && candidate * noise.floor() <= MAX_TILT_TIMES_FLOOR;
+      boolean holds =
+          candidateSlope < 1 && candidate * noise.evictionThreshold() <= MAX_TILT_TIMES_EVICTION;
       if (holds && error < least) {
         least = error;
         logUnion = logMass + logShare;
@@ -105,9 +111,12 @@ public final class SumBound implements Bound {
     return Math.log(Math.max(1, Math.min(threshold, mass)));
   }
 
-  /** What a switch declares for sampling light keys any number of times, up to this floor. */
-  public static double varianceOfFloor(double floor) {
-    return FLOOR_TAIL * floor * floor;
+  /**
+   * What a switch declares for sampling light keys any number of times, up to this eviction
+   * threshold.
+   */
+  public static double varianceOfEviction(double evictionThreshold) {
+    return EVICTION_VARIANCE * evictionThreshold * evictionThreshold;
   }
 
   /** {@code (e^x - 1 - x) / x}, or a hair more where the subtraction would lose its digits. */
@@ -128,7 +137,8 @@ public final class SumBound implements Bound {
     if (slope >= 1) {
       return 0;
     }
-    // Each round is valid, and a higher floor on the true value shrinks the next round's margin.
+    // Each round is valid, and a higher lower bound on the true value shrinks the next round's
+    // margin.
     double lower = 0;
     for (int round = 0; round < 3; round++) {
       lower = Math.max(lower, (observed - margin(lower)) / (1 + slope));

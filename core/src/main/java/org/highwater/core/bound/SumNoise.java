@@ -5,14 +5,15 @@ package org.highwater.core.bound;
  *
  * @param slack no key lost more than this to local thresholds
  * @param variance a quarter of the squared quantum, added up over every random rounding, and that
- *     of every floor
- * @param gate the largest weight that a record was sampled up to; 1 or less if none was
- * @param floor the largest count that a light key was sampled up to; 0 if none was
+ *     of every run of eviction sampling
+ * @param recordThreshold the largest weight that a record was sampled up to; 1 or less if none was
+ * @param evictionThreshold the largest count that a light key was sampled up to; 0 if none was
  */
-public record SumNoise(double slack, double variance, double gate, double floor) {
+public record SumNoise(
+    double slack, double variance, double recordThreshold, double evictionThreshold) {
   public static final SumNoise NONE = new SumNoise(0, 0, 0, 0);
 
   public boolean isRandom() {
-    return variance > 0 || gate > 1;
+    return variance > 0 || recordThreshold > 1;
   }
 }

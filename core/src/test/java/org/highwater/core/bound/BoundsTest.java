@@ -70,13 +70,13 @@ class BoundsTest {
                 new ErrorBudgetAllocator(
                     query, new Envelope(mass, mass / spread).withCoarseSampling(coarse));
             double value = share * mass;
-            double credit = allowance.credit(mass, mass, mass, 1);
+            double credit = allowance.errorBudget(mass, mass, mass, 1);
             SumNoise noise =
                 new SumNoise(
                     ErrorBudgetAllocator.slackFor(onSlack * credit),
                     (1 - onSlack) * credit / allowance.variancePrice(value),
-                    allowance.gate(value),
-                    ErrorBudgetAllocator.highestFloor(allowance.variancePrice(value)));
+                    allowance.recordThreshold(value),
+                    ErrorBudgetAllocator.highestEvictionThreshold(allowance.variancePrice(value)));
             SumBound bound = new SumBound(noise, mass, value, epsilon, delta);
             assertThat(ListingCutoff.best(bound, value).epsilon())
                 .as("%s, %s on slack", query, onSlack)

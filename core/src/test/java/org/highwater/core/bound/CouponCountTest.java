@@ -5,7 +5,13 @@ import static org.assertj.core.api.Assertions.within;
 import static org.highwater.core.bound.PairSampling.LOSSY;
 
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,5 +58,31 @@ class CouponCountTest {
   void otherCouponsCountOnceEachBelowTheCut() {
     long[] coupons = {3, 3, 3, 5, 1L << 60, 1L << 60, 1L << 61};
     assertThat(CouponCount.count(PairSampling.EXACT, coupons, 7, 1L << 61, 0)).isEqualTo(3);
+  }
+
+  @Property(tries = 300)
+  void theCountIsThatOfAPlainMapFromCouponsToTheSwitchesThatSentThem(
+      @ForAll PairSampling sampling, @ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    int range = 1 + random.nextInt(200);
+    int switches = 1 + random.nextInt(100);
+    long cut = random.nextInt(2 * range);
+    Map<Long, Set<Integer>> senders = new HashMap<>();
+    long[] tagged = new long[random.nextInt(1_000)];
+    for (int i = 0; i < tagged.length; i++) {
+      long coupon = random.nextInt(range);
+      int device = random.nextInt(switches);
+      senders.computeIfAbsent(coupon, unused -> new HashSet<>()).add(device);
+      tagged[i] = CouponCount.tagged(sampling, coupon, device);
+    }
+    senders.entrySet().removeIf(sent -> sent.getKey() >= cut);
+    senders
+        .entrySet()
+        .removeIf(
+            sent -> !CouponCount.counts(sampling, sent.getKey(), sent.getValue().size(), seed));
+
+    Arrays.sort(tagged);
+    int size = CouponCount.oncePerSwitch(sampling, tagged, tagged.length);
+    assertThat(CouponCount.count(sampling, tagged, size, cut, seed)).isEqualTo(senders.size());
   }
 }

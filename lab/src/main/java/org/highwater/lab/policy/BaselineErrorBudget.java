@@ -35,11 +35,13 @@ final class BaselineErrorBudget extends ErrorBudgetAllocator {
     this.lastThreshold = lastThreshold;
     this.localPart = localPart;
     double all = planned.envelope().total();
-    ourPart = super.credit(all, all, all, 1) / (query.epsilon() * super.thresholdAtLeast(all, all));
+    ourPart =
+        super.errorBudget(all, all, all, 1) / (query.epsilon() * super.thresholdAtLeast(all, all));
   }
 
   @Override
-  public double credit(double ownMatched, double ownWhole, double expectedMatched, int switches) {
+  public double errorBudget(
+      double ownMatched, double ownWhole, double expectedMatched, int switches) {
     if (localPart > 0) {
       return localPart * lastThreshold / ErrorBudgetAllocator.slackFor(1);
     }
@@ -47,7 +49,8 @@ final class BaselineErrorBudget extends ErrorBudgetAllocator {
     if (policy.dealsEvenly()) {
       return part * query.epsilon() * lastThreshold / switches;
     }
-    double credit = part / ourPart * super.credit(ownMatched, ownWhole, expectedMatched, switches);
+    double credit =
+        part / ourPart * super.errorBudget(ownMatched, ownWhole, expectedMatched, switches);
     return switch (policy) {
       case EXACT -> 0;
       case NO_THRESHOLDS -> NO_SLACK * credit;
@@ -64,10 +67,11 @@ final class BaselineErrorBudget extends ErrorBudgetAllocator {
   }
 
   @Override
-  public double gate(double thresholdAtLeast) {
+  public double recordThreshold(double thresholdAtLeast) {
     if (policy == Policy.NO_GATE) {
       return 0;
     }
-    return (policy == Policy.NO_THRESHOLDS ? NO_SLACK : 1) * super.gate(thresholdAtLeast);
+    return (policy == Policy.NO_THRESHOLDS ? NO_SLACK : 1)
+        * super.recordThreshold(thresholdAtLeast);
   }
 }

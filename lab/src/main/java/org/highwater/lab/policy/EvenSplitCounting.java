@@ -161,7 +161,7 @@ final class EvenSplitCounting implements Counting {
     double credit = Double.POSITIVE_INFINITY;
     for (ErrorBudgetAllocator allowance : sum.allowances()) {
       double whole = sum.countsBytes() ? bytes : packets;
-      credit = Math.min(credit, allowance.credit(table.mass, whole, 0, plan.switches()));
+      credit = Math.min(credit, allowance.errorBudget(table.mass, whole, 0, plan.switches()));
     }
     long quantum = 1 + (long) Math.max(0, ErrorBudgetAllocator.slackFor(credit) - table.slack);
     long lost = 0;

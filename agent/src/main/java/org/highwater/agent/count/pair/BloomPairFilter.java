@@ -5,9 +5,10 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 
 /**
- * A Bloom filter with six bits of one 512-bit block for each pair. The chance of holding back a new
- * pair is exactly the mean of {@code (set bits / 512)^6} over the blocks, which is kept up to date;
- * blocks are wiped in turn whenever it would pass {@link PairSampling#COMPACT}'s limit.
+ * A blocked Bloom filter (Putze, Sanders and Singler 2007), with six bits of one 512-bit block for
+ * each pair. The chance of holding back a new pair is exactly the mean of {@code (set bits /
+ * 512)^6} over the blocks, which is kept up to date; blocks are wiped in turn whenever it would
+ * pass {@link PairSampling#COMPACT}'s limit.
  *
  * <p>Where flows last, the pairs that filled it first are the likeliest to come again, and a full
  * filter does best to keep them and take no more. Where they are brief, it should move on. So once
@@ -25,6 +26,7 @@ final class BloomPairFilter implements PairFilter {
 
   private static final long FULL_BLOCK = 1L << (PLACES * PLACE_BITS - RISK_SHIFT);
 
+  /** One block in so many takes part in the trial. The value was not measured. */
   private static final int TRIAL_ONE_IN = 16;
 
   private long[] words = {};
@@ -39,7 +41,7 @@ final class BloomPairFilter implements PairFilter {
   private long riskLimit;
   private int nextToWipe;
   private int added;
-  private boolean crowded;
+  private boolean full;
 
   /** Keeps the compiler from dropping the reads that only fetch. */
   @SuppressWarnings("UnusedVariable")
@@ -58,7 +60,7 @@ final class BloomPairFilter implements PairFilter {
     }
     added++;
     if (openWords < words.length) {
-      judgeTrial(block);
+      scoreTrial(block);
     }
     if (block >= openWords) {
       return true;
@@ -69,8 +71,8 @@ final class BloomPairFilter implements PairFilter {
       words[block + (bit >>> 6 & BLOCK_WORDS - 1)] |= 1L << bit;
     }
     risk += riskOf(block);
-    if (risk > riskLimit && !crowded) {
-      crowded = true;
+    if (risk > riskLimit && !full) {
+      full = true;
       openWords = Math.max(1, words.length / BLOCK_WORDS / TRIAL_ONE_IN) * BLOCK_WORDS;
       // The closed blocks must be within the limit by themselves, as they are never wiped.
       nextToWipe = block;
@@ -84,10 +86,10 @@ final class BloomPairFilter implements PairFilter {
   }
 
   /** A good start is soon forgotten, so a fast flow that begins late is not resent for long. */
-  private void judgeTrial(int missedBlock) {
-    int patience = words.length / 8;
-    regret = Math.max(-patience, regret + (missedBlock < openWords ? 1 - TRIAL_ONE_IN : 1));
-    if (regret > patience) {
+  private void scoreTrial(int missedBlock) {
+    int maxRegret = words.length / 8;
+    regret = Math.max(-maxRegret, regret + (missedBlock < openWords ? 1 - TRIAL_ONE_IN : 1));
+    if (regret > maxRegret) {
       openWords = words.length;
     }
   }
@@ -131,7 +133,7 @@ final class BloomPairFilter implements PairFilter {
     risk = 0;
     nextToWipe = 0;
     added = 0;
-    crowded = false;
+    full = false;
   }
 
   @Override
@@ -140,8 +142,8 @@ final class BloomPairFilter implements PairFilter {
   }
 
   @Override
-  public boolean isCrowded() {
-    return crowded;
+  public boolean wantsToGrow() {
+    return full;
   }
 
   @Override

@@ -45,7 +45,7 @@ final class ExactPairFilter implements PairFilter {
   }
 
   @Override
-  public boolean isCrowded() {
+  public boolean wantsToGrow() {
     return added > hashes.length * 3 / 4;
   }
 

@@ -8,16 +8,19 @@ import org.highwater.core.flow.Hashing;
  * Decides once, for each coupon of a key, whether this switch reports it in this epoch. The chance
  * is {@link PairSampling#LOSSY_PASS}, whatever came before.
  *
- * <p>It is a Bloom filter with two probes. When a part f of its bits is set, it takes a new coupon
- * for an old one with the chance f². A coin drops enough of the others to make the loss a quarter
- * in all, so the filter can be filled to a half. That takes 2.9 bits a coupon.
+ * <p>It is a Bloom filter (Bloom 1970) with two probes. When a part f of its bits is set, it takes
+ * a new coupon for an old one with the chance f². A coin drops enough of the others to make the
+ * loss a quarter in all, so the filter can be filled to a half. That takes 2.9 bits a coupon.
  *
  * <p>It never forgets, since a coupon would then get a second chance. Once it is half full it stops
  * changing, and a coupon that is not in it meets the same bits and the same coin each time. If that
  * passes it is reported again, unless a small cache of whole hashes still has it.
  */
 final class LossyPairFilter implements PairFilter {
-  /** The cache takes this part of the counters that the filter begins with. */
+  /**
+   * The cache takes this part of the counters that the filter begins with. Measured:
+   * journal/distinct-counts.md.
+   */
   private static final int CACHE_ONE_IN = 32;
 
   /** It asks for no more room until this part of its bits is set. */
@@ -65,7 +68,7 @@ final class LossyPairFilter implements PairFilter {
   /**
    * Starts an epoch.
    *
-   * @param expected it counts as crowded once it has been given more than would fill so many
+   * @param expected it asks to grow once it has been given more than would fill so many
    * @param withKeys whether {@link #isNewKey} will be asked
    */
   void reset(int counters, int expected, boolean withKeys) {
@@ -101,7 +104,7 @@ final class LossyPairFilter implements PairFilter {
 
   /** Growing leaves the same part of the bits set, so it must come early. */
   @Override
-  public boolean isCrowded() {
+  public boolean wantsToGrow() {
     return coupons.ones() > coupons.bits() / MIN_FILL_ONE_IN
         && countersWanted() > countersExpected
         && !isFull();

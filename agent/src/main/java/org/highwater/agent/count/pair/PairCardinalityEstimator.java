@@ -5,20 +5,21 @@ import org.highwater.agent.plan.PairSlot;
 
 /**
  * How many different pairs each distinct count has seen, against its envelope. Its reports cannot
- * tell, since a crowded filter forgets and they are sent again.
+ * tell, since a full filter has pairs sent again.
  *
  * <p>This is linear counting (Whang, Vander-Zanden and Taylor 1990). Each count has a bitmap over
  * the lowest hashes, in which its envelope would put about one pair to a bit. With m bits the error
  * there is 1.3/√m, so the counts that send most get the most bits.
  */
 final class PairCardinalityEstimator {
-  /** Beyond the word that each has as part of its own state. */
+  /** Beyond the word that each has as part of its own state. It is under 1% of the counters. */
   private static final int MAX_WORDS = 512;
 
+  /** A count that sends 100,000 reports then has an error of about 1%. */
   private static final int REPORTS_A_WORD = 512;
 
-  /** In standard errors. */
-  private static final double DOUBT = 3;
+  /** It reads low by so many standard errors, so that chance seldom puts a count beyond. */
+  private static final double MARGIN = 3;
 
   private PairSlot[] slots = {};
   private long[] words = {};
@@ -72,6 +73,6 @@ final class PairCardinalityEstimator {
     }
     double load = Math.log(bits / Math.max(0.5, empty));
     double loadAtEnvelope = Math.max(1, slots[slot].reservedPairs()) * widths[slot] / 0x1p62;
-    return load / (loadAtEnvelope + DOUBT * Math.sqrt(Math.expm1(loadAtEnvelope) / bits));
+    return load / (loadAtEnvelope + MARGIN * Math.sqrt(Math.expm1(loadAtEnvelope) / bits));
   }
 }

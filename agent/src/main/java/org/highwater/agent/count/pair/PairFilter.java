@@ -20,7 +20,7 @@ interface PairFilter {
   int counters();
 
   /** Whether it should grow now, if it can. */
-  boolean isCrowded();
+  boolean wantsToGrow();
 
   /** The counters that would have held all that it was given since it last forgot everything. */
   int countersWanted();

@@ -8,8 +8,15 @@ import org.highwater.agent.plan.PairSlot;
 import org.highwater.core.bound.FilterEvictionCost;
 import org.highwater.core.bound.PairSampling;
 
-/** The duplicate filter of each kind of sampling, and how many counters each gets. */
+/**
+ * Owns a switch's duplicate filters, one for each kind of {@link PairSampling}, and divides
+ * counters between them and the sums. Sizes decide cost only, never truth: a filter that is too
+ * small has pairs sent again. Each filter is sized at an epoch's start by the last epoch's need and
+ * by the envelopes, and may grow later. The constants were chosen on the lab's workloads; see
+ * journal/distinct-counts.md and journal/admission-cost-model.md.
+ */
 public final class PairFilters {
+  /** Added to every need, so that a switch that was idle can remember its first pairs. */
   private static final int MIN_COUNTERS = 256;
 
   /** Every filter can be this small. */
@@ -26,7 +33,7 @@ public final class PairFilters {
   private static final double USUAL_PART = 0.26;
 
   /**
-   * Covers all that admission books. Where pairs repeat often, a filter that is short fails at
+   * Covers all that admission reserves. Where pairs repeat often, a filter that is short fails at
    * once.
    */
   private static final double MAX_PART = 0.62;
@@ -103,28 +110,28 @@ public final class PairFilters {
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  void open(CompiledPlan program, int[] previousSlot, int sumsNeed) {
+  void open(CompiledPlan compiled, int[] previousSlot, int sumsNeed) {
     int pool = budget.pool();
     int spare = pool - sumsNeed * 3 / 2;
-    Need ofLossy = need(PairSampling.LOSSY, program, previousSlot);
-    Need ofCompact = need(PairSampling.COMPACT, program, previousSlot);
+    Need ofLossy = need(PairSampling.LOSSY, compiled, previousSlot);
+    Need ofCompact = need(PairSampling.COMPACT, compiled, previousSlot);
     FilterEvictionCost inLossy =
         FilterEvictionCost.at(PairSampling.LOSSY, recordsLastEpoch, pairsLastEpoch);
     FilterEvictionCost inCompact =
         FilterEvictionCost.at(PairSampling.COMPACT, recordsLastEpoch, pairsLastEpoch);
-    double booked =
+    double reservedByAdmission =
         inLossy.filterPart() * ofLossy.reserved() + inCompact.filterPart() * ofCompact.reserved();
     part =
         inLossy.equals(FilterEvictionCost.NONE)
             ? MAX_PART
-            : Math.max(USUAL_PART, Math.min(MAX_PART, booked / pool));
-    int forSums = Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * program.sums.length);
+            : Math.max(USUAL_PART, Math.min(MAX_PART, reservedByAdmission / pool));
+    int forSums = Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * compiled.sums.length);
     limit = pool - Math.max(pool / 5, Math.min((int) (pool * (1 - part)), forSums));
     double covered = Math.min(1, spare / Math.max(1, ofLossy.counters() + ofCompact.counters()));
     double lossyWants = Math.max(inLossy.filterPart(), covered) * ofLossy.counters();
     double compactWants = Math.max(inCompact.filterPart(), covered) * ofCompact.counters();
     double forBloom = lossyWants + compactWants;
-    double forExact = need(PairSampling.EXACT, program, previousSlot).counters();
+    double forExact = need(PairSampling.EXACT, compiled, previousSlot).counters();
     int most = limit - 3 * UNIT;
     double scale = Math.min(1, most / (forBloom + forExact));
     // A counter remembers many pairs in a Bloom filter and one in the exact, which so yields.
@@ -142,7 +149,7 @@ public final class PairFilters {
     lossy.reset(
         Math.max(forLossy, sizeOf(ofLossy, ample)),
         (int) (SLACK * ofLossy.expected()),
-        program.withholds);
+        compiled.withholds);
     holdAll();
   }
 
@@ -154,17 +161,17 @@ public final class PairFilters {
     budget.holdFilters(lossy.counters() + compact.counters() + exact.counters());
   }
 
-  private Need need(PairSampling sampling, CompiledPlan program, int[] previousSlot) {
+  private Need need(PairSampling sampling, CompiledPlan compiled, int[] previousSlot) {
     double expected = of(sampling).countersWanted();
     double reserved = 0;
     boolean used = false;
-    for (int slot = 0; slot < program.pairs.length; slot++) {
-      PairSlot pairs = program.pairs[slot];
+    for (int slot = 0; slot < compiled.pairs.length; slot++) {
+      PairSlot pairs = compiled.pairs[slot];
       if (pairs.sampling() == sampling) {
         double countersEach =
             sampling.probability(pairs.level())
-                * sampling.countersAPair(sampling == PairSampling.LOSSY && program.withholds);
-        double matching = pairs.filter() == program.unfiltered ? 1 : FILTERED_PART;
+                * sampling.countersAPair(sampling == PairSampling.LOSSY && compiled.withholds);
+        double matching = pairs.filter() == compiled.unfiltered ? 1 : FILTERED_PART;
         double guess = Math.min(matching * pairsLastEpoch, pairs.reservedPairs());
         expected += previousSlot[slot] < 0 ? guess * countersEach : 0;
         reserved += pairs.reservedPairs() * countersEach;
@@ -174,7 +181,7 @@ public final class PairFilters {
     return new Need(used, expected, reserved);
   }
 
-  /** Gives a crowded filter all that it can have, from counters that the sums had. */
+  /** Gives a filter that is filling up all that it can have, from counters that the sums had. */
   public void grow(IntSupplier sumsNeed, IntConsumer shrinkSumsTo) {
     // Each leaves the others room to grow.
     int forBloom = limit - exact.counters();
@@ -186,7 +193,7 @@ public final class PairFilters {
   }
 
   private void grow(PairFilter filter, IntSupplier sumsNeed, IntConsumer shrinkSumsTo, int most) {
-    if (most < filter.leastWorthGrowingTo() || !filter.isCrowded()) {
+    if (most < filter.leastWorthGrowingTo() || !filter.wantsToGrow()) {
       return;
     }
     int others = budget.filters() - filter.counters();

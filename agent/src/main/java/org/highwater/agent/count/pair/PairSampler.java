@@ -28,7 +28,13 @@ import org.highwater.wire.message.SamplingLevel;
 
 /**
  * Reports the (key, item) pairs of distinct counts whose keyed hash is below a cut. Every switch
- * uses the same hash in an epoch, so coordinators can take the union.
+ * uses the same hash in an epoch, so coordinators can take the union. This is coordinated sampling
+ * (Gibbons and Tirthapura 2001).
+ *
+ * <p>A sampled pair passes a duplicate filter ({@link PairFilters}), and waits in the {@link
+ * PairPacker} to be sorted and encoded with others. If the uplink would overflow, the {@link
+ * PairThrottle} lowers cuts. The filters take up to four fifths of the counters, and the waiting
+ * pairs 4,096. {@code DistinctBound} gives the error.
  */
 public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   /** So many pairs' cache misses are taken together. */
@@ -52,20 +58,20 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private final long[] salted = new long[FETCHED];
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
-  private final PairCardinalityEstimator gauge = new PairCardinalityEstimator();
+  private final PairCardinalityEstimator cardinalities = new PairCardinalityEstimator();
 
   private final CounterBudget budget;
   private final TrafficTotals totals;
-  private final ReportWriter reporter;
+  private final ReportWriter writer;
   private final PairThrottle throttle;
-  private final EnvelopeMonitor watch;
+  private final EnvelopeMonitor envelopes;
   private final ToLongFunction<Boolean> closingBytes;
   private final SplittableRandom random;
 
   public final PairFilters filters;
 
   @SuppressWarnings("NullAway.Init")
-  private CompiledPlan program;
+  private CompiledPlan compiled;
 
   private PairSlot[] slots = {};
   private long slotSalt;
@@ -82,10 +88,10 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private boolean hasNewLevel;
 
   /** Reports that coordinators have not been told of, had the planned level been kept. */
-  private float[] untoldDemand = {};
+  private float[] unreportedDemand = {};
 
-  private float[] toldPairs = {};
-  private int toldReports;
+  private float[] progressPairs = {};
+  private int progressReports;
 
   /** What a full packer holds, by the last pack. */
   private int waitingBytes;
@@ -96,25 +102,25 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   public PairSampler(
       CounterBudget budget,
       TrafficTotals totals,
-      ReportWriter reporter,
+      ReportWriter writer,
       ToLongFunction<Boolean> closingBytes,
       SplittableRandom random) {
     this.closingBytes = closingBytes;
     filters = new PairFilters(budget);
     this.budget = budget;
     this.totals = totals;
-    this.reporter = reporter;
+    this.writer = writer;
     this.random = random;
-    throttle = new PairThrottle(reporter);
-    // The gauge reads low, which is margin enough.
-    watch = new EnvelopeMonitor(gauge::used, this::matchedRecords, 1);
+    throttle = new PairThrottle(writer);
+    // The estimator reads low, which is margin enough.
+    envelopes = new EnvelopeMonitor(cardinalities::used, this::matchedRecords, 1);
   }
 
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
   public void open(CompiledPlan next, int[] previousSlot, int sumsNeed) {
-    program = next;
+    compiled = next;
     slots = next.pairs;
     levels = new short[slots.length];
     for (int slot = 0; slot < slots.length; slot++) {
@@ -122,13 +128,13 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     }
     ownLevels = new short[slots.length];
     hasNewLevel = false;
-    untoldDemand = new float[slots.length];
-    toldPairs = new float[slots.length];
-    toldReports = 0;
+    unreportedDemand = new float[slots.length];
+    progressPairs = new float[slots.length];
+    progressReports = 0;
     throttle.open(slots.length);
-    watch.open(previousSlot);
-    gauge.open(slots);
-    budget.setAside(gauge.counters());
+    envelopes.open(previousSlot);
+    cardinalities.open(slots);
+    budget.setAside(cardinalities.counters());
     slotSalt = random.nextLong();
     salt = random.nextLong();
     Arrays.setAll(keySecrets, unused -> random.nextLong());
@@ -149,8 +155,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
       for (int i = 0; i < count; i++) {
         int slot = selection.pairs[from + i] >>> 8;
         long hash = selection.hashes[from + i];
-        gauge.see(slot, hash);
-        boolean belowCut = !isCoarsened(slot) || hash >>> 2 < slots[slot].cut(levels[slot]);
+        cardinalities.see(slot, hash);
+        boolean belowCut = !isDegraded(slot) || hash >>> 2 < slots[slot].cut(levels[slot]);
         if (belowCut && filters.of(slots[slot].sampling()).add(salted[i])) {
           keep(
               slot,
@@ -178,11 +184,13 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         slots[slot].key().hash(batch, row, keySecrets)
             + Hashing.term((long) slot << 32 | coupon, couponSecrets[0], couponSecrets[1])
             + couponSecrets[2]
-            + (slots[slot].key().isWide() ? wideTerms(program.pairKeyParts[slot], batch, row) : 0));
+            + (slots[slot].key().isWide()
+                ? extendedKeyTerms(compiled.pairKeyParts[slot], batch, row)
+                : 0));
   }
 
   /** The device is left out, as it is the same for every pair here. */
-  private long wideTerms(ExtendedKeyFields key, RecordBatch batch, int row) {
+  private long extendedKeyTerms(ExtendedKeyFields key, RecordBatch batch, int row) {
     return Hashing.term(key.ingress(0, batch, row), couponSecrets[3], couponSecrets[4])
         + Hashing.term(key.labels(batch, row), couponSecrets[5], couponSecrets[6]);
   }
@@ -194,7 +202,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
       return;
     }
     PairSampling sampling = pairs.sampling();
-    ExtendedKeyFields wide = program.pairKeyParts[slot];
+    ExtendedKeyFields wide = compiled.pairKeyParts[slot];
     waiting.add(
         slot,
         pairs.key(),
@@ -210,7 +218,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   private void makeRoom() {
-    if (!usesUplinkBeyond(RUNS_FROM_PART) || reporter.remainingMs() <= CLOSING_MS) {
+    if (!usesUplinkBeyond(RUNS_FROM_PART) || writer.remainingMs() <= CLOSING_MS) {
       flush();
     } else if (waiting.writeRun(this)) {
       packOne();
@@ -225,7 +233,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   /** Whether the epoch's reports so far take more than this part of what could have been sent. */
   private boolean usesUplinkBeyond(double part) {
-    return reporter.epochBytes() > part * Budgets.REPORT_BYTES_PER_MS * reporter.elapsedMs();
+    return writer.epochBytes() > part * Budgets.REPORT_BYTES_PER_MS * writer.elapsedMs();
   }
 
   private void pack() {
@@ -236,13 +244,13 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   private void packOne() {
     int[] reports = new int[slots.length];
-    double bytesEach = reporter.report(waiting, this, reports);
+    double bytesEach = writer.report(waiting, this, reports);
     waitingBytes = (int) (bytesEach * Arrays.stream(reports).sum());
     for (int slot = 0; slot < slots.length; slot++) {
       if (reports[slot] > 0) {
         double demand = reports[slot] / keptPart(slot);
         reported[slot] += reports[slot];
-        untoldDemand[slot] += (float) demand;
+        unreportedDemand[slot] += (float) demand;
         throttle.note(slot, demand * bytesEach);
       }
     }
@@ -250,12 +258,12 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   @Override
   public double keptPart(int slot) {
-    return isCoarsened(slot) ? PairSampling.keptPart(levels[slot] - slots[slot].level()) : 1;
+    return isDegraded(slot) ? PairSampling.keptPart(levels[slot] - slots[slot].level()) : 1;
   }
 
   @Override
   public double envelopePart(int slot) {
-    return watch.part(slot, reporter.elapsedMs());
+    return envelopes.part(slot, writer.elapsedMs());
   }
 
   @Override
@@ -298,13 +306,13 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   public void tell(Progress.Builder progress) {
     VolumeList list = new VolumeList();
     for (int slot = 0; slot < slots.length; slot++) {
-      double pairs = gauge.used(slot) * slots[slot].reservedPairs();
-      int demandCode = LogScale.floor((long) untoldDemand[slot]);
-      int pairsCode = LogScale.floor((long) (pairs - toldPairs[slot]));
+      double pairs = cardinalities.used(slot) * slots[slot].reservedPairs();
+      int demandCode = LogScale.floor((long) unreportedDemand[slot]);
+      int pairsCode = LogScale.floor((long) (pairs - progressPairs[slot]));
       if (demandCode + pairsCode > 0) {
         list.add(id(slot), demandCode, pairsCode);
-        untoldDemand[slot] -= (float) LogScale.value(demandCode);
-        toldPairs[slot] += (float) LogScale.value(pairsCode);
+        unreportedDemand[slot] -= (float) LogScale.value(demandCode);
+        progressPairs[slot] += (float) LogScale.value(pairsCode);
       }
       if (envelopePart(slot) > 1) {
         progress.addLevels(
@@ -313,8 +321,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     }
     progress
         .setDistinctCounts(list.build())
-        .setReports(progress.getReports() + reported() - toldReports);
-    toldReports = reported();
+        .setReports(progress.getReports() + reported() - progressReports);
+    progressReports = reported();
     hasNewLevel = false;
   }
 
@@ -334,17 +342,17 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
                 Math.min(1, withheld[slot]),
                 slots[slot].level(),
                 sampling(slot) == PairSampling.LOSSY);
-        reporter.report(id(slot), block, levels[slot], summary);
+        writer.report(id(slot), block, levels[slot], summary);
       }
     }
-    watch.close();
+    envelopes.close();
   }
 
   private long matchedRecords(int slot) {
     return totals.matchedRecords(slots[slot].filter());
   }
 
-  public boolean isCoarsened(int slot) {
+  public boolean isDegraded(int slot) {
     return levels[slot] > slots[slot].level();
   }
 

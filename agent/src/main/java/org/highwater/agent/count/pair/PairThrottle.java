@@ -16,7 +16,8 @@ import org.highwater.core.time.Epochs;
  * those go first that have overrun their reservation.
  *
  * <p>A probability cannot rise again within an epoch, and coordinators use the lowest of any
- * switch. So the forecast errs low, and is corrected in small steps.
+ * switch. So the forecast errs low, and is corrected in small steps. The constants were chosen in
+ * the storms of journal/overload-at-the-switch.md.
  */
 final class PairThrottle {
   /** Counts inside their envelope may come all at once, so they have until this part is left. */
@@ -53,7 +54,7 @@ final class PairThrottle {
     long closingBytes(boolean onlyReserved);
   }
 
-  private final ReportWriter reporter;
+  private final ReportWriter writer;
 
   /** Bytes since {@link #recentSinceMs}, had each count kept its planned probability. */
   private float[] recentDemand = {};
@@ -65,8 +66,8 @@ final class PairThrottle {
 
   private double lastEpochDemand;
 
-  PairThrottle(ReportWriter reporter) {
-    this.reporter = reporter;
+  PairThrottle(ReportWriter writer) {
+    this.writer = writer;
   }
 
   void open(int slots) {
@@ -74,7 +75,7 @@ final class PairThrottle {
     recentSinceMs = 0;
     lastEpochDemand = sum(demand);
     demand = new float[slots];
-    reporter.expectPairs((long) lastEpochDemand);
+    writer.expectPairs((long) lastEpochDemand);
   }
 
   void note(int slot, double bytesAtPlannedLevel) {
@@ -83,7 +84,7 @@ final class PairThrottle {
   }
 
   void enforce(Slots slots) {
-    if (reporter.remainingMs() <= 0 || sum(recentDemand) == 0) {
+    if (writer.remainingMs() <= 0 || sum(recentDemand) == 0) {
       return;
     }
     double windows = windowsAhead();
@@ -106,11 +107,11 @@ final class PairThrottle {
         reserved += Math.min(forecast, Math.min(left, reservationLeft));
       }
     }
-    if (sum(toCome, ALL) > reporter.roomUntilClose()) {
+    if (sum(toCome, ALL) > writer.roomUntilClose()) {
       makeRoom(slots, used, toCome, inside);
     }
     double beyond = Math.min(fairPart(), sum(toCome, ALL) - sum(inside, ALL));
-    reporter.expectPairs((long) (reserved + Math.max(0, beyond)));
+    writer.expectPairs((long) (reserved + Math.max(0, beyond)));
     forgetOldDemand();
   }
 
@@ -121,8 +122,8 @@ final class PairThrottle {
    */
   private void makeRoom(Slots slots, double[] used, double[] toCome, double[] inside) {
     long closing = Math.min(Budgets.CLOSING_BYTES, slots.closingBytes(false));
-    long room = reporter.room() - closing;
-    long ownRoom = reporter.ownRoom() - closing;
+    long room = writer.room() - closing;
+    long ownRoom = writer.ownRoom() - closing;
     // No answer is spoilt for the sake of a few bytes.
     double tolerated = LoadShedding.MIN_PART * Budgets.CLOSING_BYTES;
     if (sum(toCome, ALL) > room) {
@@ -132,14 +133,14 @@ final class PairThrottle {
       thin(slots, toCome, slot -> used[slot] > 1 ? 1 : 0, AIMED_PART * room, least);
     }
     if (sum(inside, ALL) > ownRoom) {
-      long lastRoom = reporter.ownRoom() - Math.min(closing, slots.closingBytes(true));
+      long lastRoom = writer.ownRoom() - Math.min(closing, slots.closingBytes(true));
       thin(
           slots,
           inside,
           slot -> demand[slot] > slots.reservedBytes(slot) ? 1 : 0,
           lastRoom,
           tolerated);
-      if (lastRoom < LAST_RESORT * Budgets.REPORT_BYTES_PER_MS * reporter.remainingMs()) {
+      if (lastRoom < LAST_RESORT * Budgets.REPORT_BYTES_PER_MS * writer.remainingMs()) {
         thin(slots, inside, slot -> Math.pow(used[slot], 4), lastRoom, tolerated);
       }
     }
@@ -147,7 +148,7 @@ final class PairThrottle {
 
   /** What the counts beyond their envelope keep, whatever a failure has held up or sums want. */
   private double fairPart() {
-    long drained = (long) Budgets.REPORT_BYTES_PER_MS * reporter.remainingMs();
+    long drained = (long) Budgets.REPORT_BYTES_PER_MS * writer.remainingMs();
     return LoadShedding.MIN_PART * (drained + Budgets.CLOSING_BYTES);
   }
 
@@ -157,7 +158,7 @@ final class PairThrottle {
    * mean rate.
    */
   private double windowsAhead() {
-    double nowMs = Math.max(Epochs.MIN_FORECAST_MS, reporter.elapsedMs());
+    double nowMs = Math.max(Epochs.MIN_FORECAST_MS, writer.elapsedMs());
     double windowMs = nowMs - recentSinceMs;
     double exponent = Math.min(1, sum(recentDemand) / windowMs * nowMs / sum(demand));
     return nowMs * Math.expm1(exponent * Math.log(Epochs.LENGTH_MS / nowMs)) / exponent / windowMs;
@@ -165,7 +166,7 @@ final class PairThrottle {
 
   /** Keeps about as much of the past as a forecast needs. */
   private void forgetOldDemand() {
-    int windowMs = reporter.elapsedMs() - recentSinceMs;
+    int windowMs = writer.elapsedMs() - recentSinceMs;
     if (windowMs > 2 * Epochs.MIN_FORECAST_MS) {
       for (int slot = 0; slot < recentDemand.length; slot++) {
         recentDemand[slot] *= (float) Epochs.MIN_FORECAST_MS / windowMs;
@@ -175,14 +176,14 @@ final class PairThrottle {
   }
 
   /**
-   * @param blame for each byte of a slot; 0 spares it
+   * @param weight for each byte of a slot; 0 spares it
    * @param allowed bytes for all slots
-   * @param least bytes that those to blame keep between them
+   * @param least bytes that the slots with a weight keep between them
    */
   private static void thin(
-      Slots slots, double[] toCome, IntToDoubleFunction blame, double allowed, double least) {
+      Slots slots, double[] toCome, IntToDoubleFunction weight, double allowed, double least) {
     double[] weights = new double[toCome.length];
-    Arrays.setAll(weights, blame);
+    Arrays.setAll(weights, weight);
     while (sum(toCome, ALL) > allowed && sum(toCome, s -> weights[s] > 0 ? 1 : 0) > least) {
       int slot =
           LoadShedding.next(toCome.length, s -> weights[s] * toCome[s], s -> slots.keptPart(s) < 1);

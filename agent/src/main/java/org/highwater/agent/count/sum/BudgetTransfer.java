@@ -83,7 +83,7 @@ final class BudgetTransfer {
    */
   double factor() {
     if (light && !hasEvicted) {
-      return rates.lenderKeeps();
+      return rates.donorKeeps();
     }
     accrue();
     return own.bytes > 0 ? weightedBytes / own.bytes : 1;
@@ -98,7 +98,7 @@ final class BudgetTransfer {
    * @param part of the error budget, that this switch has earned before any transfer
    */
   double factorFor(double part) {
-    double keeps = rates.lenderKeeps();
+    double keeps = rates.donorKeeps();
     double dealt = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
     return part > 0 ? Math.min(factor(), Math.max(1, keeps + dealt / part)) : 1;
   }
@@ -108,7 +108,7 @@ final class BudgetTransfer {
   }
 
   private void accrue() {
-    double factor = light ? rates.lenderKeeps() : borrows() ? rates.borrowerGets() : 1;
+    double factor = light ? rates.donorKeeps() : borrows() ? rates.recipientGets() : 1;
     weightedBytes += (own.bytes - accruedBytes) * factor;
     accruedBytes = own.bytes;
   }

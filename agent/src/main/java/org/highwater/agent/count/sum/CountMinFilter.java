@@ -33,8 +33,11 @@ final class CountMinFilter extends CacheLinePadding {
   private static final int MAX_BITS = 16;
   private static final int MAX_CELLS = 1 << 19;
 
-  /** Cells that use this part of their room are clogged. In steady traffic they use 0.5 to 0.75. */
-  private static final double CLOGGED_PART = 0.85;
+  /**
+   * Cells that use this part of their room are clogged. In steady traffic they use about 0.7, and
+   * after a burst over 0.97.
+   */
+  private static final double CLOGGED_PART = 0.9;
 
   /** Cells fill evenly, so a few tell how full all are. */
   private static final int SAMPLED_CELLS = 32;

@@ -111,7 +111,7 @@ final class ErrorBudget {
 
   /** The same for an eviction threshold. */
   double affordableEvictionThreshold(int slot) {
-    return ErrorBudgetAllocator.floorFor(earned(slot), network.variancePrice(slot));
+    return ErrorBudgetAllocator.evictionThresholdFor(earned(slot), network.variancePrice(slot));
   }
 
   long matched(int slot) {
@@ -128,14 +128,16 @@ final class ErrorBudget {
    */
   void raiseEvictionThreshold(int slot, double part, double enough) {
     double price = network.variancePrice(slot);
-    double paid = SumBound.varianceOfFloor(evictionThresholds[slot]);
-    double affordable = ErrorBudgetAllocator.floorFor(unspent(slot, part) + paid * price, price);
-    long highest = LogScale.value(LogScale.floor((long) ErrorBudgetAllocator.highestFloor(price)));
+    double paid = SumBound.varianceOfEviction(evictionThresholds[slot]);
+    double affordable =
+        ErrorBudgetAllocator.evictionThresholdFor(unspent(slot, part) + paid * price, price);
+    long highest =
+        LogScale.value(LogScale.floor((long) ErrorBudgetAllocator.highestEvictionThreshold(price)));
     long evictionThreshold =
         Math.min(highest, (long) Math.min(Math.min(affordable, enough), 0x1p52));
     if (evictionThreshold > Math.max(1, evictionThresholds[slot])) {
       evictionThresholds[slot] = evictionThreshold;
-      variance[slot] += SumBound.varianceOfFloor(evictionThreshold) - paid;
+      variance[slot] += SumBound.varianceOfEviction(evictionThreshold) - paid;
       evictionThresholdCodes[slot] =
           (byte)
               Math.max(

@@ -133,7 +133,7 @@ final class Evictor {
     double worth =
         maxUndercount
             * (errorBudget.evictionThreshold(slot) > 0
-                ? ErrorBudgetAllocator.BREAK_EVEN_DEPTHS
+                ? ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS
                 : SAMPLE_FROM_UNDERCOUNTS);
     if (errorBudget.affordableEvictionThreshold(slot) <= Math.max(2, worth)) {
       errorBudget.endSampling(slot);
@@ -142,7 +142,7 @@ final class Evictor {
     dropCountMin(slot);
     errorBudget.raiseEvictionThreshold(
         slot,
-        ErrorBudgetAllocator.SWEEP_PART,
+        ErrorBudgetAllocator.EVICTION_PART,
         hard ? Double.POSITIVE_INFINITY : ENOUGH_UNDERCOUNTS * maxUndercount);
     return Math.max(0, errorBudget.evictionThreshold(slot) - 1);
   }
@@ -158,7 +158,7 @@ final class Evictor {
 
   private long undercountAllowed(int slot) {
     long maxUndercount = countMins[slot] == null ? 0 : countMins[slot].maxUndercount();
-    long allowed = maxUndercount + errorBudget.threshold(slot, ErrorBudgetAllocator.SWEEP_PART);
+    long allowed = maxUndercount + errorBudget.threshold(slot, ErrorBudgetAllocator.EVICTION_PART);
     if (errorBudget.isDegraded(slot)) {
       return allowed;
     }
@@ -180,7 +180,7 @@ final class Evictor {
       }
       if (errorBudget.isDegraded(slot)
           && entries[slot] == tables.entriesOf(slot)
-          && light[slot] < errorBudget.threshold(slot, ErrorBudgetAllocator.SWEEP_PART) / 4) {
+          && light[slot] < errorBudget.threshold(slot, ErrorBudgetAllocator.EVICTION_PART) / 4) {
         // Dropping them all needs no cells, so that degrading can always get down to nothing.
         dropCountMin(slot);
         errorBudget.spendOnEviction(slot, light[slot]);

@@ -281,8 +281,8 @@ public final class NetworkVolumeEstimate {
       if (matched > allocator.envelope().total()) {
         expected = Math.max(expected, matched / FLOODED_PART);
       }
-      double earned = allocator.credit(matched, own.whole(sum), expected, switches);
-      if (allocator.takesLoans() && !allocator.standsAlone(switches)) {
+      double earned = allocator.errorBudget(matched, own.whole(sum), expected, switches);
+      if (allocator.takesTransfers() && !allocator.standsAlone(switches)) {
         double part = matched / Math.max(allocator.envelope().total(), expected);
         earned *= allocator.isAbsolute() ? transfer.factorFor(part) : transfer.factor();
       }
@@ -307,7 +307,7 @@ public final class NetworkVolumeEstimate {
     boolean isFast = Math.max(recordsBefore, own.records) > FAST_RECORDS;
     double least = Double.POSITIVE_INFINITY;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
-      least = Math.min(least, allocator.gate(thresholdAtLeast(slot, allocator, isFast)));
+      least = Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, isFast)));
     }
     return least;
   }

@@ -21,7 +21,7 @@ class BloomPairFilterTest {
       heldBack += filter.add(random.nextLong()) ? 0 : 1;
     }
     double limit = PairSampling.COMPACT.falseSuppression() * pairs;
-    assertThat(filter.isCrowded()).isTrue();
+    assertThat(filter.wantsToGrow()).isTrue();
     assertThat((double) heldBack).isBetween(0.9 * limit, limit + 4 * Math.sqrt(limit));
   }
 
@@ -34,7 +34,7 @@ class BloomPairFilterTest {
     for (int trial = 0; trial < 50_000; trial++) {
       filter.reset(BloomPairFilter.BLOCK_WORDS * (1 + trial % 4));
       random.longs(300).forEach(filter::add);
-      assertThat(filter.isCrowded()).isTrue();
+      assertThat(filter.wantsToGrow()).isTrue();
     }
   }
 

@@ -37,7 +37,7 @@ class BudgetTransferTest {
     transfer.hear(Tuning.newBuilder().setLightBytes(1_000).setShortBytes(1_000).build());
     totals.bytes = 1_000;
 
-    double atLenders = (1 - atBorrower) * TransferRates.between(1_000, 1_000).lenderKeeps();
+    double atLenders = (1 - atBorrower) * TransferRates.between(1_000, 1_000).donorKeeps();
     assertThat(atBorrower * transfer.factorFor(atBorrower) + atLenders).isLessThan(1.000_001);
     assertThat(transfer.factorFor(0.5)).isEqualTo(transfer.factor()).isGreaterThan(1.6);
   }
