@@ -118,7 +118,7 @@ final class DownstreamSender {
     session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
     boolean serving = mesh.isServing();
     Downstream.Builder news = Downstream.newBuilder();
-    plan.addTo(session, serving, now, news);
+    plan.addTo(session, serving, serving && mesh.excludedAddresses().isEmpty(), now, news);
     if (serving && session.toldCoordinators != coordinators) {
       session.toldCoordinators = coordinators;
       news.addAllCoordinators(coordinators).setHolders(mesh.holders());

@@ -156,10 +156,13 @@ public final class Ingest implements Connection.Listener {
     for (SwitchSession session : inOrder) {
       if (session.status != null && now - session.heardMs < CONNECTED_MS) {
         long behind = session.status.getBehindMs() - session.clockOffsetMs;
-        connected.set(session.device, session.isHome() && session.status.getPlanVersion() > 0);
-        keepingUp.set(
-            session.device,
-            now - session.heardMs < KEEPING_UP_HEARD_MS && behind < KEEPING_UP_BEHIND_MS);
+        // Only ever set, since clearing a bit searches the set for its last one.
+        if (session.isHome() && session.status.getPlanVersion() > 0) {
+          connected.set(session.device);
+        }
+        if (now - session.heardMs < KEEPING_UP_HEARD_MS && behind < KEEPING_UP_BEHIND_MS) {
+          keepingUp.set(session.device);
+        }
       }
     }
     heartbeat

@@ -109,14 +109,25 @@ final class PlanSender {
   }
 
   /**
-   * Any coordinator sends changes, with or without a majority: what it has applied is committed,
-   * and it may be the only one left that knows. Only a serving home sends a whole plan.
+   * Once anything has failed, any coordinator sends changes, with or without a majority: what it
+   * has applied is committed, and it may be the only one left that knows. Until then they are left
+   * to the home, since three copies for 20,000 switches would fill the links when many queries
+   * change. Only a serving home sends a whole plan.
+   *
+   * @param allServing whether every coordinator is in the view
    */
-  void addTo(SwitchSession session, boolean serving, long now, Downstream.Builder news) {
+  void addTo(
+      SwitchSession session,
+      boolean serving,
+      boolean allServing,
+      long now,
+      Downstream.Builder news) {
     long held = session.planBaseVersion == plan.baseVersion() ? session.planVersion : 0;
     Sent sent = sentTo(session);
     addRevocations(session, sent, news);
-    if ((held == 0 && !(serving && session.isHome())) || sent.isHeldBack(held, now)) {
+    boolean leftToHome =
+        held == 0 ? !(serving && session.isHome()) : allServing && !session.isHome();
+    if (leftToHome || sent.isHeldBack(held, now)) {
       return;
     }
     if (held < plan.version()) {
