@@ -26,7 +26,7 @@ public final class FilteredTraffic {
   private static final double MAX_FLOWS_A_PAIR = 2;
 
   // The next four were chosen so that under 1% of the mix's envelopes are below the next epoch's
-  // traffic on each of six workloads. `lab study cover` measures that, and
+  // traffic on each of six workloads. `lab study coverage` measures that, and
   // journal/envelope-coverage.md has the other choices.
 
   /** A count of pairs is taken to be low by at most so many standard errors of its sample. */

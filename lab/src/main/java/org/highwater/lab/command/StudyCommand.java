@@ -1,5 +1,6 @@
 package org.highwater.lab.command;
 
+import org.highwater.lab.coverage.CoverageStudy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,7 +37,8 @@ final class StudyCommand implements Callable<Integer> {
         "policies: one trace through ours, its parts and the baselines.",
         "admission: what was reserved against what was used, through churn and greed.",
         "capacity: how much of the mix stands, through churn, more traffic and a storm.",
-        "envelope: the admitted mix at the traffic it was promised, and through storms.",
+        "coverage: how many new envelopes are below the last epoch's traffic.",
+"envelope: the admitted mix at the traffic it was promised, and through storms.",
         "storm: bytes, pairs and the wait for the last seal, before, in and after a storm.",
         "attacks: the spread attacks, and fixed local thresholds.",
         "dense: what fits on full links."
@@ -100,7 +102,8 @@ final class StudyCommand implements Callable<Integer> {
           case "policies" -> !Comparison.run(study, chosenPolicies()).isEmpty();
           case "admission" -> new AdmissionStudy(study).run().notOk() == 0;
           case "capacity" -> new CapacityStudy(study).run().notOkInside() == 0;
-          case "envelope" -> new EnvelopeStudy(study).run() == 0;
+          case "coverage" -> new CoverageStudy(study).run();
+case "envelope" -> new EnvelopeStudy(study).run() == 0;
           case "storm" ->
               new StormStudy(study, oneIn)
                   .run(
@@ -113,7 +116,7 @@ final class StudyCommand implements Callable<Integer> {
               throw wrong(
                   "no study \""
                       + name
-                      + "\": choose policies, admission, capacity, envelope, storm, attacks or dense");
+                      + "\": choose policies, admission, capacity, coverage, envelope, storm, attacks or dense");
         };
     study.out().flush();
     return passed ? 0 : 1;
