@@ -26,6 +26,13 @@ final class PairCost {
   /** An envelope says nothing of keys, and as many pairs can come on fewer of them than today. */
   private static final double MAX_WITHHELD = 0.4;
 
+  /**
+   * A measurement is named once for all of its coupons on a key. With this figure the model is 1 to
+   * 10% above the bytes that the mix's distinct counts send from the busiest switches of `demo`,
+   * `wide` and `kestrel` at their envelopes.
+   */
+  private static final double REPORTS_A_NAME = 2;
+
   private PairCost() {}
 
   /**
@@ -68,10 +75,13 @@ final class PairCost {
     double busiestPairs =
         Math.max(1, matching.busiest * growth * probability * sampling.passingPart());
     double nameBits = Math.max(0, Math.log(FULL_UPLINK_PAIRS / busiestPairs) / Math.log(2));
-    double otherBits = nameBits + sampling.mantissaBits() + KeyCompressionEstimate.EXPONENT_BITS;
+    
     double keysAPackedPair =
         Math.max(1, keysIn(matching, packing, query, PairPacker.SORTED_TOGETHER))
             / PairPacker.SORTED_TOGETHER;
+    // A key's coupons are sent as a sorted set, which saves the logarithm of their number on each.
+    double couponBits = sampling.mantissaBits() + KeyCompressionEstimate.EXPONENT_BITS + Math.log(keysAPackedPair) / Math.log(2);
+    double otherBits = nameBits / REPORTS_A_NAME + couponBits;
     for (int at : places) {
       FilterEvictionCost forgetting =
           FilterEvictionCost.at(

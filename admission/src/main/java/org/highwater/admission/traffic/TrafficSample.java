@@ -166,14 +166,14 @@ public final class TrafficSample {
     }
     long[] allowed = new long[(1 << 16) / Long.SIZE];
     ranges.forEach(range -> set(allowed, range.low(), range.high()));
-    IntArrayList kept = new IntArrayList();
+    int[] kept = new int[rows.length];
+    int count = 0;
     for (int row : rows) {
       int value = (int) (header[row] >>> shift) & mask;
-      if ((allowed[value >>> 6] >>> value & 1) != 0) {
-        kept.add(row);
-      }
+      kept[count] = row;
+      count += (int) (allowed[value >>> 6] >>> value) & 1;
     }
-    return kept.toIntArray();
+    return Arrays.copyOf(kept, count);
   }
 
   private int[] keepFlags(int[] rows, int mask, int value) {
