@@ -24,6 +24,12 @@ public record BudgetLimits(
 
   private static final int SKETCH_COUNTERS = 370;
 
+  /**
+   * The most of an uplink that a distinct count may take once such counts hold half of it. Of 15
+   * rules that were tried on seven seeds, this simplest one admitted as many of the mix as any.
+   */
+  private static final double LATE_DISTINCT_PART = 0.04;
+
   /** Every listed key goes through the log, to every disk and to every stream. */
   private static final int ANSWER_KEYS = 200_000;
 
@@ -33,10 +39,12 @@ public record BudgetLimits(
   /** Nine tenths of a core. */
   private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
 
-  /** With so many address pairs, a single unfiltered distinct count needs most of an uplink. */
-  private static final double MANY_PAIRS = 150_000;
+  /** It leaves the mix's sums their 120 kB on the busiest switch of `wide`. */
+  private static final double DISTINCT_UPLINK_PART = 0.87;
 
-  /** And with so many, its filter needs over half of the counters. */
+  /**
+   * A full link has so many address pairs, and one unfiltered count then needs 53% of the counters.
+   */
   private static final double FULL_LINK_PAIRS = 1_000_000;
 
   /**
@@ -70,10 +78,23 @@ public record BudgetLimits(
    * @param addressPairs of the switch in an epoch
    */
   public double ofDistinct(Budget budget, double addressPairs) {
-    double uplink = 0.7 + 0.17 * Math.min(1, addressPairs / MANY_PAIRS);
+
     double counters = 0.5 + 0.05 * Math.min(1, addressPairs / FULL_LINK_PAIRS);
     return of(budget)
-        * (budget == Budget.UPLINK ? uplink : budget == Budget.COUNTERS ? counters : 1);
+        * (budget == Budget.UPLINK
+            ? DISTINCT_UPLINK_PART
+            : budget == Budget.COUNTERS ? counters : 1);
+  }
+
+  /**
+   * How much of a switch's free uplink one distinct count may take. Their costs differ a
+   * hundredfold, so on a nearly full uplink one large count would keep out dozens of queries.
+   *
+   * @param heldByDistinct the bytes that distinct counts already hold there
+   */
+  public double uplinkOfOneDistinct(double free, double heldByDistinct) {
+    double uplink = of(Budget.UPLINK);
+    return heldByDistinct <= uplink / 2 ? free : Math.min(free / 2, LATE_DISTINCT_PART * uplink);
   }
 
   /**

@@ -75,12 +75,15 @@ final class PairCost {
     double busiestPairs =
         Math.max(1, matching.busiest * growth * probability * sampling.passingPart());
     double nameBits = Math.max(0, Math.log(FULL_UPLINK_PAIRS / busiestPairs) / Math.log(2));
-    
+
     double keysAPackedPair =
         Math.max(1, keysIn(matching, packing, query, PairPacker.SORTED_TOGETHER))
             / PairPacker.SORTED_TOGETHER;
     // A key's coupons are sent as a sorted set, which saves the logarithm of their number on each.
-    double couponBits = sampling.mantissaBits() + KeyCompressionEstimate.EXPONENT_BITS + Math.log(keysAPackedPair) / Math.log(2);
+    double couponBits =
+        sampling.mantissaBits()
+            + KeyCompressionEstimate.EXPONENT_BITS
+            + Math.log(keysAPackedPair) / Math.log(2);
     double otherBits = nameBits / REPORTS_A_NAME + couponBits;
     for (int at : places) {
       FilterEvictionCost forgetting =

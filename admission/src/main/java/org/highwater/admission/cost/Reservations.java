@@ -221,7 +221,8 @@ public final class Reservations {
   /** What one measurement's queries cost at so many times today's traffic, or any less. */
   public SwitchLoads promisedAt(List<PlannedQuery> sharing, double growth) {
     FilteredTraffic matching = matching(sharing.get(0).measurement());
-    double wholeGrowth = growth > 1 ? survey.growth : 1;
+    // Traffic that has used up its headroom is not given it again, which would make shares cheaper.
+    double wholeGrowth = Math.max(1, Math.min(growth, survey.growth));
     SwitchLoads load = null;
     for (PlannedQuery each : sharing) {
       Envelope envelope = each.envelope();

@@ -279,7 +279,7 @@ final class AdmissionCheck {
   private double portion(boolean cheap, Budget budget, int place) {
     double room = room(cheap, budget, place);
     return budget == Budget.UPLINK && query.measure().isDistinct()
-        ? DistinctUplinkCap.of(room, holdings(cheap), limits, place)
+        ? limits.uplinkOfOneDistinct(room, holdings(cheap).pairs().at(budget, place))
         : room;
   }
 

@@ -39,7 +39,7 @@ public final class FilteredTraffic {
    * Even an exact sum says little of the next epoch if it has few flows, since one new flow can
    * outweigh them all. It may grow by so many times one over the root of their number.
    */
-  private static final double FLOW_ERRORS = 130;
+  private static final double FLOW_ERRORS = 100;
 
   /** However many rows match, the flows that they missed may carry this part of the traffic. */
   private static final double MIN_MISSED = 0.6;

@@ -25,6 +25,7 @@ import org.highwater.agent.stats.FlowSample;
 import org.highwater.agent.stats.RecordSample;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
@@ -242,6 +243,11 @@ public final class Meter {
   /** Leaves all sums to the close, so that the lab can measure what reporting in advance buys. */
   public void disableEarlyFlush() {
     flushesEarly = false;
+  }
+
+  /** Uses fewer counters from the next epoch on, so that the lab can test a reservation. */
+  public void limitCounters(int counters) {
+    budget.setLimit(Math.min(Budgets.COUNTERS, counters));
   }
 
   /** When in the epoch {@link #observe} is next due. */

@@ -1,9 +1,9 @@
 package org.highwater.lab.command;
 
-import org.highwater.lab.coverage.CoverageStudy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.highwater.lab.coverage.CoverageStudy;
 import org.highwater.lab.policy.AdmissionStudy;
 import org.highwater.lab.policy.AttackStudy;
 import org.highwater.lab.policy.CapacityStudy;
@@ -38,7 +38,8 @@ final class StudyCommand implements Callable<Integer> {
         "admission: what was reserved against what was used, through churn and greed.",
         "capacity: how much of the mix stands, through churn, more traffic and a storm.",
         "coverage: how many new envelopes are below the last epoch's traffic.",
-"envelope: the admitted mix at the traffic it was promised, and through storms.",
+        "reservations: the mix on switches that have only their reserved counters.",
+        "envelope: the admitted mix at the traffic it was promised, and through storms.",
         "storm: bytes, pairs and the wait for the last seal, before, in and after a storm.",
         "attacks: the spread attacks, and fixed local thresholds.",
         "dense: what fits on full links."
@@ -103,7 +104,8 @@ final class StudyCommand implements Callable<Integer> {
           case "admission" -> new AdmissionStudy(study).run().notOk() == 0;
           case "capacity" -> new CapacityStudy(study).run().notOkInside() == 0;
           case "coverage" -> new CoverageStudy(study).run();
-case "envelope" -> new EnvelopeStudy(study).run() == 0;
+          case "reservations" -> new CapacityStudy(study).runConfined().notOkInside() == 0;
+          case "envelope" -> new EnvelopeStudy(study).run() == 0;
           case "storm" ->
               new StormStudy(study, oneIn)
                   .run(
@@ -116,7 +118,7 @@ case "envelope" -> new EnvelopeStudy(study).run() == 0;
               throw wrong(
                   "no study \""
                       + name
-                      + "\": choose policies, admission, capacity, coverage, envelope, storm, attacks or dense");
+                      + "\": choose policies, admission, capacity, coverage, reservations, envelope, storm, attacks or dense");
         };
     study.out().flush();
     return passed ? 0 : 1;

@@ -38,6 +38,11 @@ public final class CapacityStudy {
   private static final int STORM_ARRIVALS = 150;
 
   /**
+   * Of the headroom. A switch's traffic varies by 5%, so this keeps most inside their envelopes.
+   */
+  private static final double NEARLY_ALL = 0.95;
+
+  /**
    * What came of it.
    *
    * @param admitted of the mix, as it was first submitted
@@ -61,6 +66,7 @@ public final class CapacityStudy {
   private final Set<Query> issued = new HashSet<>();
   private final Map<String, List<String>> notes = new TreeMap<>();
   private long churned;
+  private boolean confined;
   private int refused;
   private int envelopes;
   private int lowEnvelopes;
@@ -106,6 +112,25 @@ public final class CapacityStudy {
       runEpoch("calm again", usual);
     }
     runPhase("churn again", usual, CALM_ARRIVALS);
+    return summarize(admitted, afterChurn, fewestInStorm);
+  }
+
+  /**
+   * Tests whether what is reserved is enough. A switch's tables and filters grow into any counters
+   * that are free, so what it holds says little. In the last phase it has only those reserved.
+   */
+  public Result runConfined() {
+    Workload usual = study.workload();
+    mix.initial().forEach(entry -> seat("mix", entry));
+    int admitted = runPhase("mix", usual, 0);
+    int afterChurn = runPhase("churn", usual, CALM_ARRIVALS);
+    Workload high = usual.withLoad(usual.load() * study.headroom() * NEARLY_ALL);
+    runPhase("nearly the headroom", high, 0);
+    confined = true;
+    return summarize(admitted, afterChurn, runPhase("only the reserved counters", high, 0));
+  }
+
+  private Result summarize(int admitted, int afterChurn, int fewestInStorm) {
     Result result =
         new Result(admitted, afterChurn, fewestInStorm, envelopes, lowEnvelopes, notOkInside);
     study.out().println();
@@ -155,6 +180,9 @@ public final class CapacityStudy {
     Map<Integer, Long> uplink = simulation.reservedBySwitch(Budget.UPLINK);
     int unreservable =
         Budgets.COUNTERS - (int) capacity.budgets().get(Budget.COUNTERS.ordinal()).limit();
+    if (confined) {
+      simulation.limitCountersToReserved(unreservable);
+    }
     EpochResult outcome = study.check(traffic, simulation.run(traffic));
     long outside =
         outcome.claims().stream().filter(claim -> !isInside(claim, stated(claim))).count();

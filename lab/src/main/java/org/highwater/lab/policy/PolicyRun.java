@@ -163,6 +163,12 @@ public final class PolicyRun {
     return refreshed().reservedBySwitch(budget, catalog());
   }
 
+  /** Leaves each switch only the counters that are reserved there, and so many besides. */
+  void limitCountersToReserved(int besides) {
+    reservedBySwitch(Budget.COUNTERS)
+        .forEach((id, reserved) -> switches.get(id).limitCounters(reserved.intValue() + besides));
+  }
+
   Envelope envelopeOf(long number) {
     return queries.stream()
         .filter(query -> query.number() == number)

@@ -80,6 +80,12 @@ final class VirtualSwitch {
     reportBytes += message.length;
   }
 
+  void limitCounters(int counters) {
+    if (counting instanceof HighwaterCounting ours) {
+      ours.meter().limitCounters(counters);
+    }
+  }
+
   /** As if an outage had filled its send buffer. */
   void holdUp() {
     lateBytes = Budgets.SEND_BUFFER_BYTES;

@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
+import org.highwater.lab.coverage.CoverageStudy;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,23 @@ class StudiesTest {
     assertThat(result.fewestInStorm()).as("%s", tables).isGreaterThan(result.admitted() * 9 / 10);
     assertThat(result.lowEnvelopes()).as("%s", tables).isLessThan(result.envelopes() / 50);
     assertThat(result.notOkInside()).as("%s", tables).isZero();
+  }
+
+  @Test
+  void reservedCountersAreEnoughOnBackboneLinks() {
+    assertThat(
+            new CapacityStudy(study("backbone,switches=6,load=0.5", 200))
+                .runConfined()
+                .notOkInside())
+        .as("%s", tables)
+        .isZero();
+  }
+
+  @Test
+  void newEnvelopesCoverTheFirstEpochOfAStorm() {
+    assertThat(new CoverageStudy(study("demo,switches=25,load=0.5", 500)).run())
+        .as("%s", tables)
+        .isTrue();
   }
 
   @Test

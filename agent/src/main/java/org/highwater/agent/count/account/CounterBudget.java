@@ -11,6 +11,7 @@ public final class CounterBudget {
   /** The switch's own totals and running figures, its counts of events, and the pacer's window. */
   private static final int BASE = 192;
 
+  private int limit = Budgets.COUNTERS;
   private int setAside;
   private int filters;
   private int flows;
@@ -40,9 +41,13 @@ public final class CounterBudget {
     check();
   }
 
+  public void setLimit(int counters) {
+    limit = counters;
+  }
+
   /** What filters and the table share. */
   public int pool() {
-    return Budgets.COUNTERS - setAside;
+    return limit - setAside;
   }
 
   public int filters() {
