@@ -256,7 +256,17 @@ final class AdmissionCheck {
    * it when they came, so a later and higher estimate of them cannot shut out a cheap query.
    */
   private double reserveLeft(Budget budget, int place) {
-    return Math.max(0, limits.reserve(budget) - standing.promised.ofReserve().at(budget, place));
+    double open = limits.reserve(budget) - keptForOverload(budget, place);
+    return Math.max(0, open - standing.promised.ofReserve().at(budget, place));
+  }
+
+  /**
+   * Half of the reserve opens only once the standing queries hold all the rest. Cheap queries alone
+   * cannot bring that about, so that half is still there when a storm comes.
+   */
+  private double keptForOverload(Budget budget, int place) {
+    double half = limits.reserve(budget) / 2;
+    return standing.held.all().at(budget, place) > limits.of(budget) - half ? 0 : half;
   }
 
   /** Whether it fits only because some of a budget is kept for cheap queries. */
@@ -268,7 +278,10 @@ final class AdmissionCheck {
             && !(budget.isPerSwitch() && isLeftOut(place))
             && needed > portion(false, budget, place)
             && (needed > portion(true, budget, place)
-                || needed > free(true, budget, place) - limits.reserve(budget))) {
+                || needed
+                    > free(true, budget, place)
+                        + keptForOverload(budget, place)
+                        - limits.reserve(budget))) {
           return true;
         }
       }
@@ -344,7 +357,7 @@ final class AdmissionCheck {
   }
 
   private double unreserved(boolean cheap, Budget budget, int place) {
-    double reserve = cheap ? 0 : limits.reserve(budget);
+    double reserve = cheap ? keptForOverload(budget, place) : limits.reserve(budget);
     return limits.of(budget) - reserve - holdings(cheap).all().at(budget, place);
   }
 

@@ -289,6 +289,17 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void cheapQueriesInCalmTrafficLeaveSomeOfTheReserveForAStorm() {
+    network.carry(50_000);
+    IntFunction<Query> small = n -> greedy(n).withThreshold(10_000);
+    int admitted = fill(AdmissionPolicyTest::greedy);
+    int more = fill(n -> small.apply(admitted + n));
+    assertThat(network.submit(small.apply(admitted + more))).isFalse();
+    network.carry(150_000);
+    assertThat(network.submit(greedy(999).withThreshold(60_000))).isTrue();
+  }
+
+  @Test
   void whatOneSwitchDeclaresCannotRaiseAnEnvelopeFar() {
     network.carry(10_000).submit(heavy("", 0.01));
     Envelope first = network.envelope();
