@@ -45,7 +45,6 @@ final class Assembler {
     /** For each participant, which of its sets of contributors the query has. */
     final List<Integer> sets = new ArrayList<>();
 
-    final List<Declaration> declarations = new ArrayList<>();
     final ErrorSummary declared = new ErrorSummary();
     long words;
   }
@@ -131,7 +130,6 @@ final class Assembler {
       for (Declaration each : from.getDeclarationsList()) {
         if (wanted.containsKey(each.getQuery())) {
           Total total = totals.computeIfAbsent(each.getQuery(), query -> new Total());
-          total.declarations.add(each);
           total.sets.add(each.getContributors());
           total.declared.add(ErrorSummary.parse(each.getDeclared()));
           total.words += each.getWords();
@@ -209,8 +207,7 @@ final class Assembler {
                     .filter(each -> !excluded.contains(each.device()))
                     .toList());
     AnswerBuilder.Question question = AnswerBuilder.ask(wanted, basis, total.declared);
-    Exclusions exclusions = merge.host.meters().exclusions;
-    return exclusions.apply(merge.request.getEpoch(), question, total.declarations, without);
+    return merge.host.meters().exclusions.apply(question, without);
   }
 
   private static List<Contributor> contributors(List<Declarations> all, List<Integer> sets) {

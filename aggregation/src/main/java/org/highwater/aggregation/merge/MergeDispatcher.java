@@ -57,7 +57,7 @@ public final class MergeDispatcher {
   public static final class Meters {
     final Counter reports;
     final Counter deferred;
-    public final Exclusions exclusions;
+    final Exclusions exclusions;
 
     public Meters(MeterRegistry metrics) {
       exclusions = new Exclusions(metrics);

@@ -68,7 +68,7 @@ final class RowScan {
     return batch.words(index);
   }
 
-  ErrorSummary declared(List<RowBatch> batches, Outliers outliers) {
+  ErrorSummary declared(List<RowBatch> batches) {
     ErrorSummary declared = new ErrorSummary();
     Runs runs = new Runs(schema, index, 0, 1);
     for (RowBatch batch : batches) {
@@ -76,11 +76,9 @@ final class RowScan {
         int device = deviceOf(runs);
         if (device != LEFT_OUT) {
           declared.raiseLevel(runs.level(), device);
-          outliers.addLevel(runs.level(), device);
           Summary summary = runs.summary();
           if (summary != null) {
             declared.add(summary, device, samplingRates[runs.contribution()]);
-            outliers.add(summary, device);
           }
         }
       }

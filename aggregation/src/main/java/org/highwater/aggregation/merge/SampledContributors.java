@@ -40,6 +40,16 @@ final class SampledContributors {
     return DeviceSet.copyOf(ids);
   }
 
+  /** How many strata those switches are in. */
+  long strata(Query query) {
+    DeviceSet behind = behind(query);
+    return all.stream()
+        .filter(each -> behind.contains(each.device()))
+        .mapToInt(each -> Stratum.numberOf(each.seal().samplingRate()))
+        .distinct()
+        .count();
+  }
+
   /**
    * Those that an answer rests on, but that sampled none of its traffic. Masses are known only by
    * stratum, so a switch stays if another with a like rate sampled some.

@@ -18,7 +18,6 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Declarations;
-import org.highwater.wire.message.Outlier;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
@@ -165,20 +164,9 @@ final class Scanner {
   }
 
   private Declaration.Builder declaration(RowScan rows) {
-    Outliers outliers = new Outliers();
-    Declaration.Builder declaration =
-        Declaration.newBuilder()
-            .setDeclared(rows.declared(requireNonNull(batches), outliers).toBytes())
-            .setWords(requireNonNull(batches).stream().mapToLong(rows::words).sum());
-    for (int device : outliers.devices()) {
-      declaration.addOutliers(
-          Outlier.newBuilder()
-              .setDevice(device)
-              .setOwn(rows.only(id -> id == device).declared(batches, new Outliers()).toBytes())
-              .setOthers(
-                  rows.only(id -> id != device).declared(batches, new Outliers()).toBytes()));
-    }
-    return declaration;
+    return Declaration.newBuilder()
+        .setDeclared(rows.declared(requireNonNull(batches)).toBytes())
+        .setWords(batches.stream().mapToLong(rows::words).sum());
   }
 
   private RowScan rowsOf(Scan scan) {

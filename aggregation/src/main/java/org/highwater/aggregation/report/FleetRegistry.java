@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.cluster.PeerMesh;
-import org.highwater.aggregation.merge.Exclusions;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
@@ -38,7 +37,6 @@ final class FleetRegistry implements Fleet {
   private final Clock clock;
   private final LongSupplier clusterTimeMs;
   private final Tuner tuner;
-  private final Exclusions exclusions;
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
@@ -46,8 +44,7 @@ final class FleetRegistry implements Fleet {
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
 
-  FleetRegistry(Clock clock, LongSupplier clusterTimeMs, Tuner tuner, Exclusions exclusions) {
-    this.exclusions = exclusions;
+  FleetRegistry(Clock clock, LongSupplier clusterTimeMs, Tuner tuner) {
     this.tuner = tuner;
     this.clock = clock;
     this.clusterTimeMs = clusterTimeMs;
@@ -156,9 +153,7 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public Map<Integer, String> implausible() {
-    Map<Integer, String> all = exclusions.namedAt(Epochs.at(clusterTimeMs()));
-    tuner.implausible().forEach((id, why) -> all.merge(id, why, (one, other) -> one + " " + other));
-    return all;
+    return tuner.implausible();
   }
 
   @Override

@@ -88,8 +88,7 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
-    MergeDispatcher.Meters mergeMeters = new MergeDispatcher.Meters(metrics);
-    roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner, mergeMeters.exclusions);
+    roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
     watermark = new EpochWatermark(log, store);
     holdings = new ReportLocations(store);
     ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
@@ -104,7 +103,7 @@ public final class ReportNode {
             owner,
             clock,
             mesh::clusterTimeMs,
-            mergeMeters);
+            new MergeDispatcher.Meters(metrics));
     merges = new MergeDispatcher(host);
     scheduler =
         new MergeScheduler(

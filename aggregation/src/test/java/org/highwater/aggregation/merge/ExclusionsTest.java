@@ -36,6 +36,10 @@ class ExclusionsTest {
   private LocalMerge merge;
 
   private void start(String measure, int participants) {
+    start(measure, participants, ODD);
+  }
+
+  private void start(String measure, int participants, int exactSwitches) {
     String json = "{'name': 'q', 'key': ['src_ip'], 'epsilon': 0.2, " + measure + "}";
     Query query = QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
     Measurement measurement =
@@ -45,7 +49,7 @@ class ExclusionsTest {
     Plan plan = new Plan(1, 1, 0, 7, ODD + 1, List.of(planned));
     catalog = new Catalog(plan, DeviceSet.parse("0-" + ODD), List.of(), Set.of());
     merge = new LocalMerge(EPOCH, catalog, participants, 1);
-    for (int device = 0; device < ODD; device++) {
+    for (int device = 0; device < exactSwitches; device++) {
       long mass = query.measure().isDistinct() ? 0 : 1_000;
       report(device, 1, mass, 1, new Summary(mass, 0, 0, 0, 0));
     }
@@ -79,42 +83,48 @@ class ExclusionsTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 4})
-  void anyFigureThatRuinsTheBoundLeavesItsSwitchOutWithItsKeys(int participants) {
-    for (Summary absurd :
+  void aSwitchStaysWhateverErrorItDeclares(int participants) {
+    for (Summary large :
         List.of(
             new Summary(900, 1L << 50, 0, 0, 0),
             new Summary(900, 0, 1e20, 0, 0),
             new Summary(900, 0, 0, 200, 0),
-            new Summary(900, 0, 1, 0, 200, 0))) {
-      start(SHARE, participants);
-      report(ODD, 1, 900, 1, absurd);
-      assertOkWithoutTheOddSwitch(merge.merge().get(0));
-      assertThat(merge.merge()).as("a revision").isEmpty();
-    }
-  }
-
-  @Test
-  void soDoesALoneSamplingLevel() {
-    start("'measure': {'distinct': ['dst_ip']}, 'threshold': {'absolute': 2000}", 2);
-    report(ODD, 1, 0, PairSampling.MAX_LEVEL, Summary.ofPairs(0, 0, 0, false));
-    Answer answer = merge.merge().get(0);
-    assertThat(answer.status()).isEqualTo(Answer.Status.OK);
-    assertThat(answer.missing()).hasToString("" + ODD);
-  }
-
-  @Test
-  void aSwitchStaysWithMostOfTheTrafficOrAFloodOrASlightlyLargeError() {
-    for (Summary honest :
-        List.of(
+            new Summary(900, 0, 1, 0, 200, 0),
             new Summary(4_000, 4_000, 0, 0, 0),
             new Summary(1 << 20, 1 << 20, 0, 0, 0),
             new Summary(900, 250, 0, 0, 0))) {
-      start(SHARE, 2);
-      report(ODD, 1, 900, 1, honest);
-      Answer answer = merge.merge().get(0);
-      assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
-      assertThat(answer.missing().isEmpty()).isTrue();
+      start(SHARE, participants);
+      report(ODD, 1, 900, 1, large);
+      assertDegradedWithEverySwitch(merge.merge().get(0));
     }
+  }
+
+  @Test
+  void aSwitchStaysWhateverItsSamplingLevel() {
+    start("'measure': {'distinct': ['dst_ip']}, 'threshold': {'absolute': 2000}", 2);
+    report(ODD, 1, 0, PairSampling.MAX_LEVEL, Summary.ofPairs(0, 0, 0, false));
+    assertDegradedWithEverySwitch(merge.merge().get(0));
+  }
+
+  private static void assertDegradedWithEverySwitch(Answer answer) {
+    assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+    assertThat(answer.missing().isEmpty()).isTrue();
+  }
+
+  /** The samples choose among three sets of two strata, and each needs a part of delta. */
+  @Test
+  void theBoundPaysForEverySetOfSwitchesThatCouldBeLeftOut() {
+    double[] epsilons = new double[2];
+    for (int strata = 1; strata <= 2; strata++) {
+      start(SHARE, 2, 1);
+      report(1, 1, 1_000, 1, new Summary(1_000, 0, 9, 0, 0));
+      report(2, 1_024 * strata, 0, 1, new Summary(0, 0, 0, 0, 0));
+      report(ODD, 1_024, 0, 1, new Summary(0, 0, 0, 0, 0));
+      Answer answer = merge.merge().get(0);
+      assertThat(answer.contributors()).hasToString("0-1");
+      epsilons[strata - 1] = answer.epsilon();
+    }
+    assertThat(epsilons[1]).isGreaterThan(epsilons[0]);
   }
 
   @Test
@@ -122,6 +132,7 @@ class ExclusionsTest {
     start(SHARE, 2);
     report(ODD, 1_024, 900, 1, new Summary(0, 0, 0, 0, 0));
     assertOkWithoutTheOddSwitch(merge.merge().get(0));
+    assertThat(merge.merge()).as("a revision").isEmpty();
 
     start(SHARE, 2);
     report(ODD, 1_024, 65_536, 1, new Summary(65_536, 0, 0, 0, 0));
@@ -133,7 +144,7 @@ class ExclusionsTest {
   @Test
   void aRevisionKeepsTheSwitchesOfTheAnswerBefore() {
     start(SHARE, 2);
-    report(ODD, 1, 900, 1, new Summary(900, 1L << 50, 0, 0, 0));
+    report(ODD, 1_024, 0, 1, new Summary(0, 0, 0, 0, 0));
     assertThat(merge.merge(DeviceSet.parse("" + ODD)).get(0).contributors()).hasToString("" + ODD);
     assertThat(merge.merge().get(0).missing().isEmpty()).isTrue();
   }
