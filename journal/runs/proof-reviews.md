@@ -2,7 +2,8 @@
 
 **Outcome.** The mathematics of both bounds held in three reviews. Two of them found wrong answers in code that the proof takes for granted, and a fourth found a false step for sampled input. All of those are fixed.
 
-There were three of the whole page, of which [the third](#the-third-review) is the latest, and one of [sampled input](#sampled-input).
+There were three of the whole page, of which [the third](#the-third-review) is the latest, one of [sampled input](#sampled-input), and one of
+[later changes](#unequal-tails-exclusions-and-the-sharded-merge). That last found a rule that hid a flood from an `ok` answer, which is gone.
 
 ## The first review
 
@@ -248,3 +249,49 @@ All are in what the routers tell us, and the docs state each.
 No wait closes the first, since a router with no long flow now looks the same at any timeout. What would close it is to treat a timeout as a sampling rate is treated, and never guess: a flow
 exporter would count only once its options or the operator have stated its timeouts, or a record that ended by the active timeout (element 136) has shown it. That was not done, because every router
 that sends neither would need a setting, and working with default settings is an aim.
+
+## Unequal tails, exclusions and the sharded merge
+
+**Leaving a switch out for its declared error could hide a flood, and is removed. The rest held.** The reviewer wrote none of the code. The two fixes are the reviewer's own, and have tests but no second review.
+
+### Exclusions
+
+`f2421b09` left a switch out of an answer if its declared error more than doubled ε, while the traffic was inside the envelope and the switch had at most half of it. The premise was that no working switch does that.
+But an envelope limits bytes, and what exhausts counters is keys.
+
+The check ran the real meters, tuner and merge on four switches with 150 MB each, and an envelope of twice that. One also got small packets with random addresses, a tenth of them for one victim. The queries were bytes by one or by six keys, at ε = 0.1.
+Admission was not run, so the table does not show which of these queries it would accept.
+
+| packets of the flood | threshold, bytes | queries | ε with that switch | the answer by `dst_ip` |
+| --- | --- | --- | --- | --- |
+| 200,000 (13% more bytes there) | 1,000 | 1 or 6 | 9.1 | **`ok`, without the switch or the victim** |
+| 200,000 | 10,000 | 1 | 0.01 | `ok`, with the victim |
+| 200,000 | 10,000 | 6 | 0.50 | **`ok`, without them**; the victim had 200 times the threshold |
+| 1,000,000 | 1,000 | 1 or 6 | 14 | **`ok`, without them** |
+| 1,000,000 | 10,000 | 1 or 6 | 0.74 | **`ok`, without them** |
+| either | 100,000 | 1 or 6 | up to 0.07 | `ok`, with the victim |
+
+Those answers were true of their contributors. But the switch that was left out was healthy and the busiest, it got no revision, and the log advised revoking its certificate.
+
+The proof did not cover the rule either. Declarations depend on the switches' coins and hashes. The answer with every switch had all of δ, and the answer without each switch that might be chosen had another δ/4.
+
+| option | why not, or why |
+| --- | --- |
+| divide a part of δ among all switches | Every bound widens, or the part is what the proofs leave unspent, about δ/8,000, and few such answers would be `ok`. The flood stays hidden |
+| leave out only declarations that no honest switch makes | A liar copies the flooded switch's declaration |
+| **remove the rule** | Chosen. One switch's key can degrade answers again, as it could all along by claiming a flood. The `reason` names the switch |
+
+`CrowdedSwitchTest` has the first row, and failed before the change.
+
+**Sampled switches with no matching sample** are still left out, and no sample of the query's traffic goes with them. The samples choose one of 2ᵏ − 1 sets of strata, and each set had the whole δ/4. It is now divided. That was found by reading, and no wrong
+answer was produced. With one stratum nothing changes. A revision keeps every contributor of the one before, as it did. Such a switch is `missing` with no reason of its own; only `answers_exclusions_total` shows why.
+
+### Checked, and found sound
+
+| what | how |
+| --- | --- |
+| 31/32 of a key's share of δ for the tail towards T | The part is fixed by n and the query, and never rises with n, so a tested n still rules out all beyond it, with slack and with u(n). For 600 keys at and around T, behind all three filters, the exact chances of both tails together were at most 0.968 of the share (0.932 before). Over 400 queries at their planned level, the widest interval was 0.90 of 3ε (0.89 before) |
+| the lossy filter is chosen once, shared only by queries that need the same, declared, and followed by the levels | Read, from the command to the reducer. `MergeTest` has the switch with the other filter. Replicas do still choose between the compact and the exact filter themselves, so a change to `PairSampling.losslessFor` needs a new format of the log |
+| the sharded merge prunes no key at the cutoff | Every rounding is upwards: the new `SketchTest` splits 100,000 keys that are exactly at cutoffs of 1 to 2⁶¹. By reading: narrow and wide rows of a key hash alike, partitions nest, all participants must state the same seed, and a connection that is reset fails the merge at both ends |
+| pair packs | A level rises only once the open pack is written, on which the coupons' code depends. 4.9 million coupons at the edges of exponents and cuts came back unchanged, at every level. Of 447,000 hostile packs with valid entropy coding, 24,000 were read and the rest refused, with no other exception; one would leave half-built blocks to the next switch's pack |
+| `Envelope.samplesCoarsely` | Read. It only divides the error budget, and the bound takes the sampling thresholds that were declared |

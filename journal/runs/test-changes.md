@@ -284,3 +284,8 @@ No limit, seed or timing was changed.
 | `CollectorTest`, `LongFlowTest` | Their older cases run with the timeout stated, and keep their assertions. New cases leave it unstated |
 | `AwkwardInputIT` | It has a fifth switch, whose router holds a flow for half an hour |
 | `FrameTest` | A block's summary no longer has a sampling rate, so the random summaries have a start level in its place |
+
+## With the end of exclusions for declared error
+
+`ExclusionsTest` demanded that a switch with a ruinous slack, variance, threshold or level be `missing`. That rule [hid floods](proof-reviews.md#exclusions) and was removed, so the same declarations
+must now give a degraded answer with every switch. The case of a revision uses a sampled switch, the only kind that is still left out. Nobody but its author has checked this change yet.
