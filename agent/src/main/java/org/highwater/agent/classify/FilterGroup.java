@@ -1,6 +1,7 @@
 package org.highwater.agent.classify;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,16 +34,19 @@ final class FilterGroup {
   /** The filters of each last state. The first has none. */
   private final FilterSets classes;
 
-  private final int firstClass;
+  /** The last table, with {@code class << 8} for each state; -1 for the state without filters. */
+  private final int[] lastHits;
 
   private FilterGroup(Step[] steps, FilterSets classes, int firstClass) {
     this.steps = steps;
     this.classes = classes;
-    this.firstClass = firstClass;
     first = new char[steps[0].columns.length];
     for (int number = 0; number < first.length; number++) {
       first[number] = steps[0].next[steps[0].columns[number]];
     }
+    char[] last = steps.length == 1 ? first : steps[steps.length - 1].next;
+    lastHits = new int[last.length];
+    Arrays.setAll(lastHits, cell -> last[cell] == 0 ? -1 : (firstClass + last[cell] - 1) << 8);
   }
 
   /**
@@ -106,31 +110,36 @@ final class FilterGroup {
   /** Lists the records that match any of its filters, and returns how many they are. */
   int classify(int[][] numbersOfField, int from, int to, int[] states, int[] hits) {
     int last = steps.length - 1;
+    int[] firstNumbers = numbersOfField[steps[0].field];
     if (last == 0) {
-      return list(first, numbersOfField[steps[0].field], from, to, hits);
+      return listByOneField(firstNumbers, from, to, hits);
     }
-    int[] numbers = numbersOfField[steps[0].field];
     for (int row = from; row < to; row++) {
-      states[row] = first[numbers[row]];
+      states[row] = first[firstNumbers[row]];
     }
     for (int step = 1; step < last; step++) {
       advance(steps[step], numbersOfField[steps[step].field], from, to, states);
     }
-    char[] columns = steps[last].columns;
-    numbers = numbersOfField[steps[last].field];
-    for (int row = from; row < to; row++) {
-      states[row] += columns[numbers[row]];
-    }
-    return list(steps[last].next, states, from, to, hits);
+    return listByLastStep(states, numbersOfField[steps[last].field], from, to, hits);
   }
 
-  private int list(char[] lastStates, int[] cells, int from, int to, int[] hits) {
-    int before = firstClass - 1;
+  private int listByOneField(int[] numbers, int from, int to, int[] hits) {
     int count = 0;
     for (int row = from; row < to; row++) {
-      int state = lastStates[cells[row]];
-      hits[count] = (before + state) << 8 | row;
-      count += -state >>> 31;
+      int hit = lastHits[numbers[row]];
+      hits[count] = hit | row;
+      count += ~hit >>> 31;
+    }
+    return count;
+  }
+
+  private int listByLastStep(int[] states, int[] numbers, int from, int to, int[] hits) {
+    char[] columns = steps[steps.length - 1].columns;
+    int count = 0;
+    for (int row = from; row < to; row++) {
+      int hit = lastHits[states[row] + columns[numbers[row]]];
+      hits[count] = hit | row;
+      count += ~hit >>> 31;
     }
     return count;
   }

@@ -6,27 +6,40 @@ import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.wire.codec.LogScale;
 
 /**
- * Each sum measurement's sampling threshold. A record of weight {@code w} passes a sampling
- * threshold {@code g} with probability {@code w / g}, and then counts as {@code g}, which is
- * unbiased. Immutable.
+ * Each sum's sampling threshold. A record of weight {@code w} passes a threshold {@code g} with
+ * probability {@code w / g}, and then counts as {@code g}, which is unbiased. Immutable.
  */
 public final class SamplingThresholds {
-  /** A bar that nothing reaches. */
-  static final long CLOSED = bar(0x1p62);
+  /** The ratio between neighbouring values of {@link LogScale}, rounded up. */
+  private static final double LEAST_RISE = 1.19;
 
-  /** By unit: the slots without a filter, from the lowest sampling threshold up. */
+  /** A switch skips an epoch whose totals reach this, so no higher threshold is of use. */
+  private static final double MAX_THRESHOLD = 0x1p50;
+
+  /** A step takes 13 bits. Those of bytes and of packets lie in the two halves of an int. */
+  private static final int STEP_BITS = 13;
+
+  private static final int HALF = 16;
+
+  /** The bit above each half's step, which a subtraction clears if it borrows. */
+  private static final int GUARD_BITS = 1 << (HALF + STEP_BITS) | 1 << STEP_BITS;
+
+  /** The threshold of a class without sums. No priority is infinite, so none reaches it. */
+  private static final long NEVER = ordered(Double.POSITIVE_INFINITY);
+
+  /** By unit: the slots without a filter, from the lowest threshold up. */
   public final int[][] unfiltered = new int[2][];
 
   private final CompiledPlan compiled;
   private final long[] thresholds;
 
-  /** By slot: the sampling threshold's {@link #bar}. */
-  final long[] bars;
+  /** By slot, as {@link #ordered}. */
+  final long[] orderedThresholds;
 
-  /** The {@link #step} of the least bar of each list in {@link CompiledPlan#sumsOfClass}. */
-  final byte[] leastSteps;
+  /** By class: the {@link #stepsOf} its lowest threshold for bytes, and for packets. */
+  final int[] leastSteps;
 
-  /** All open. */
+  /** Every record passes these. */
   public SamplingThresholds(CompiledPlan compiled) {
     this(compiled, new long[compiled.sums.length]);
   }
@@ -34,17 +47,22 @@ public final class SamplingThresholds {
   private SamplingThresholds(CompiledPlan compiled, long[] thresholds) {
     this.compiled = compiled;
     this.thresholds = thresholds;
-    bars = new long[thresholds.length];
-    Arrays.setAll(bars, slot -> bar((double) Math.max(1, thresholds[slot])));
-    leastSteps = new byte[compiled.sumsOfClass.length];
-    for (int list = 0; list < leastSteps.length; list++) {
-      long least = CLOSED;
-      for (int slot : compiled.sumsOfClass[list]) {
-        least = Math.min(least, bars[slot]);
-      }
-      leastSteps[list] = (byte) step(least);
+    orderedThresholds = new long[thresholds.length];
+    Arrays.setAll(orderedThresholds, slot -> ordered((double) Math.max(1, thresholds[slot])));
+    leastSteps = new int[compiled.classes];
+    for (int at = 0; at < leastSteps.length; at++) {
+      leastSteps[at] =
+          stepsOf(least(compiled.sumsOfClass[2 * at]), least(compiled.sumsOfClass[2 * at + 1]));
     }
     Arrays.setAll(unfiltered, unit -> byThreshold(compiled.unfilteredSums[unit]));
+  }
+
+  private long least(int[] slots) {
+    long least = NEVER;
+    for (int slot : slots) {
+      least = Math.min(least, orderedThresholds[slot]);
+    }
+    return least;
   }
 
   private int[] byThreshold(int[] slots) {
@@ -56,13 +74,13 @@ public final class SamplingThresholds {
     return sorted;
   }
 
-  /** Sampling thresholds only ever rise, in steps that a summary can state exactly. */
+  /** Thresholds only ever rise, to values that a summary can state exactly. */
   public SamplingThresholds raised(IntToDoubleFunction allowed) {
     long[] next = thresholds.clone();
     for (int slot = 0; slot < thresholds.length; slot++) {
       double threshold = allowed.applyAsDouble(slot);
-      if (threshold > 1.19 * thresholds[slot]) {
-        next[slot] = LogScale.value(LogScale.floor((long) Math.min(threshold, 0x1p50)));
+      if (threshold > LEAST_RISE * thresholds[slot]) {
+        next[slot] = LogScale.value(LogScale.floor((long) Math.min(threshold, MAX_THRESHOLD)));
       }
     }
     return Arrays.equals(next, thresholds) ? this : new SamplingThresholds(compiled, next);
@@ -72,19 +90,35 @@ public final class SamplingThresholds {
     return thresholds[slot];
   }
 
-  /** The lowest sampling threshold of the sums without a filter that count this unit. */
+  /** The lowest threshold of the sums without a filter that count this unit. */
   public long leastUnfiltered(int unit) {
     return unfiltered[unit].length == 0 ? Long.MAX_VALUE : thresholds[unfiltered[unit][0]];
   }
 
-  /** Bars are ordered as their values are, and cost no conversion. */
-  static long bar(double value) {
+  /** The bits of a number that is not negative. They compare as the numbers do, with no branch. */
+  static long ordered(double value) {
     return Double.doubleToRawLongBits(value);
   }
 
-  /** Four to an octave, from 0 for the value 1. */
-  static int step(long bar) {
-    return (int) (bar >>> 50) - 4 * Double.MAX_EXPONENT;
+  /** Rounds two {@link #ordered} values down to steps, four to an octave, and packs them. */
+  static int stepsOf(long ofBytes, long ofPackets) {
+    int dropped = Long.SIZE - 1 - STEP_BITS;
+    return (int) (ofPackets >>> dropped << HALF | ofBytes >>> dropped);
+  }
+
+  /** 0 if neither priority's step reaches its threshold's. */
+  static int unitsPassing(int priorities, int thresholds) {
+    return (priorities + GUARD_BITS - thresholds) & GUARD_BITS;
+  }
+
+  /** 1 or 0, from {@link #unitsPassing}. */
+  static int bytesPass(int units) {
+    return units >>> STEP_BITS & 1;
+  }
+
+  /** 1 or 0, from {@link #unitsPassing}. */
+  static int packetsPass(int units) {
+    return units >>> (HALF + STEP_BITS);
   }
 
   /** What a record that passed counts as. */

@@ -15,9 +15,14 @@ final class GrowingBloomFilter {
   }
 
   boolean contains(long hash) {
+    return holds(hash) != 0;
+  }
+
+  /** 1 or 0, for a caller that must not branch. */
+  int holds(long hash) {
     int first = bitOf(hash);
     int second = bitOf(Hashing.draw(hash, 1));
-    return (words[first >>> 6] >>> first & words[second >>> 6] >>> second & 1) != 0;
+    return (int) (words[first >>> 6] >>> first & words[second >>> 6] >>> second & 1);
   }
 
   void add(long hash) {

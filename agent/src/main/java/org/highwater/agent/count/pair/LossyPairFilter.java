@@ -54,6 +54,11 @@ final class LossyPairFilter implements PairFilter {
     return passes;
   }
 
+  /** 1 if {@link #add} would find it in the filter, from now on; or else 0. */
+  int holds(long hash) {
+    return coupons.holds(hash);
+  }
+
   /** True at most once an epoch for a key, and for most keys the first time. */
   boolean isNewKey(long hash) {
     boolean isNew = !keys.contains(hash);

@@ -56,6 +56,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private static final long NO_COUPON = 1L << 31;
 
   private final long[] salted = new long[FETCHED];
+  private final int[] unseenPairs = new int[FETCHED];
   private final PairPacker waiting = new PairPacker();
   private final BlockBuilder block = new BlockBuilder();
   private final PairCardinalityEstimator cardinalities = new PairCardinalityEstimator();
@@ -150,12 +151,14 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
       int count = Math.min(FETCHED, selection.pairCount - from);
       for (int i = 0; i < count; i++) {
         salted[i] = filterHash(batch, selection.pairs[from + i], selection.hashes[from + i]);
+        cardinalities.see(selection.pairs[from + i] >>> 8, selection.hashes[from + i]);
       }
       filters.fetch(salted, count);
-      for (int i = 0; i < count; i++) {
+      int unseen = listUnseen(selection.pairs, from, count);
+      for (int listed = 0; listed < unseen; listed++) {
+        int i = unseenPairs[listed];
         int slot = selection.pairs[from + i] >>> 8;
         long hash = selection.hashes[from + i];
-        cardinalities.see(slot, hash);
         boolean belowCut = !isDegraded(slot) || hash >>> 2 < slots[slot].cut(levels[slot]);
         if (belowCut && filters.of(slots[slot].sampling()).add(salted[i])) {
           keep(
@@ -167,6 +170,20 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         }
       }
     }
+  }
+
+  /**
+   * Leaves out the repeats that the lossy filter holds already, which it would refuse. No branch
+   * depends on the filter, so its cache misses overlap.
+   */
+  private int listUnseen(int[] pairs, int from, int count) {
+    int unseen = 0;
+    for (int i = 0; i < count; i++) {
+      unseenPairs[unseen] = i;
+      boolean lossy = slots[pairs[from + i] >>> 8].sampling() == PairSampling.LOSSY;
+      unseen += lossy ? 1 - filters.lossyHolds(salted[i]) : 1;
+    }
+    return unseen;
   }
 
   /** What the duplicate filter knows a pair by. A lossy one must go by its key and coupon alone. */
