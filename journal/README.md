@@ -30,7 +30,8 @@ Entries describe the code as it was at the commits that they name. Older ones us
 
 ## The replicated log
 
-- [The log's transport](log-transport.md)
+- [The log's transport](log-transport.md), against Ratis's own
+- [Elections and hand-overs](log-elections.md)
 - [Recovery from empty, old and corrupt disks](log-recovery.md)
 - [The replicated state: time, repeats, retention and lost histories](replicated-state.md)
 

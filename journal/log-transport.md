@@ -1,16 +1,18 @@
 # The log's transport: Ratis's consensus over our own links
 
-**Outcome.** Ratis does the consensus, over a transport of our own on Netty. Commits resume within about 0.5 s of losing a leader, at the median. The choice against Ratis's own transport was made by reading its source, and not by measuring it.
+**Outcome.** Ratis does the consensus, over a transport of our own. We ran Ratis's gRPC transport under the same fault tests, and kept ours. The two fail over about equally fast.
+But with gRPC a coordinator that had lost its disk did not rejoin, and one that had been cut off took four times as long to return. The log now shares its TLS layer with the report path.
+[Elections and hand-overs](log-elections.md) have their own page.
 
 ## The problem
 
 A commit is on the way to every answer and every acknowledgement, and must resume within 1.5 s of the
 loss of a leader. Recovery also needs a port that answers before Raft starts, and a say in each vote.
 
-## Options
+## The first choice, by reading
 
-The plan was Ratis's gRPC transport. We read its 3.3.0 source and did not build on it, so **the
-comparison below is reasoned, not measured**.
+The plan was Ratis's gRPC transport. We read its 3.3.0 source and did not build on it, so this
+first comparison was reasoned. [The trial](#the-trial-of-ratiss-grpc-transport) came later.
 
 | found in the source | consequence |
 | --- | --- |
@@ -22,18 +24,87 @@ comparison below is reasoned, not measured**.
 
 Ratis lets its transport and appender be replaced. We did that, on Netty, and left elections, the
 commit rule, changes of members, log storage and the installing of snapshots to Ratis. The price is
-that `Appender`, `Pulse`, `Quorum` and `link/` are ours to get right, and that an upgrade of Ratis
+that `Appender`, `HeartbeatSender`, `FollowerTracker` and `transport/` are ours to get right, and that an upgrade of Ratis
 needs the fault tests. Its stock client is not used: a request is sent again when the node hears of
 another leader, not after a timeout.
 
-## Measured
+## The trial of Ratis's gRPC transport
+
+The trial is commit `8ad81b74`, which is in the history without its changes. There, `HIGHWATER_LOG_TRANSPORT=grpc` sends votes, entries, heartbeats and snapshots through Ratis 3.3.0's stock
+transport and appender, with mutual TLS and its default settings. Status polls, durability marks and forwarded proposals stayed on our links, since Ratis has no messages for them.
+So gRPC could have replaced about 500 of our 1,770 lines, and the trial needed 290 to apply the rules of recovery to it. Its port checked neither roles nor revocations.
+
+**The fault tests.** Ours passed all 17. With gRPC, 15 passed, among them 15 rounds of `RandomFaultsIT`, and nothing acknowledged was lost. Each was run once.
+
+- `emptyOldAndCorruptDisksAreMadeGoodByTheMajority` failed. The follower came back with an empty log and asked for entry 0. The leader kept its next index at 3,084, and the follower was still out when the test gave up after 60 s.
+  This is the second row of the table above. The same test had just got over a wiped disk and an old one.
+- `aFollowerThatHearsTheLeaderButCannotAppendIsOutOfTouch` failed. It waits for a message that our own heartbeats lead to, so we do not hold that against gRPC.
+
+**Failovers.** `FailoverBench` harms the leader of five voters for 5 s, and at that moment the others propose 2.4 MB. A leader that loses packets is asked to yield after 300 ms.
+`lab/round-trip` delays the packets. The machine was an 8-core AMD EPYC VM with TCP BBR. The four clusters ran at once, at a load average of 3 to 14.
+
+```
+HIGHWATER_LOG_TRANSPORT=grpc sudo -E lab/round-trip 40 1500 mvn -o verify -pl coordinator -am -Dtest=None \
+  -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=FailoverBench -Dfailsafe.failIfNoSpecifiedTests=false -Dlog.trials=7 -Dlog.rest=10000
+```
+
+Milliseconds until all of it was committed, as the median and the worst of 7 trials:
+
+| the leader is | ours, no delay | gRPC, no delay | ours, 40 ms | gRPC, 40 ms |
+| --- | ---: | ---: | ---: | ---: |
+| healthy | 116 / 181 | 154 / 203 | 197 / 266 | 296 / 313 |
+| killed | 649 / 1,048 | 729 / 2,776 | 1,402 / 1,935 | 1,523 / 3,165 |
+| paused | 481 / 676 | 614 / 694 | 1,174 / 1,552 | 1,049 / 1,331 |
+| cut off | 500 / 581 | 472 / 554 | 1,052 / 1,096 | 770 / 1,123 |
+| losing 5% | 249 / 311 | 157 / 279 | 1,188 / 1,549 | 1,175 / 1,540 |
+| losing 30% | 780 / 917 | 822 / 1,045 | 1,552 / 1,668 | 1,658 / 2,798 |
+
+Milliseconds from the end of the fault until the old leader had caught up. Until then the cluster can survive one failure less.
+
+| the leader was | ours, no delay | gRPC, no delay | ours, 40 ms | gRPC, 40 ms |
+| --- | ---: | ---: | ---: | ---: |
+| killed (with the start of its JVM) | 5,882 / 9,036 | 11,158 / 20,174 | 6,567 / 8,953 | 10,279 / 23,533 |
+| paused | 195 / 215 | 119 / 349 | 696 / 762 | 559 / 716 |
+| cut off | 525 / 633 | 2,132 / 2,343 | 892 / 1,112 | 3,859 / 4,203 |
+| losing 5% | 36 / 47 | 38 / 47 | 114 / 124 | 115 / 123 |
+| losing 30% | 133 / 663 | 107 / 706 | 954 / 2,669 | 1,262 / 7,546 |
+
+The rows for kills are the noisiest, because four JVMs often started together. We did not tune gRPC's keepalive or its backoff, which might shorten its returns.
+We had guessed that ours would fail over faster. It does not: Ratis's election sets that time, and gRPC was ahead in several cells. **The stuck follower decided it.** It follows from the stock appender's rule that a follower's match index never falls,
+so a cure means replacing the appender, which is most of what gRPC would have spared us.
+
+## One TLS layer, and one rate limiter
+
+The log had its own code for TLS sockets, framing and limits. It now uses `TlsConnection` and `TlsPort`, as switches and the report path do, so the wire version, the role and the limits on a port are checked in one place.
+That saved less than we hoped: `transport/` went from 784 lines to 759, with more comments, and `TlsConnection` gained a way to end with a FIN, which [recovery](../docs/recovery.md#observing-a-crash) needs.
+
+Four limits on a rate had four implementations: for a certificate on a port, for a token's requests, for late frames and for prefix lists. All now use `RateLimiter`, which is Bucket4j's token bucket with the time passed in.
+A switch's uplink keeps its own pacer, because its budget is a cap on every sliding second. The first version always started full, and `PrefixListSenderTest` caught the burst that this allowed.
+
+## "installSnapshot failed"
+
+[A campaign](runs/fault-check-after-the-rewrite.md#in-the-logs) logged this nine times, and every coordinator recovered. A leader that owes a snapshot to a node that is down tried again every 25 ms, and sent five chunks
+before it looked at a reply. If the node came up in between, it missed chunk 0 and got the others, and Ratis logged an error for each. The next attempt then succeeded. The leader also read five chunks from its disk at each attempt.
+
+Now a probe goes first, the first chunk goes alone, and no chunk follows one that has failed (`SnapshotSender`). Our first test, which only damaged disks, did not show the error in three runs of the old code:
+a node that has just answered is up. One that kills a node in the middle of a transfer (`UnderLoadIT`) showed the campaign's message in 2 of 3 runs of the old code, and in none of 3 of the new.
+The campaign's logs were not kept, so it is inferred that all nine had this cause.
+
+## Data directories of the first release
+
+Nothing said which release had written a log, and replaying old commands by new rules could give other outcomes than clients were told. A log now states its format, and one of another format is refused and left as it is.
+
+We formed a cluster with the code of `3041888`, added three queries and saved a backup. The new coordinator refused one of its directories with one line that says what to do, and the log's files were unchanged.
+The backup was restored into a new cluster, where the queries had their ids and gave `ok` answers, and the old token worked.
+
+## Our transport, as first measured
 
 Three processes on a 32-core AMD EPYC VM, shared with other work, over loopback, with syncs on.
 Milliseconds, median / worst. The failover figures run from the fault until 1.5 MB more is committed,
 and the new leader has often just been restarted, so its code is cold.
 
 ```
-mvn verify -pl coordinator -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false \
+mvn verify -pl consensus -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false \
   -Dit.test=SpeedBench -Dfailsafe.failIfNoSpecifiedTests=false -Dlog.trials=12 -Dlog.jit=4
 ```
 
@@ -49,7 +120,7 @@ mvn verify -pl coordinator -am -Dtest=None -Dsurefire.failIfNoSpecifiedTests=fal
 In the second run, with nearly three runnable threads for each core, the 1.5 s goal was missed. Its
 output was not kept, so we cannot say that the load alone was to blame. A repeat to find out (8 trials:
 454 / 562 killed, 405 / 752 frozen) had no such delay, but its output showed the 5 s stall that is listed
-[with the other bugs](log-recovery.md#bugs-found), fixed before the last column. No run was made on an
+[with the other bugs](log-recovery.md#bugs-found), fixed before the last column. None of these runs was on an
 idle machine, or with 40 ms between nodes.
 
 On the whole product (`lab up --isolate`, `lab cut`, polling `/readyz`):
@@ -61,21 +132,6 @@ On the whole product (`lab up --isolate`, `lab cut`, polling `/readyz`):
 - With the `demo` profile and 100 queries, all 19 processes confined to 2 cores: no election in the
   85 s of steady running. There were two while the cluster formed, and two more when one coordinator
   was killed and restarted, which made one answer 2.0 s late.
-
-## A wrong guess: that Ratis's 300 ms would do for deposing a leader
-
-In that last case the log showed a leader stepping down because its one remaining follower had been
-starved for 361 ms. Giving up helps nobody there: a majority that has lost its leader elects another
-without waiting for the old one, and reads here use no lease. So a leader now waits 700 ms. With one
-of three dead, and the other follower stopped for 550 ms, ten times:
-
-| | elections | next acknowledgement, median / worst |
-| --- | --- | --- |
-| 300 ms | 8 | 405 / 590 ms |
-| 700 ms | 0 | 20 / 30 ms |
-
-After 9 cuts of the leader, the worst wait for an acknowledgement was 590 ms before and 670 ms after.
-The first column of the table above, and the figures for the whole product, predate this change.
 
 ## A coordinator that heard the leader and could not call it
 
@@ -99,10 +155,10 @@ control thread, while the bulk thread was closing the same socket, and setting `
 | 14 more `pause-leader` faults | not seen |
 | 165 freezes of a leader for 1.6 s, with requests queued; in 44 it was restarted afterwards | not seen |
 | 40 freezes of one process with 96 links | not seen |
-| `LinksTest.aLaneCanBeAbortedWhileItsOwnThreadClosesIt` | `ChannelException: Socket is closed` |
+| `LinksTest.aChannelCanBeAbortedWhileItsOwnThreadClosesIt` | `ChannelException: Socket is closed` |
 
 A socket is now reset only on its own thread. The periodic tasks for links, heartbeats and requests log an exception and go
-on (`Periodic`). The same fault test then passed, with a longest wait of 1,095 ms. One pass says little about so rare a fault.
+on (`PeriodicTask`). The same fault test then passed, with a longest wait of 1,095 ms. One pass says little about so rare a fault.
 
 The larger mistake was that being in touch tested one direction only.
 
@@ -116,36 +172,3 @@ The larger mistake was that being in touch tested one direction only.
 A probe leaves every 100 ms. A node that has had no probe or proposal answered for 1.5 s is out of touch, so it is not ready, and
 it leaves the view as unfit while others are in touch. A node that resumes in this state never enters the view.
 A fault that begins just before a close can still hold up that epoch's answers for the 1.5 s and the view's 280 ms of suspicion.
-
-## How long a hand-over holds up appends
-
-**Outcome:** at most 257 ms with up to 5% loss. **With 30% loss, 5 of 21 still exceed the 720 ms that the time budget allows
-for an election.** The worst fell from 3.1 s to 1.3 s.
-
-A leader that is out of the view gives up the lead. Ratis refuses appends until the successor has every entry and has been told to
-stand, and both need the links that are at fault. After 700 ms it gave up, and was asked again at once.
-
-`HandOverBench` drops packets to and from the leader, asks it 300 ms later to yield, and takes the longest wait of the
-followers' appends from then on. Loopback, so no round trips; four clusters at once on 3 cores of a 32-core AMD EPYC VM with a load average of 6 to 28.
-
-```
-sudo unshare -n sh -c 'ip link set lo up mtu 1500 gso_max_segs 1 && mvn -o verify -pl coordinator -am -Dtest=None \
-  -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=HandOverBench -Dfailsafe.failIfNoSpecifiedTests=false -Dlog.trials=7'
-```
-
-| | loss | trials | median | worst | over 720 ms |
-| --- | --- | --- | --- | --- | --- |
-| Ratis's hand-over, repeated | 30% | 21 | 897 ms | 3,109 ms | 12 |
-| Step down if it has taken 150 ms, and do not stand for 700 ms | 30% | 14 | 951 ms | 8,225 ms | 8 |
-| **The same, but reset the links, and do not stand for 2 s** | 30% | 21 | 515 ms | 1,336 ms | 5 |
-| | 5% | 21 | 50 ms | 211 ms | 0 |
-| | none | 7 | 44 ms | 257 ms | 0 |
-
-Stepping down alone made things worse. TCP went on delivering the old leader's heartbeats, each of which put the election off,
-until the old leader stood again and won. A reset discards them. The leader steps down only if the others that it has
-heard lately are a majority without it; otherwise it asks for a hand-over as before.
-
-In the two slow trials that we traced, both followers stood at about the same time, and the election waited for replies from the
-lossy node. That remains. A first run of the old code, with only 1.5 s between trials, gave a worst of 82 ms with no loss, 103 ms
-with 5% and 2,084 ms with 30% (10 trials each), so with little loss the change gains nothing, and may cost an election on a busy machine.
-We set that run aside because `Loyalty` slows elections that come in a row.

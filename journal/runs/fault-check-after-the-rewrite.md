@@ -107,7 +107,7 @@ On live input, 13 of the 14 were in storms, and 12 of those were spread over all
 
 ### In the logs
 
-Nine times a coordinator logged `installSnapshot failed`, with "Snapshot request already failed". Every coordinator recovered in time. It was not looked into.
+Nine times a coordinator logged `installSnapshot failed`, with "Snapshot request already failed". Every coordinator recovered in time. It was not looked into then; [the cause was found later](../log-transport.md#installsnapshot-failed).
 
 ## What `lab check` does not check
 

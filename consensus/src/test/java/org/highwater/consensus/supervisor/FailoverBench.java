@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * How long an epoch's answers take to commit when the leader fails before they are proposed, over
  * links with a round trip. It runs only when named, as root under {@code lab/round-trip}, as
- * journal/log-transport.md shows.
+ * journal/log-elections.md shows.
  */
 class FailoverBench {
   private static final int TRIALS = Integer.getInteger("log.trials", 12);

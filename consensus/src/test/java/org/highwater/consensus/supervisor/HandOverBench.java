@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * How long appends wait while a leader that loses packets hands over the lead. It runs only when
- * named, as root in a network namespace of its own, as journal/log-transport.md shows.
+ * named, as root in a network namespace of its own, as journal/log-elections.md shows.
  */
 class HandOverBench {
   private static final int TRIALS = Integer.getInteger("log.trials", 12);

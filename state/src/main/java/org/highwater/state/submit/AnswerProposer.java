@@ -43,7 +43,7 @@ public final class AnswerProposer implements AnswerLog {
   /** Bounds the memory while the log commits nothing, to some tens of epochs. Chosen by hand. */
   private static final int MAX_WAITING_BYTES = 32 << 20;
 
-  /** Longer than a failover of the log takes (journal/log-transport.md). */
+  /** Longer than a failover of the log takes (journal/log-elections.md). */
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private record Waiting(AnswerBatch batch, CompletableFuture<Void> decided) {
