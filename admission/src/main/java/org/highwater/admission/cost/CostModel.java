@@ -15,26 +15,29 @@ import org.highwater.core.query.Threshold;
 /**
  * What one query would take on each switch. It asks the code that switches run ({@link
  * ErrorBudgetAllocator}, {@link PairLevels}) for the local threshold, quantum or probability, and
- * the survey for how many keys those leave. docs/admission.md compares the result with real use.
+ * the snapshot for how many keys those leave. docs/admission.md compares the result with real use.
  */
 public final class CostModel {
   /** A measurement's own state and its filter's. */
   static final int FIXED_COUNTERS = Budgets.COUNTERS_PER_MEASUREMENT + Budgets.COUNTERS_PER_FILTER;
 
-  /** The summary that closes a measurement's reports. */
+  /**
+   * The usual size of the summary that closes a measurement's reports
+   * (docs/reference/wire-format.md).
+   */
   static final int SUMMARY_BYTES = 10;
 
   private final PairLevels levels = new PairLevels();
 
   /** At today's traffic exactly, to compare with what switches really used. */
   SwitchLoads today(Query query, Envelope envelope, FilteredTraffic matching, int enrolled) {
-    return of(query, envelope, matching, 1, 1, enrolled, matching.survey.places, false);
+    return of(query, envelope, matching, 1, 1, enrolled, matching.snapshot.places, false);
   }
 
   /**
    * The highest cost of the assumed traffic or any less.
    *
-   * @param growth how many times the surveyed matching traffic to assume
+   * @param growth how many times the snapshot's matching traffic to assume
    * @param wholeGrowth the same for all other traffic
    * @param enrolled how many switches there are, idle ones too
    * @param places the switches to work it out for
@@ -75,7 +78,7 @@ public final class CostModel {
     }
     CpuCost.add(load, query, envelope, matching, sampled);
     if (growth < 1) {
-      // Effort is that of today's traffic, which is beyond the envelope.
+      // Processor time is that of today's traffic, which is beyond the envelope.
       Arrays.setAll(load.processorMicros, at -> growth * load.processorMicros[at]);
       Arrays.setAll(load.serialMicros, at -> growth * load.serialMicros[at]);
     }

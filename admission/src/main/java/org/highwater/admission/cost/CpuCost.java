@@ -35,7 +35,7 @@ public final class CpuCost {
   private static final double HASH_WIDE_PAIR = 12;
 
   /** A plain sum: its part of a record's draw, and one update. */
-  private static final double GATE_RECORD = 0.2;
+  private static final double SAMPLE_RECORD = 0.2;
 
   private static final double UPDATE_PLAIN = 19;
 
@@ -56,15 +56,18 @@ public final class CpuCost {
   /** The same for serial work, which waits for no other thread. */
   private static final double SERIAL_SHARING = 2.1;
 
-  /** Gates are open for this part of an epoch, and then follow the traffic so far. */
-  private static final double UNGATED_PART = 0.06;
+  /**
+   * No record is sampled out for this part of an epoch. Then thresholds follow the traffic so far.
+   */
+  private static final double UNSAMPLED_PART = 0.06;
 
-  private static final double TIMES_FINAL_GATE = 4;
+  private static final double TIMES_FINAL_THRESHOLD = 4;
 
   /**
-   * An absolute threshold's gate is known from the epoch's start, but is rounded down to a step.
+   * An absolute threshold's record threshold is known from the epoch's start, but is rounded down
+   * to a step.
    */
-  private static final double GATE_STEP = 1.2;
+  private static final double THRESHOLD_STEP = 1.2;
 
   /**
    * A sum that would make more table updates than this in an epoch, at any switch, samples
@@ -82,9 +85,9 @@ public final class CpuCost {
     if (query.measure().isDistinct()) {
       return envelope;
     }
-    double threshold = finalGate(query, envelope, matching);
-    for (int at : matching.survey.places) {
-      if (measuredRecords(matching.survey, at) > COARSE_FROM_UPDATES
+    double threshold = finalRecordThreshold(query, envelope, matching);
+    for (int at : matching.snapshot.places) {
+      if (measuredRecords(matching.snapshot, at) > COARSE_FROM_UPDATES
           && updates(query, matching, at, threshold) > COARSE_FROM_UPDATES) {
         return envelope.withCoarseSampling(true);
       }
@@ -93,14 +96,14 @@ public final class CpuCost {
   }
 
   /** What switches do with no query at all. */
-  static void addReading(SwitchLoads load, TrafficSnapshot survey) {
-    for (int at : survey.places) {
-      double records = measuredRecords(survey, at);
-      book(load, at, survey.helpers[at], READ_RECORD * records, TAKE_RECORD * records);
+  static void addReading(SwitchLoads load, TrafficSnapshot snapshot) {
+    for (int at : snapshot.places) {
+      double records = measuredRecords(snapshot, at);
+      charge(load, at, snapshot.helpers[at], READ_RECORD * records, TAKE_RECORD * records);
     }
   }
 
-  private static void book(
+  private static void charge(
       SwitchLoads load, int at, int helpers, double sharedNs, double serialNs) {
     double allNs = (helpers > 0 ? SHARING : 1) * (sharedNs + serialNs);
     load.processorMicros[at] += allNs / (helpers + 1) / 1e3;
@@ -111,10 +114,15 @@ public final class CpuCost {
    * What it takes to find so many labels of every record. A switch finds each address's label in
    * each list once, however many queries use it.
    */
-  public static SwitchLoads ofLabels(TrafficSnapshot survey, int labels) {
-    SwitchLoads load = new SwitchLoads(survey);
-    for (int at : survey.places) {
-      book(load, at, survey.helpers[at], labels * LOOK_UP_LABEL * measuredRecords(survey, at), 0);
+  public static SwitchLoads ofLabels(TrafficSnapshot snapshot, int labels) {
+    SwitchLoads load = new SwitchLoads(snapshot);
+    for (int at : snapshot.places) {
+      charge(
+          load,
+          at,
+          snapshot.helpers[at],
+          labels * LOOK_UP_LABEL * measuredRecords(snapshot, at),
+          0);
     }
     return load;
   }
@@ -137,8 +145,8 @@ public final class CpuCost {
   }
 
   /** A load that is only expected has no records to time. */
-  private static double measuredRecords(TrafficSnapshot survey, int at) {
-    return survey.newest[at] == null ? 0 : survey.records[at];
+  private static double measuredRecords(TrafficSnapshot snapshot, int at) {
+    return snapshot.newest[at] == null ? 0 : snapshot.records[at];
   }
 
   /**
@@ -150,30 +158,30 @@ public final class CpuCost {
       Envelope envelope,
       FilteredTraffic matching,
       double probability) {
-    TrafficSnapshot survey = matching.survey;
+    TrafficSnapshot snapshot = matching.snapshot;
     boolean distinct = query.measure().isDistinct();
     boolean filtered = !query.effectiveFilter().onAnyDevice().equals(Filter.ALL);
     boolean plain = !distinct && !filtered && query.key().stream().allMatch(KeyPart::isInHeader);
     double hashing = distinct ? ofHashing(query) : 0;
-    double gate = distinct ? 1 : finalGate(query, envelope, matching);
+    double recordThreshold = distinct ? 1 : finalRecordThreshold(query, envelope, matching);
     for (int at : load.costed) {
-      double all = matching.draws[at] > 0 ? measuredRecords(survey, at) : 0;
+      double all = matching.draws[at] > 0 ? measuredRecords(snapshot, at) : 0;
       double records =
-          matchingRecords(matching, at, distinct ? survey.flows[at] : survey.records[at]);
+          matchingRecords(matching, at, distinct ? snapshot.flows[at] : snapshot.records[at]);
       double selecting = filtered ? TRY_FILTER * all : 0;
-      int helpers = survey.helpers[at];
+      int helpers = snapshot.helpers[at];
       if (distinct) {
         double serial =
             probability
                 * (LOOK_UP_PAIR * records + REPORT_PAIR * Math.min(matching.mass[at], records));
-        book(load, at, helpers, selecting + hashing * records, serial);
+        charge(load, at, helpers, selecting + hashing * records, serial);
         continue;
       }
-      double updates = updates(query, matching, at, gate);
+      double updates = updates(query, matching, at, recordThreshold);
       if (plain) {
-        book(load, at, helpers, GATE_RECORD * records + UPDATE_PLAIN * updates, 0);
+        charge(load, at, helpers, SAMPLE_RECORD * records + UPDATE_PLAIN * updates, 0);
       } else {
-        book(load, at, helpers, selecting + OFFER_RECORD * records, UPDATE_TABLE * updates);
+        charge(load, at, helpers, selecting + OFFER_RECORD * records, UPDATE_TABLE * updates);
       }
     }
   }
@@ -182,38 +190,39 @@ public final class CpuCost {
    * @param population what the filter's matches were drawn from: the switch's flows or records
    */
   private static double matchingRecords(FilteredTraffic matching, int at, double population) {
-    return measuredRecords(matching.survey, at)
+    return measuredRecords(matching.snapshot, at)
         * Math.min(1, matching.draws[at] / Math.max(1, population));
   }
 
   /** The table updates that a sum makes in an epoch, given its last sampling threshold. */
   private static double updates(Query query, FilteredTraffic matching, int at, double threshold) {
-    double records = matchingRecords(matching, at, matching.survey.records[at]);
+    double records = matchingRecords(matching, at, matching.snapshot.records[at]);
     double passing = matching.mass[at] / threshold;
     return query.threshold().isShare()
         ? updates(records, passing, matching.mass[at] / matching.total)
-        : Math.min(records, GATE_STEP * passing);
+        : Math.min(records, THRESHOLD_STEP * passing);
   }
 
   /**
-   * Until it hears of the network, a switch raises its gates by its own traffic.
+   * Until it hears of the network, a switch raises its record thresholds by its own traffic.
    *
-   * @param passing the records that the final gate would pass
+   * @param passing the records that the final record threshold would pass
    * @param ownPart of the network's matching traffic
    */
   private static double updates(double records, double passing, double ownPart) {
-    double early = UNGATED_PART * records;
+    double early = UNSAMPLED_PART * records;
     double open = ownPart > 0 ? passing / ownPart : early;
     if (open > 0 && open < early) {
       early = open * (1 + Math.log(early / open));
     }
-    return Math.min(records, early + TIMES_FINAL_GATE * passing);
+    return Math.min(records, early + TIMES_FINAL_THRESHOLD * passing);
   }
 
-  private static double finalGate(Query query, Envelope envelope, FilteredTraffic matching) {
-    ErrorBudgetAllocator allowance = new ErrorBudgetAllocator(query, envelope);
+  private static double finalRecordThreshold(
+      Query query, Envelope envelope, FilteredTraffic matching) {
+    ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
     return Math.max(
         1,
-        allowance.recordThreshold(allowance.thresholdAtLeast(matching.total, matching.wholeTotal)));
+        allocator.recordThreshold(allocator.thresholdAtLeast(matching.total, matching.wholeTotal)));
   }
 }

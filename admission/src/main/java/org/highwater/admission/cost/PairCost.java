@@ -19,17 +19,20 @@ final class PairCost {
 
   /**
    * Of the keys, the part whose first report is withheld. The others are taken for old ones, or are
-   * not there: a small sample suggests too many keys.
+   * not there: a small sample suggests too many keys. Fitted to the lab's traffic.
    */
   private static final double FOUND_NEW = 0.85;
 
-  /** An envelope says nothing of keys, and as many pairs can come on fewer of them than today. */
+  /**
+   * An envelope says nothing of keys, and as many pairs can come on fewer of them than today. So no
+   * more than this part of the reports is taken to be withheld, which was chosen by judgement.
+   */
   private static final double MAX_WITHHELD = 0.4;
 
   /**
-   * A measurement is named once for all of its coupons on a key. With this figure the model is 1 to
-   * 10% above the bytes that the mix's distinct counts send from the busiest switches of `demo`,
-   * `wide` and `kestrel` at their envelopes.
+   * A measurement is named once for all of its coupons on a key. With this figure the model is up
+   * to 16% above the bytes that the mix's distinct counts send from the busiest switches of {@code
+   * demo}, {@code wide} and {@code kestrel} at twice the traffic.
    */
   private static final double REPORTS_A_NAME = 2;
 
@@ -37,7 +40,7 @@ final class PairCost {
 
   /**
    * @param probability with which pairs are sampled
-   * @param growth how many times the surveyed matching traffic to assume
+   * @param growth how many times the snapshot's matching traffic to assume
    * @param enrolled how many switches there are
    */
   static void add(
@@ -47,7 +50,7 @@ final class PairCost {
       FilteredTraffic matching,
       double growth,
       int enrolled) {
-    KeyCompressionEstimate usual = matching.survey.packing;
+    KeyCompressionEstimate usual = matching.snapshot.packing;
     Map<Integer, KeyCompressionEstimate> unlike = usual.unlike(query.key());
     for (KeyCompressionEstimate packing :
         Stream.concat(Stream.of(usual), unlike.values().stream()).toList()) {
@@ -86,9 +89,9 @@ final class PairCost {
             + Math.log(keysAPackedPair) / Math.log(2);
     double otherBits = nameBits / REPORTS_A_NAME + couponBits;
     for (int at : places) {
-      FilterEvictionCost forgetting =
+      FilterEvictionCost eviction =
           FilterEvictionCost.at(
-              sampling, matching.survey.records[at], matching.survey.addressPairs[at]);
+              sampling, matching.snapshot.records[at], matching.snapshot.addressPairs[at]);
       double pairs = matching.mass[at] * growth * probability;
       double passing = pairs * sampling.passingPart();
       double withheld =
@@ -96,11 +99,11 @@ final class PairCost {
               ? Math.min(
                   MAX_WITHHELD * passing, FOUND_NEW * keysIn(matching, packing, query, passing))
               : 0;
-      double reports = passing * forgetting.sends() - withheld;
+      double reports = passing * eviction.sends() - withheld;
       // A key's first report would have had the whole key, where others may share one.
-      double withKeys = Math.max(0, passing * forgetting.sends() - withheld / keysAPackedPair);
+      double withKeys = Math.max(0, passing * eviction.sends() - withheld / keysAPackedPair);
       double present = Math.min(1, matching.draws[at] * growth);
-      load.counters[at] = pairs * forgetting.filterPart() * sampling.countersAPair(withholding);
+      load.counters[at] = pairs * eviction.filterPart() * sampling.countersAPair(withholding);
       load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
       load.uplinkBytes[at] =
           (withKeys * keyBits + reports * otherBits) / Byte.SIZE + load.closingBytes[at];

@@ -25,18 +25,23 @@ import org.highwater.core.query.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan's standing queries hold, given one survey. Each is promised what it costs at its own
- * envelope, so a quiet hour frees nothing. One whose traffic is beyond its envelope uses more than
- * that while there is room, but has no claim to it. Immutable.
+ * What a plan's standing queries hold, given one snapshot. Each is promised what it costs at its
+ * own envelope, so a quiet hour frees nothing. One whose traffic is beyond its envelope uses more
+ * than that while there is room, but has no claim to it. Immutable.
  */
 public final class Reservations {
   /**
    * A switch's word on what it uses raises what is promised there to at most this, so that a false
-   * one does not shut out cheap queries. If it is true, the switch coarsens what overruns first.
+   * one does not shut out cheap queries. If it is true, the switch degrades what overruns first. On
+   * {@code wide} and {@code kestrel}, no switch has sent twice the model's figure in steady
+   * traffic.
    */
   private static final double MAX_PROMISED_TIMES_MODEL = 3;
 
-  public final TrafficSnapshot survey;
+  /** An epoch with this part of a switch's recent peak is typical: four times the usual noise. */
+  private static final double TYPICAL_PART = 0.8;
+
+  public final TrafficSnapshot snapshot;
   public final Plan plan;
 
   /** At the envelopes, with the model's known error taken out. */
@@ -46,7 +51,7 @@ public final class Reservations {
   public final ReservedCapacity held;
 
   private final CostModel model;
-  private final FilteredTrafficCache matchings;
+  private final FilteredTrafficCache filteredTraffic;
   private final Map<Long, List<PlannedQuery>> byMeasurement;
   private final ReservedCapacity modelledPromised;
   private final ReservedCapacity modelledHeld;
@@ -59,7 +64,7 @@ public final class Reservations {
 
   private Reservations(
       CostModel model,
-      FilteredTrafficCache matchings,
+      FilteredTrafficCache filteredTraffic,
       Plan plan,
       Map<Long, List<PlannedQuery>> byMeasurement,
       ReservedCapacity modelledPromised,
@@ -67,8 +72,8 @@ public final class Reservations {
       SwitchLoads error,
       SwitchLoads errorInside) {
     this.model = model;
-    this.matchings = matchings;
-    this.survey = matchings.survey;
+    this.filteredTraffic = filteredTraffic;
+    this.snapshot = filteredTraffic.snapshot;
     this.plan = plan;
     this.byMeasurement = byMeasurement;
     this.modelledPromised = modelledPromised;
@@ -80,24 +85,24 @@ public final class Reservations {
   }
 
   /** Costs every query afresh, which takes up to a millisecond for each measurement. */
-  public static Reservations of(CostModel model, TrafficSnapshot survey, Plan plan) {
-    FilteredTrafficCache matchings = new FilteredTrafficCache(survey);
-    SwitchLoads none = new SwitchLoads(survey);
+  public static Reservations of(CostModel model, TrafficSnapshot snapshot, Plan plan) {
+    FilteredTrafficCache filteredTraffic = new FilteredTrafficCache(snapshot);
+    SwitchLoads none = new SwitchLoads(snapshot);
     ReservedCapacity nothing = new ReservedCapacity(none, none, none);
     Reservations empty =
-        new Reservations(model, matchings, plan, Map.of(), nothing, nothing, none, none);
+        new Reservations(model, filteredTraffic, plan, Map.of(), nothing, nothing, none, none);
     Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
-    Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(survey.epoch));
+    Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(snapshot.epoch));
     ReservedCapacity promised = nothing.copy();
-    CpuCost.addReading(promised.all(), survey);
-    promised.add(CpuCost.ofLabels(survey, labelsOf(standing).size()), false, 1);
+    CpuCost.addReading(promised.all(), snapshot);
+    promised.add(CpuCost.ofLabels(snapshot, labelsOf(standing).size()), false, 1);
     ReservedCapacity held = promised.copy();
     SwitchLoads expected = none.copy();
     SwitchLoads expectedInside = none.copy();
     SwitchLoads expectedOfPairs = none.copy();
     SwitchLoads heldForThose = none.copy();
     for (long id : union(standing, ran)) {
-      SwitchLoads load = empty.book(standing.getOrDefault(id, List.of()), 1, promised, held);
+      SwitchLoads load = empty.charge(standing.getOrDefault(id, List.of()), 1, promised, held);
       List<PlannedQuery> running = ran.getOrDefault(id, List.of());
       if (!running.isEmpty()) {
         SwitchLoads today = empty.today(running);
@@ -107,10 +112,10 @@ public final class Reservations {
         heldForThose.add(load == null ? today : load, 1);
       }
     }
-    SwitchLoads error = error(survey, expected, expectedOfPairs, heldForThose);
+    SwitchLoads error = error(snapshot, expected, expectedOfPairs, heldForThose);
     return new Reservations(
         model,
-        matchings,
+        filteredTraffic,
         plan,
         standing,
         promised,
@@ -119,13 +124,13 @@ public final class Reservations {
         partOf(error, expectedInside, expected));
   }
 
-  /** The same survey with another plan. Costs only the measurements that differ. */
+  /** The same snapshot with another plan. Costs only the measurements that differ. */
   public Reservations with(Plan other) {
     Map<Long, List<PlannedQuery>> standing = group(other, Reservations::isStanding);
     ReservedCapacity newPromised = modelledPromised.copy();
     ReservedCapacity newHeld = modelledHeld.copy();
     SwitchLoads moreLabels =
-        CpuCost.ofLabels(survey, labelsOf(standing).size() - labelsOf(byMeasurement).size());
+        CpuCost.ofLabels(snapshot, labelsOf(standing).size() - labelsOf(byMeasurement).size());
     newPromised.add(moreLabels, false, 1);
     newHeld.add(moreLabels, false, 1);
     List<String> changedLists =
@@ -135,19 +140,19 @@ public final class Reservations {
             .toList();
     Reservations costing =
         new Reservations(
-            model, matchings, other, standing, newPromised, newHeld, error, errorInside);
+            model, filteredTraffic, other, standing, newPromised, newHeld, error, errorInside);
     for (long id : union(standing, byMeasurement)) {
       List<PlannedQuery> before = byMeasurement.getOrDefault(id, List.of());
       List<PlannedQuery> after = standing.getOrDefault(id, List.of());
       if (!before.equals(after)
           || other.switches() != plan.switches()
           || usesAny(after, changedLists)) {
-        book(before, -1, newPromised, newHeld);
-        costing.book(after, 1, newPromised, newHeld);
+        charge(before, -1, newPromised, newHeld);
+        costing.charge(after, 1, newPromised, newHeld);
       }
     }
     return new Reservations(
-        model, matchings, other, standing, newPromised, newHeld, error, errorInside);
+        model, filteredTraffic, other, standing, newPromised, newHeld, error, errorInside);
   }
 
   /** Uplink that a switch really uses beyond the model's figure, with headroom. */
@@ -180,7 +185,7 @@ public final class Reservations {
   }
 
   public FilteredTraffic matching(Measurement measurement) {
-    return matchings.of(measurement, plan);
+    return filteredTraffic.of(measurement, plan);
   }
 
   /** The standing queries that a measurement serves. */
@@ -201,7 +206,7 @@ public final class Reservations {
   }
 
   /** Adds one measurement's queries so many times to both accounts, and returns what they hold. */
-  private @Nullable SwitchLoads book(
+  private @Nullable SwitchLoads charge(
       List<PlannedQuery> sharing, int times, ReservedCapacity toPromised, ReservedCapacity toHeld) {
     if (sharing.isEmpty()) {
       return null;
@@ -222,7 +227,7 @@ public final class Reservations {
   public SwitchLoads promisedAt(List<PlannedQuery> sharing, double growth) {
     FilteredTraffic matching = matching(sharing.get(0).measurement());
     // Traffic that has used up its headroom is not given it again, which would make shares cheaper.
-    double wholeGrowth = Math.max(1, Math.min(growth, survey.growth));
+    double wholeGrowth = Math.max(1, Math.min(growth, snapshot.growth));
     SwitchLoads load = null;
     for (PlannedQuery each : sharing) {
       Envelope envelope = each.envelope();
@@ -234,7 +239,7 @@ public final class Reservations {
               growth,
               wholeGrowth,
               plan.switches(),
-              survey.places);
+              snapshot.places);
       if (growth < 1) {
         // Today's traffic is not the kind that it was admitted for, so it says little of that.
         own.limitTo(envelope.reserved(), growth / matching.growthWithin(envelope));
@@ -253,25 +258,27 @@ public final class Reservations {
   }
 
   private static SwitchLoads error(
-      TrafficSnapshot survey, SwitchLoads expected, SwitchLoads ofPairs, SwitchLoads held) {
-    SwitchLoads error = new SwitchLoads(survey);
-    for (int at : survey.places) {
-      TrafficStats stats = survey.newest[at];
-      if (stats == null || stats.forecast() || stats.epoch() < survey.epoch - 1) {
+      TrafficSnapshot snapshot, SwitchLoads expected, SwitchLoads ofPairs, SwitchLoads held) {
+    SwitchLoads error = new SwitchLoads(snapshot);
+    for (int at : snapshot.places) {
+      TrafficStats stats = snapshot.newest[at];
+      if (stats == null || stats.forecast() || stats.epoch() < snapshot.epoch - 1) {
         continue;
       }
-      // A table fills whatever it is lent, so only a switch that had to coarsen proves a need.
+      // A table fills whatever counters are free, so only a switch that had to degrade proves a
+      // need.
       double counters = stats.countersNeeded() - expected.at(Budget.COUNTERS, at);
       error.counters[at] = stats.throttled() > 0 ? Math.max(0, counters) : 0;
       double uplink = stats.reportBytes() - expected.uplinkBytes[at];
-      boolean typical = stats.throttled() == 0 && stats.records() > 0.8 * survey.records[at];
+      boolean typical =
+          stats.throttled() == 0 && stats.records() > TYPICAL_PART * snapshot.records[at];
       // In a large fleet some switch always has a bad epoch, and one full switch refuses
       // everything.
-      double lasting = Math.max(0, survey.lastingReportBytes[at] - expected.uplinkBytes[at]);
+      double lasting = Math.max(0, snapshot.lastingReportBytes[at] - expected.uplinkBytes[at]);
       double growth =
           expected.uplinkBytes[at] > 0
-              ? Math.min(survey.growth, held.uplinkBytes[at] / expected.uplinkBytes[at])
-              : survey.growth;
+              ? Math.min(snapshot.growth, held.uplinkBytes[at] / expected.uplinkBytes[at])
+              : snapshot.growth;
       // A sum that reports little today may report much more at other traffic inside its envelope.
       double unused = uplink * ofPairs.uplinkBytes[at] / Math.max(1, expected.uplinkBytes[at]);
       error.uplinkBytes[at] = uplink > 0 ? lasting * Math.max(1, growth) : typical ? unused : 0;

@@ -7,7 +7,10 @@ package org.highwater.admission.cost;
  * @param ofReserve the part of {@code all} that was admitted on the reserve for cheap queries
  */
 public record ReservedCapacity(SwitchLoads all, SwitchLoads pairs, SwitchLoads ofReserve) {
-  /** A switch's real use can lower a reservation, but to no less than this part. */
+  /**
+   * A switch's real use can lower a reservation, but to no less than this part. That is a guard
+   * against a false report, and was chosen by judgement.
+   */
   private static final double MIN_PART = 0.6;
 
   ReservedCapacity copy() {

@@ -1,6 +1,7 @@
 package org.highwater.admission.cost;
 
 import static java.util.Objects.requireNonNull;
+import static org.highwater.core.bound.ErrorBudgetAllocator.SMALL_FLEET;
 import static org.highwater.core.plan.Budgets.MAX_FILL_AFTER_EVICTION;
 
 import org.highwater.admission.traffic.FilteredTraffic;
@@ -9,110 +10,118 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.TransferRates;
 
 /**
- * What a query on bytes or packets would take on each switch. {@link ErrorBudgetAllocator} says
- * what depth, floor and quantum its credit buys there, and the survey how many keys those leave.
- * The parts below are fitted to the lab's traffic.
+ * What a query on bytes or packets would take on each switch. {@link ErrorBudgetAllocator} gives
+ * the local threshold, eviction threshold and rounding step that its error budget buys there, and
+ * the snapshot says how many keys those leave.
+ *
+ * <p>This is a fitted formula: running the real counting code would take some ten thousand records
+ * of each switch. Unless a constant says otherwise, it was fitted to the tables of the busiest
+ * switches of the {@code wide} and {@code kestrel} workloads under the standard mix
+ * (journal/light-keys.md). {@code highwater lab study reservations} tests the result.
  */
 final class SumCost {
-  /** The survey mixes all switches' keys, and so has more in so many draws than one switch has. */
+  /** The snapshot mixes all switches' keys, so it has more in so many draws than one switch has. */
   private static final double LOCAL_PART = 0.67;
 
-  /** A few rows seldom repeat a key, and so pass for flatter traffic than they were drawn from. */
-  private static final double DOUBT_PART = 0.2;
+  /** A few rows seldom repeat a key, and so suggest up to this fraction too many keys. */
+  private static final double SMALL_SAMPLE_BIAS = 0.2;
 
+  /** With so many matching rows there is no such bias. */
   private static final int ENOUGH_ROWS = 20_000;
 
-  /** Beside a sieve, the table holds this part of the keys that the survey puts above the depth. */
+  /** Behind a count-min filter, the table holds this part of the keys above the local threshold. */
   private static final double HEAVY_PART = 0.7;
 
-  /**
-   * And this part of the others that a table alone would hold: those that found their cells full.
-   */
-  private static final double STUCK_PART = 0.27;
+  /** It also holds this part of the lighter keys, which found their cells in the filter full. */
+  private static final double COLLIDING_PART = 0.27;
 
-  /** Cells for each of those others. */
+  /** The filter has so many cells for each lighter key that a table alone would hold. */
   private static final double CELLS_EACH = 1.7;
 
-  /** A cell has so many bits more than it takes to count usual records up to the depth. */
+  /**
+   * A cell has so many bits more than it takes to count usual records up to the local threshold.
+   */
   private static final int FINE_BITS = 3;
 
   /**
-   * A table that overflows is reported early. With fewer records an epoch than this that takes
-   * little of the uplink, so such a switch is charged counters in proportion. Not so for broad
-   * queries, of which a hundred can fill its uplink.
+   * A table that overflows is reported early. With fewer records an epoch than this, that takes
+   * little of the uplink, so such a switch is charged counters in proportion. Without this
+   * discount, {@code demo} admits 359 of the mix where 470 run without harm.
    */
   private static final double OVERFLOW_FREELY_RECORDS = 200_000;
 
-  /**
-   * The parts above hold for a large fleet. A small one's survey mixes fewer switches' keys, and
-   * its early reports cost more, so its counters are taken up to twice.
-   */
-  private static final double SMALL_FLEET = 100;
+  // The next three come from filling fleets of 1 to 500 switches with broad sums, and running them
+  // at 1.9 times the traffic (journal/admission-cost-model.md, "Greedy queries overbooked...").
 
+  /**
+   * A small fleet's snapshot mixes fewer switches' keys, and its early reports cost more. So its
+   * counters are charged up to twice, and that margin falls to nothing at this many switches.
+   */
   private static final double LARGE_FLEET = 2_000;
 
   /** The part of that margin for a query that matches little, which is costed high already. */
   private static final double MIN_MARGIN = 0.2;
 
-  /** What a broad query is charged at least, margin included. */
+  /** The least that a broad query is charged on a light switch, margin included. */
   private static final double BROAD_PART = 1.25;
 
-  /**
-   * In a fleet this large, a switch whose sums would crowd the close reports those that it rounds
-   * at random in advance, and at most the part below is left.
-   */
-  private static final int ADVANCING_FLEET = 400;
+  /** In a fleet this large, switches flush most sums before the close (journal/early-flush.md). */
+  private static final int EARLY_FLUSH_FLEET = 400;
 
-  private static final double LEFT_BY_ADVANCE = 0.75;
+  /** The most that was then left at a close of {@code kestrel} was 82% of what this charges. */
+  private static final double LEFT_BY_EARLY_FLUSH = 0.75;
 
+  /** A rounded count is a variable-length integer, mostly of one byte. */
   private static final double COUNT_BYTES = 1.3;
 
-  private final ErrorBudgetAllocator allowance;
+  private final ErrorBudgetAllocator allocator;
   private final FilteredTraffic matching;
   private final double growth;
   private final double wholeGrowth;
   private final boolean orLess;
   private final double total;
   private final double price;
-  private final double gate;
+  private final double recordThreshold;
   private final double localPart;
   private final double margin;
 
   /** 1 for a query that matches all the traffic. */
   private final double breadth;
 
-  private final TransferRates lending;
+  private final TransferRates transferRates;
 
   /**
-   * @param growth how many times the surveyed matching traffic to assume
+   * @param growth how many times the snapshot's matching traffic to assume
    * @param wholeGrowth the same for all other traffic
    * @param orLess whether to give the highest cost of that traffic or any less
    */
   SumCost(
-      ErrorBudgetAllocator allowance,
+      ErrorBudgetAllocator allocator,
       FilteredTraffic matching,
       double growth,
       double wholeGrowth,
       boolean orLess) {
     this.orLess = orLess;
-    this.allowance = allowance;
+    this.allocator = allocator;
     this.matching = matching;
     this.growth = growth;
     this.wholeGrowth = wholeGrowth;
     total = matching.total * growth;
     // A larger share of the total is cheaper, so the rest of the traffic is not taken to follow.
     double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
-    double threshold = allowance.thresholdAtLeast(total, wholeTotal);
-    price = allowance.variancePrice(allowance.surviving(threshold, matching.survey.switches()));
-    gate = allowance.recordThreshold(threshold);
-    double doubt = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
-    localPart = LOCAL_PART * (1 - DOUBT_PART * doubt);
-    double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.survey.switches()));
+    double threshold = allocator.thresholdAtLeast(total, wholeTotal);
+    price = allocator.variancePrice(allocator.surviving(threshold, matching.snapshot.switches()));
+    recordThreshold = allocator.recordThreshold(threshold);
+    double sampleShortfall = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
+    localPart = LOCAL_PART * (1 - SMALL_SAMPLE_BIAS * sampleShortfall);
+    double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.snapshot.switches()));
     double small = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
     breadth = Math.min(1, Math.sqrt(matching.total / Math.max(1, matching.wholeTotal)));
     margin = 1 + small * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
-    lending =
-        allowance.takesTransfers() ? matching.survey.lending(wholeGrowth) : TransferRates.NONE;
+    transferRates =
+        allocator.takesTransfers()
+            ? matching.snapshot.transferRates(wholeGrowth)
+            : TransferRates.NONE;
   }
 
   void addTo(SwitchLoads load, int enrolled) {
@@ -126,68 +135,77 @@ final class SumCost {
   private void addAt(int at, SwitchLoads load, int enrolled) {
     double mass = matching.mass[at] * growth;
     double records = matching.draws[at] * growth;
-    double switchRecords = matching.survey.records[at] * wholeGrowth;
+    double switchRecords = matching.snapshot.records[at] * wholeGrowth;
     boolean light = switchRecords < TransferRates.LIGHT_RECORDS;
     double whole = Math.max(mass, requireNonNull(matching.whole)[at] * wholeGrowth);
-    double credit = allowance.errorBudget(mass, whole, total, enrolled);
-    credit *= light ? lending.donorKeeps() : lending.recipientGets();
+    double errorBudget = allocator.errorBudget(mass, whole, total, enrolled);
+    errorBudget *= light ? transferRates.donorKeeps() : transferRates.recipientGets();
     double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
-    double depth = ErrorBudgetAllocator.slackFor(ErrorBudgetAllocator.EVICTION_PART * credit);
-    double floor =
+    double localThreshold =
+        ErrorBudgetAllocator.slackFor(ErrorBudgetAllocator.EVICTION_PART * errorBudget);
+    double evictionThreshold =
         ErrorBudgetAllocator.evictionThresholdFor(
-            ErrorBudgetAllocator.EVICTION_PART * credit, price);
+            ErrorBudgetAllocator.EVICTION_PART * errorBudget, price);
 
     double entries;
     double cells = 0;
-    if (floor > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * depth) {
-      entries = Math.min(present, keysAt(mass, floor));
+    if (evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold) {
+      entries = Math.min(present, keysAt(mass, evictionThreshold));
     } else {
-      double heavy = Math.min(present, matching.keys.keysAbove(depth / mass));
-      double others = Math.min(present, keysAt(mass, depth));
-      entries = Math.min(present, HEAVY_PART * heavy + STUCK_PART * others);
-      double usual = Math.max(gate, mass / records);
-      int bits = Math.min(16, Math.max(4, Math.getExponent(depth / usual)) + FINE_BITS);
+      double heavy = Math.min(present, matching.keys.keysAbove(localThreshold / mass));
+      double others = Math.min(present, keysAt(mass, localThreshold));
+      entries = Math.min(present, HEAVY_PART * heavy + COLLIDING_PART * others);
+      double usual = Math.max(recordThreshold, mass / records);
+      int bits = Math.min(16, Math.max(4, Math.getExponent(localThreshold / usual)) + FINE_BITS);
       cells = CELLS_EACH * others * bits / Long.SIZE;
     }
     entries = Math.min(present, margin * entries);
     double overflowing = Math.min(1, switchRecords / OVERFLOW_FREELY_RECORDS);
-    double unswept = Math.min(present, unsweptKeys(at, mass, depth, floor));
+    double unevictable =
+        Math.min(present, unevictableKeys(at, mass, localThreshold, evictionThreshold));
     load.counters[at] =
         Math.max(
             Math.min(present, (entries + margin * cells) / MAX_FILL_AFTER_EVICTION)
                 * Math.max(overflowing, Math.min(1, BROAD_PART * breadth / margin)),
-            unswept * Math.max(overflowing, breadth));
+            unevictable * Math.max(overflowing, breadth));
 
-    // A light switch has most of its credit left for one coarse rounding at the close.
-    double quantum = ErrorBudgetAllocator.randomQuantum(credit, price);
+    // A light switch has most of its error budget left for one coarse rounding at the close.
+    double quantum = ErrorBudgetAllocator.randomQuantum(errorBudget, price);
     double rounded = Math.min(present, keysAt(mass, quantum));
-    double reports = quantum > 1.5 * depth ? rounded + overflowing * (entries - rounded) : entries;
-    reports = Math.max(reports, Math.min(unswept, unsweptKeys(at, mass, depth, quantum)));
+    double reports =
+        quantum > 1.5 * localThreshold ? rounded + overflowing * (entries - rounded) : entries;
+    reports =
+        Math.max(
+            reports, Math.min(unevictable, unevictableKeys(at, mass, localThreshold, quantum)));
     double summaries = Math.min(1, records);
     load.uplinkBytes[at] =
         reports * (matching.keyBytes + COUNT_BYTES) + CostModel.SUMMARY_BYTES * summaries;
-    boolean inAdvance = enrolled >= ADVANCING_FLEET && quantum > 1.5 * depth;
-    load.closingBytes[at] = load.uplinkBytes[at] * (inAdvance ? LEFT_BY_ADVANCE : 1);
+    boolean flushesEarly = enrolled >= EARLY_FLUSH_FLEET && quantum > 1.5 * localThreshold;
+    load.closingBytes[at] = load.uplinkBytes[at] * (flushesEarly ? LEFT_BY_EARLY_FLUSH : 1);
     load.mergeReports += (reports + summaries) * matching.multiplicity[at];
   }
 
   /**
-   * The keys held at the most expensive traffic inside the envelope. The depth falls with a
-   * switch's traffic, and once single records outweigh it, nothing can be swept. See {@link
+   * The keys held at the most expensive traffic inside the envelope. The local threshold falls with
+   * a switch's traffic, and once single records outweigh it, nothing can be evicted. See {@link
    * RecordWeights}.
    *
-   * @param step of random sampling at the envelope, which helps where it is coarser than the depth
+   * @param step of random sampling at the envelope, which helps where it is coarser than that
+   *     threshold
    */
-  private double unsweptKeys(int at, double mass, double depth, double step) {
+  private double unevictableKeys(int at, double mass, double localThreshold, double step) {
     RecordWeights weights = matching.weights;
-    double fall = orLess ? Math.min(1, requireNonNull(weights).worstThreshold(depth) / depth) : 1;
+    double fall =
+        orLess
+            ? Math.min(1, requireNonNull(weights).worstThreshold(localThreshold) / localThreshold)
+            : 1;
     double factor =
         orLess
-            ? requireNonNull(weights).highestFactor(depth)
-            : requireNonNull(weights).factor(depth);
+            ? requireNonNull(weights).highestFactor(localThreshold)
+            : requireNonNull(weights).factor(localThreshold);
     // The step of an absolute threshold falls only as the root of the traffic.
-    double steps = mass / step * (allowance.isAbsolute() ? Math.sqrt(fall) : 1);
-    double records = Math.min(steps, mass / depth * factor);
+    double steps = mass / step * (allocator.isAbsolute() ? Math.sqrt(fall) : 1);
+    double records = Math.min(steps, mass / localThreshold * factor);
     double keys = matching.keys.keysIn(records);
     // Where keys never repeat across the network, they do not repeat at one switch either.
     double unrepeated = records > 0 ? keys / records : 0;

@@ -5,7 +5,7 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.plan.Reservation;
 
-/** An amount of each budget, switch by switch. Arrays are indexed as the survey's. */
+/** An amount of each budget, switch by switch. Arrays are indexed as the snapshot's. */
 public final class SwitchLoads {
   private static final int[] ONE_PLACE = {0};
 
@@ -29,8 +29,8 @@ public final class SwitchLoads {
   public double answerKeys;
   double planEntries;
 
-  SwitchLoads(TrafficSnapshot survey) {
-    this(survey.places.length, survey.places);
+  SwitchLoads(TrafficSnapshot snapshot) {
+    this(snapshot.places.length, snapshot.places);
   }
 
   SwitchLoads(int switches, int[] costed) {

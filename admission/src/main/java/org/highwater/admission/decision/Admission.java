@@ -38,10 +38,10 @@ public final class Admission implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
   /**
-   * By then the statistics messages are in and the epoch's answers are out, so a study delays
+   * By then the statistics messages are in and the epoch's answers are out, so a refresh delays
    * nothing.
    */
-  private static final int STUDY_AFTER_CLOSE_MS = 2_000;
+  private static final int REFRESH_AFTER_CLOSE_MS = 2_000;
 
   /** A request that waits for statistics waits at most this much longer than they take. */
   private static final int POLL_MS = 100;
@@ -54,7 +54,7 @@ public final class Admission implements AutoCloseable {
 
   private static final int MAX_POLL_REST_MS = 1_000;
 
-  private final AdmissionPolicy assessor;
+  private final AdmissionPolicy policy;
   private final Fleet fleet;
   private final DeviceSet trustedSwitches;
   private final Supplier<Catalog> catalog;
@@ -71,13 +71,13 @@ public final class Admission implements AutoCloseable {
   private long trustedUntilMs = Long.MIN_VALUE;
 
   private Admission(AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
-    assessor = new AdmissionPolicy(settings);
+    policy = new AdmissionPolicy(settings);
     this.fleet = fleet;
     trustedSwitches = settings.trustedSwitches();
     this.catalog = catalog;
   }
 
-  /** Starts the thread that studies each epoch's traffic, off the request path. */
+  /** Starts the thread that refreshes the snapshot, off the request path. */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static Admission start(
       AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
@@ -86,14 +86,14 @@ public final class Admission implements AutoCloseable {
     return admission;
   }
 
-  /** Whether the survey is fresh and whole, which a verdict needs if it is to mean anything. */
-  public synchronized boolean hasSurvey() {
+  /** Whether the snapshot is fresh and whole, which a verdict needs if it is to mean anything. */
+  public synchronized boolean hasSnapshot() {
     return nowMs() <= trustedUntilMs;
   }
 
-  /** As {@link #hasSurvey}, but blocks for as long as one can take to arrive. */
-  public synchronized boolean awaitSurvey() {
-    long deadlineMs = nowMs() + StatsCoverage.CONNECTING_MS + StatsCoverage.PATIENCE_MS;
+  /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
+  public synchronized boolean awaitSnapshot() {
+    long deadlineMs = nowMs() + StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS;
     try {
       for (long now = nowMs(); now > trustedUntilMs && now < deadlineMs; now = nowMs()) {
         wait(deadlineMs - now);
@@ -101,33 +101,33 @@ public final class Admission implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return hasSurvey();
+    return hasSnapshot();
   }
 
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
   public Verdict assess(Query query, Catalog catalog) {
-    return assessor.assess(query, catalog);
+    return policy.assess(query, catalog);
   }
 
   /**
    * Why the standing queries would not fit if a prefix list had these entries; empty if they would.
    */
   public Optional<String> objectionToList(String name, PrefixList entries, Catalog catalog) {
-    return assessor.objectionToList(name, entries, catalog);
+    return policy.objectionToList(name, entries, catalog);
   }
 
   public Capacity capacity(Catalog catalog) {
-    return assessor.capacity(catalog);
+    return policy.capacity(catalog);
   }
 
   /** Takes note of the matching traffic that a published answer states. */
   public void hear(Answer answer) {
-    assessor.hear(answer);
+    policy.hear(answer);
   }
 
   /** From the query's newest answer that was heard; empty if there has been none. */
   public Optional<MatchedTraffic> trafficOf(long query) {
-    return assessor.trafficOf(query);
+    return policy.trafficOf(query);
   }
 
   /** Whether the query stands, and its newest answer had more traffic than its envelope. */
@@ -138,7 +138,7 @@ public final class Admission implements AutoCloseable {
 
   /** Larger envelopes that fit, for the queries that need them. It can take a second. */
   public Optional<EnvelopeIncrease> raise(Catalog catalog) {
-    return hasSurvey() ? assessor.raise(catalog) : Optional.empty();
+    return hasSnapshot() ? policy.raise(catalog) : Optional.empty();
   }
 
   /**
@@ -159,19 +159,19 @@ public final class Admission implements AutoCloseable {
       return;
     }
     try {
-      fleet.setMergeCapacity(assessor.mergeCapacity(catalog.get()));
+      fleet.setMergeCapacity(policy.mergeCapacity(catalog.get()));
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
       if (whole.isPresent()) {
         double weight = weight(whole.get());
         pollAtMs = startMs + Math.min(MAX_POLL_REST_MS, POLL_REST_TIMES_WORK * (nowMs() - startMs));
-        studyIfDue(whole.get(), weight);
+        refreshIfDue(whole.get(), weight);
         trustUntil(nowMs() + StatsCoverage.TRUSTED_MS);
       } else if (coverage.lacksSwitches()) {
         trustUntil(Long.MIN_VALUE);
         schedule.forget();
       }
     } catch (RuntimeException e) {
-      LOG.error("Could not study the traffic", e);
+      LOG.error("Could not refresh the traffic snapshot", e);
     }
   }
 
@@ -189,13 +189,13 @@ public final class Admission implements AutoCloseable {
     return limit.believed();
   }
 
-  private void studyIfDue(List<TrafficStats> recentStats, double weight) {
-    long round = Epochs.at(fleet.clusterTimeMs() - STUDY_AFTER_CLOSE_MS);
+  private void refreshIfDue(List<TrafficStats> recentStats, double weight) {
+    long round = Epochs.at(fleet.clusterTimeMs() - REFRESH_AFTER_CLOSE_MS);
 
     long startMs = nowMs();
     if (schedule.isDue(round, weight, startMs)) {
-      assessor.study(believed(recentStats), catalog.get());
-      schedule.studied(weight, startMs, nowMs());
+      policy.refresh(believed(recentStats), catalog.get());
+      schedule.refreshed(weight, startMs, nowMs());
     }
   }
 

@@ -27,7 +27,13 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.jspecify.annotations.Nullable;
 
-/** One query tried against the standing ones. */
+/**
+ * Tries one query against the standing ones, at every place and for every budget.
+ *
+ * <p>Any query may take what the standing ones do not hold, up to the reserve. A cheap query has
+ * two more chances: what they hold beyond their envelopes, which was never promised to them, and
+ * the reserve itself. docs/admission.md, "The reserve for cheap queries", explains why.
+ */
 final class AdmissionCheck {
   /** A filter's prefixes and ranges. */
   private static final int MAX_ENTRIES_A_QUERY = 4096;
@@ -35,11 +41,15 @@ final class AdmissionCheck {
   /**
    * A switch that is short of counters reports sums early instead, so spare uplink stands in for
    * them. The quantum of such reports goes with the root of the switch's part of the network's
-   * traffic, and so does the price of a counter: this many bytes an epoch for a lone switch.
+   * traffic, and so does the price of a counter: this many bytes an epoch for a lone switch. With
+   * four switches full of broad sums, a price of 12 degraded 28 answers and 60 none.
    */
   private static final double BYTES_A_COUNTER_ALONE = 150;
 
-  /** What is held is mostly heavy keys, which are back at once. */
+  /**
+   * What is held is mostly heavy keys, which are back at once. A missing counter cost 0 to 35 bytes
+   * on {@code kestrel}, and 16 at its busiest switch.
+   */
   private static final double MIN_BYTES_A_COUNTER = 20;
 
   /** With no traffic to go by, a share that needs more counters than this is refused. */
@@ -69,14 +79,14 @@ final class AdmissionCheck {
   private final PairSampling sampling;
 
   AdmissionCheck(Query query, Reservations standing, CostModel model, BudgetLimits limits) {
-    this(query, standing, model, limits, null, standing.survey.places, null);
+    this(query, standing, model, limits, null, standing.snapshot.places, null);
   }
 
   /** A query that {@code others} lacks, on the measurement that it has, with a larger envelope. */
   static AdmissionCheck ofRaised(
       PlannedQuery raised, Reservations others, CostModel model, BudgetLimits limits) {
     return new AdmissionCheck(
-        raised.query(), others, model, limits, null, others.survey.places, raised);
+        raised.query(), others, model, limits, null, others.snapshot.places, raised);
   }
 
   /**
@@ -95,7 +105,7 @@ final class AdmissionCheck {
     this.standing = standing;
     this.model = model;
     this.limits = limits;
-    TrafficSnapshot survey = standing.survey;
+    TrafficSnapshot snapshot = standing.snapshot;
     int enrolled = standing.plan.switches();
     sampling = Planner.samplingFor(query);
     if (like != null && like.sampling == sampling) {
@@ -113,16 +123,16 @@ final class AdmissionCheck {
     envelope =
         given != null
             ? given.envelope()
-            : survey.sampledInputs.leaveRoom(
-                query, matching, CpuCost.chooseSampling(query, surveyedEnvelope(), matching));
+            : snapshot.sampledInputs.leaveRoom(
+                query, matching, CpuCost.chooseSampling(query, estimatedEnvelope(), matching));
     double growth = matching.growthWithin(envelope);
-    alone = model.of(query, envelope, matching, growth, survey.growth, enrolled, places);
+    alone = model.of(query, envelope, matching, growth, snapshot.growth, enrolled, places);
     SwitchLoads joined = shared == null ? alone : addedBySharing(shared, growth, places);
     ownMeasurement = given == null && shared != null && weight(alone) < weight(joined);
     added = ownMeasurement ? alone : joined;
     int newLabels = standing.newLabelsOf(query);
     if (newLabels > 0) {
-      added.add(CpuCost.ofLabels(survey, newLabels), 1);
+      added.add(CpuCost.ofLabels(snapshot, newLabels), 1);
     }
   }
 
@@ -132,13 +142,13 @@ final class AdmissionCheck {
    */
   private SwitchLoads addedBySharing(SwitchLoads shared, double growth, int[] places) {
     double widest = standing.widestGrowth(sharing);
-    TrafficSnapshot survey = standing.survey;
+    TrafficSnapshot snapshot = standing.snapshot;
     int enrolled = standing.plan.switches();
     SwitchLoads together =
         growth > widest
             ? alone.copy().share(standing.promisedAt(sharing, growth))
             : model
-                .of(query, envelope, matching, widest, survey.growth, enrolled, places)
+                .of(query, envelope, matching, widest, snapshot.growth, enrolled, places)
                 .share(shared);
     return together.add(shared, -1);
   }
@@ -150,29 +160,29 @@ final class AdmissionCheck {
         + (double) cost.uplinkBytes() / limits.of(Budget.UPLINK);
   }
 
-  private Envelope surveyedEnvelope() {
-    Envelope surveyed = matching.envelope(query.threshold(), standing.survey.growth);
+  private Envelope estimatedEnvelope() {
+    Envelope estimated = matching.envelope(query.threshold(), standing.snapshot.growth);
     if (matching.seen) {
-      return surveyed;
+      return estimated;
     }
-    Envelope blind = WorstCaseEnvelope.of(query, model, limits, standing);
-    return blind.busiestSwitch() > surveyed.busiestSwitch() ? blind : surveyed;
+    Envelope worstCase = WorstCaseEnvelope.of(query, model, limits, standing);
+    return worstCase.busiestSwitch() > estimated.busiestSwitch() ? worstCase : estimated;
   }
 
   /** The same query with another epsilon or threshold. */
-  AdmissionCheck eased(Query other) {
-    return easedAt(other, standing.survey.places);
+  AdmissionCheck loosened(Query other) {
+    return loosenedAt(other, standing.snapshot.places);
   }
 
-  /** As {@link #eased}, at some switches only. What does not fit there does not fit. */
-  AdmissionCheck easedAt(Query other, int[] places) {
+  /** As {@link #loosened}, at some switches only. What does not fit there does not fit. */
+  AdmissionCheck loosenedAt(Query other, int[] places) {
     return new AdmissionCheck(other, standing, model, limits, this, places, null);
   }
 
   /** The switch where each budget is tightest. */
   IntStream tightestPlaces() {
     return Budget.COSTED.stream()
-        .filter(budget -> budget.isPerSwitch() && !standing.survey.isIdle())
+        .filter(budget -> budget.isPerSwitch() && !standing.snapshot.isIdle())
         .mapToInt(this::tightestPlace);
   }
 
@@ -189,7 +199,7 @@ final class AdmissionCheck {
     double worstRatio = 1;
     for (Budget budget : Budget.COSTED) {
       int place = tightestPlace(budget);
-      double ratio = strain(budget, place) / usable;
+      double ratio = demandRatio(budget, place) / usable;
       if (ratio > worstRatio) {
         worstRatio = ratio;
         worst =
@@ -202,8 +212,8 @@ final class AdmissionCheck {
 
   /** The switch where a budget is tightest; empty if the budget is not a switch's. */
   DeviceSet tightestSwitch(Budget budget) {
-    boolean ofASwitch = budget.isPerSwitch() && !standing.survey.isIdle();
-    int device = ofASwitch ? standing.survey.device(tightestPlace(budget)) : -1;
+    boolean ofASwitch = budget.isPerSwitch() && !standing.snapshot.isIdle();
+    int device = ofASwitch ? standing.snapshot.device(tightestPlace(budget)) : -1;
     return device < 0 ? DeviceSet.EMPTY : DeviceSet.parse(Integer.toString(device));
   }
 
@@ -211,9 +221,9 @@ final class AdmissionCheck {
     int worst = 0;
     double most = -1;
     for (int place : added.places(budget)) {
-      double strain = strain(budget, place);
-      if (strain > most) {
-        most = strain;
+      double demandRatio = demandRatio(budget, place);
+      if (demandRatio > most) {
+        most = demandRatio;
         worst = place;
       }
     }
@@ -221,7 +231,7 @@ final class AdmissionCheck {
   }
 
   /** What is needed over what is free. */
-  private double strain(Budget budget, int place) {
+  private double demandRatio(Budget budget, int place) {
     if (budget.isPerSwitch() && isLeftOut(place)) {
       return 0;
     }
@@ -234,19 +244,20 @@ final class AdmissionCheck {
    * A switch that the filter leaves out does not run the query, so it may be as full as it likes.
    */
   private boolean isLeftOut(int place) {
-    return !standing.survey.isIdle() && !standing.survey.includes(query.filter(), place);
+    return !standing.snapshot.isIdle() && !standing.snapshot.includes(query.filter(), place);
   }
 
   /** What this one query may take of the free room. */
   private double available(Budget budget, int place) {
-    double ordinary = portion(false, budget, place);
+    double ordinary = allowedPart(false, budget, place);
     double most = BudgetLimits.CHEAP_PART * limits.of(budget);
     if (ordinary >= most) {
       return ordinary;
     }
     double besidePromises =
         Math.min(
-            BudgetLimits.PART_OF_RESERVE * room(true, budget, place), portion(true, budget, place));
+            BudgetLimits.PART_OF_RESERVE * room(true, budget, place),
+            allowedPart(true, budget, place));
     double ofReserve = BudgetLimits.PART_OF_RESERVE * reserveLeft(budget, place);
     return Math.max(ordinary, Math.min(most, Math.max(besidePromises, ofReserve)));
   }
@@ -276,8 +287,8 @@ final class AdmissionCheck {
         double needed = added.at(budget, place);
         if (needed >= 1
             && !(budget.isPerSwitch() && isLeftOut(place))
-            && needed > portion(false, budget, place)
-            && (needed > portion(true, budget, place)
+            && needed > allowedPart(false, budget, place)
+            && (needed > allowedPart(true, budget, place)
                 || needed
                     > free(true, budget, place)
                         + keptForOverload(budget, place)
@@ -289,10 +300,10 @@ final class AdmissionCheck {
     return false;
   }
 
-  private double portion(boolean cheap, Budget budget, int place) {
+  private double allowedPart(boolean cheap, Budget budget, int place) {
     double room = room(cheap, budget, place);
     return budget == Budget.UPLINK && query.measure().isDistinct()
-        ? limits.uplinkOfOneDistinct(room, holdings(cheap).pairs().at(budget, place))
+        ? limits.uplinkOfOneDistinct(room, account(cheap).pairs().at(budget, place))
         : room;
   }
 
@@ -319,21 +330,21 @@ final class AdmissionCheck {
    * What is left for a query of this one's kind.
    *
    * @param cheap whether to count the reserve as free, and with it what standing queries use beyond
-   *     their envelopes: a switch that runs short coarsens those first
+   *     their envelopes: a switch that runs short degrades those first
    */
   private double room(boolean cheap, Budget budget, int place) {
     double free = free(cheap, budget, place);
     if (query.measure().isDistinct()) {
-      TrafficSnapshot survey = standing.survey;
-      boolean surveyed = budget.isPerSwitch() && !survey.isIdle();
-      double addressPairs = surveyed ? survey.addressPairs[place] : Double.POSITIVE_INFINITY;
-      double pairs = holdings(cheap).pairs().at(budget, place);
+      TrafficSnapshot snapshot = standing.snapshot;
+      boolean estimated = budget.isPerSwitch() && !snapshot.isIdle();
+      double addressPairs = estimated ? snapshot.addressPairs[place] : Double.POSITIVE_INFINITY;
+      double pairs = account(cheap).pairs().at(budget, place);
       free = Math.min(free, limits.ofDistinct(budget, addressPairs) - pairs);
     }
     return Math.max(0, free);
   }
 
-  private ReservedCapacity holdings(boolean cheap) {
+  private ReservedCapacity account(boolean cheap) {
     return cheap ? standing.promised : standing.held;
   }
 
@@ -348,9 +359,9 @@ final class AdmissionCheck {
         yield free + Math.max(0, spare) / bytesACounter(place);
       }
       case UPLINK -> {
-        double owed = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);
+        double standingIn = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);
         // Early reports that are being sent already are in the measured use.
-        yield free - Math.max(0, owed - standing.unmodelledBytes(place));
+        yield free - Math.max(0, standingIn - standing.unmodelledBytes(place));
       }
       default -> free;
     };
@@ -358,12 +369,12 @@ final class AdmissionCheck {
 
   private double unreserved(boolean cheap, Budget budget, int place) {
     double reserve = cheap ? keptForOverload(budget, place) : limits.reserve(budget);
-    return limits.of(budget) - reserve - holdings(cheap).all().at(budget, place);
+    return limits.of(budget) - reserve - account(cheap).all().at(budget, place);
   }
 
   private double bytesACounter(int place) {
-    TrafficSnapshot survey = standing.survey;
-    double part = survey.isIdle() ? 1 : survey.records[place] / survey.allRecords;
+    TrafficSnapshot snapshot = standing.snapshot;
+    double part = snapshot.isIdle() ? 1 : snapshot.records[place] / snapshot.allRecords;
     return Math.max(MIN_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));
   }
 
@@ -377,12 +388,13 @@ final class AdmissionCheck {
           MAX_ENTRIES_A_QUERY,
           "Its filter needs %,.0f entries in the plan, and one query may have %,.0f.");
     }
-    Shortage ofSamples = standing.survey.sampledInputs.shortage(query, matching, envelope, usable);
+    Shortage ofSamples =
+        standing.snapshot.sampledInputs.shortage(query, matching, envelope, usable);
     if (ofSamples != null) {
       return ofSamples;
     }
     if (query.measure().isDistinct()
-        && !standing.survey.isIdle()
+        && !standing.snapshot.isIdle()
         && model.ampleLevel(query, 0) == 0) {
       double records = Math.max(0x1p31, envelope.total());
       double best = DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, records, 0);
@@ -399,7 +411,7 @@ final class AdmissionCheck {
     boolean ofItsOwn =
         query.effectiveFilter().equals(Filter.ALL)
             || query.threshold().basis() == Threshold.Basis.MATCHED;
-    if (standing.survey.isIdle()
+    if (standing.snapshot.isIdle()
         && query.threshold().isShare()
         && ofItsOwn
         && counters > usable * MAX_COUNTERS_UNSEEN) {
@@ -423,7 +435,7 @@ final class AdmissionCheck {
     if (!budget.isPerSwitch()) {
       return "";
     }
-    int device = standing.survey.isIdle() ? -1 : standing.survey.device(place);
+    int device = standing.snapshot.isIdle() ? -1 : standing.snapshot.device(place);
     return device < 0 ? "" : " (switch " + device + ")";
   }
 }

@@ -48,14 +48,14 @@ public final class AdmissionPolicy {
   }
 
   /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
-  public void study(List<TrafficStats> recent, Catalog catalog) {
-    TrafficSnapshot survey = new TrafficSnapshot(recent, catalog.enrolled(), settings);
-    Reservations studied = Reservations.of(model, survey, catalog.plan());
-    // Most of what changed during the study is caught up with before anyone has to wait for it.
+  public void refresh(List<TrafficStats> recent, Catalog catalog) {
+    TrafficSnapshot snapshot = new TrafficSnapshot(recent, catalog.enrolled(), settings);
+    Reservations refreshed = Reservations.of(model, snapshot, catalog.plan());
+    // Most of what changed during the refresh is caught up with before anyone has to wait for it.
     Plan latest = standing(catalog).plan;
-    studied = studied.with(latest);
+    refreshed = refreshed.with(latest);
     synchronized (this) {
-      reservations = studied;
+      reservations = refreshed;
     }
     growth.retain(latest);
   }
@@ -76,7 +76,7 @@ public final class AdmissionPolicy {
     CounterOffers offers = new CounterOffers(query, fit);
     OptionalDouble epsilon = offers.epsilon();
     OptionalDouble threshold = offers.threshold();
-    DeviceSet sampled = standing.survey.sampledInputs.within(query.filter());
+    DeviceSet sampled = standing.snapshot.sampledInputs.within(query.filter());
     // So that no one switch, honest or not, can keep a query from running on all the others.
     DeviceSet leftOut =
         sampled.isEmpty() && catalog.enrolled().size() > 1
@@ -159,31 +159,31 @@ public final class AdmissionPolicy {
   public Map<Integer, Long> reservedBySwitch(Budget budget, Catalog catalog) {
     Reservations standing = standing(catalog);
     Map<Integer, Long> reserved = new HashMap<>();
-    for (int place : standing.survey.places) {
+    for (int place : standing.snapshot.places) {
       long amount = Math.round(standing.held.all().at(budget, place));
-      standing.survey.devices(place).forEach(device -> reserved.put(device, amount));
+      standing.snapshot.devices(place).forEach(device -> reserved.put(device, amount));
     }
     return reserved;
   }
 
   public Capacity capacity(Catalog catalog) {
     Reservations standing = standing(catalog);
-    TrafficSnapshot survey = standing.survey;
+    TrafficSnapshot snapshot = standing.snapshot;
     List<Capacity.Use> uses = new ArrayList<>();
     for (Budget budget : Budget.COSTED) {
       int place = standing.held.all().fullestPlace(budget);
       long reserved = Math.round(standing.held.all().at(budget, place));
       long measured =
           switch (budget) {
-            case COUNTERS -> highest(survey, TrafficStats::countersNeeded);
-            case UPLINK -> highest(survey, TrafficStats::reportBytes);
+            case COUNTERS -> highest(snapshot, TrafficStats::countersNeeded);
+            case UPLINK -> highest(snapshot, TrafficStats::reportBytes);
             case PLAN_ENTRIES -> reserved;
             default -> -1;
           };
-      int device = budget.isPerSwitch() && !survey.isIdle() ? survey.device(place) : -1;
+      int device = budget.isPerSwitch() && !snapshot.isIdle() ? snapshot.device(place) : -1;
       uses.add(new Capacity.Use(budget, limits(catalog).of(budget), reserved, measured, device));
     }
-    return new Capacity(survey.epoch, standing.queries(), standing.measurements(), uses);
+    return new Capacity(snapshot.epoch, standing.queries(), standing.measurements(), uses);
   }
 
   /** With the catalog's plan, or a newer one that another caller has brought. */
@@ -208,9 +208,9 @@ public final class AdmissionPolicy {
         catalog.enrolled().size());
   }
 
-  private static long highest(TrafficSnapshot survey, ToLongFunction<TrafficStats> amount) {
+  private static long highest(TrafficSnapshot snapshot, ToLongFunction<TrafficStats> amount) {
     long highest = -1;
-    for (TrafficStats stats : survey.newest) {
+    for (TrafficStats stats : snapshot.newest) {
       highest = stats == null ? highest : Math.max(highest, amount.applyAsLong(stats));
     }
     return highest;

@@ -51,34 +51,35 @@ final class CounterOffers {
   }
 
   /** Whatever it returns has been tried and fits, even where cost does not fall steadily. */
-  private OptionalDouble least(List<Double> whole, DoubleFunction<Query> eased) {
-    List<Double> ladder = whole;
+  private OptionalDouble least(List<Double> whole, DoubleFunction<Query> loosened) {
+    List<Double> candidates = whole;
     for (int round = 0; round < MAX_NARROW_SEARCHES; round++) {
       OptionalDouble found =
-          search(ladder, value -> fits(refused.easedAt(eased.apply(value), watched)));
+          search(candidates, value -> fits(refused.loosenedAt(loosened.apply(value), watched)));
       AdmissionCheck full =
-          found.isEmpty() ? null : refused.eased(eased.apply(found.getAsDouble()));
+          found.isEmpty() ? null : refused.loosened(loosened.apply(found.getAsDouble()));
       if (full == null || fits(full)) {
         return found;
       }
       watched = IntStream.concat(IntStream.of(watched), full.tightestPlaces()).distinct().toArray();
-      ladder = ladder.subList(ladder.indexOf(found.getAsDouble()) + 1, ladder.size());
+      candidates =
+          candidates.subList(candidates.indexOf(found.getAsDouble()) + 1, candidates.size());
     }
-    return search(ladder, value -> fits(refused.eased(eased.apply(value))));
+    return search(candidates, value -> fits(refused.loosened(loosened.apply(value))));
   }
 
   private static boolean fits(AdmissionCheck fit) {
     return fit.shortage(OFFERED_PART) == null;
   }
 
-  private static OptionalDouble search(List<Double> ladder, DoublePredicate fits) {
+  private static OptionalDouble search(List<Double> candidates, DoublePredicate fits) {
     int bad = -1;
     int good = -1;
     for (int stride = 4; good < 0; stride += stride / 2) {
-      int next = Math.min(ladder.size() - 1, bad + stride);
+      int next = Math.min(candidates.size() - 1, bad + stride);
       if (next == bad) {
         return OptionalDouble.empty();
-      } else if (fits.test(ladder.get(next))) {
+      } else if (fits.test(candidates.get(next))) {
         good = next;
       } else {
         bad = next;
@@ -86,13 +87,13 @@ final class CounterOffers {
     }
     while (good - bad > 1) {
       int middle = (good + bad) / 2;
-      if (fits.test(ladder.get(middle))) {
+      if (fits.test(candidates.get(middle))) {
         good = middle;
       } else {
         bad = middle;
       }
     }
-    return OptionalDouble.of(ladder.get(good));
+    return OptionalDouble.of(candidates.get(good));
   }
 
   private static List<Double> roundNumbers(double above, double most) {

@@ -33,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * would be admitted with that. One whose traffic has grown since gets only room that is plentiful.
  */
 final class EnvelopeGrowth {
-  /** Traffic that has grown may fill this part of a budget. The rest is left for new queries. */
+  /**
+   * Traffic that has grown may fill this part of a budget. The rest is left for new queries. The
+   * figure was chosen by judgement.
+   */
   private static final double PLENTIFUL_PART = 0.75;
 
   /** A reservation may grow by this part of a budget however full that is. */
@@ -43,7 +46,7 @@ final class EnvelopeGrowth {
    * One switch can declare any traffic, so an envelope grows to no more than so many times the one
    * that a new query would get.
    */
-  private static final double MAX_TIMES_SURVEYED = 2;
+  private static final double MAX_TIMES_ESTIMATED = 2;
 
   /** Trying costs as much as an admission, so a query that did not fit waits for a minute. */
   private static final int RETRY_EPOCHS = 12;
@@ -114,7 +117,7 @@ final class EnvelopeGrowth {
       MatchedTraffic seen = trafficOf(planned.number()).orElse(null);
       if (seen == null
           || planned.lastEpoch() != PlannedQuery.STANDING
-          || before.survey.isIdle()
+          || before.snapshot.isIdle()
           || !isTight(planned, seen)
           || seen.epoch() < retryAtEpoch.getOrDefault(planned.number(), 0L)) {
         continue;
@@ -143,15 +146,15 @@ final class EnvelopeGrowth {
   }
 
   private Envelope wanted(PlannedQuery planned, MatchedTraffic seen, Reservations standing) {
-    Envelope surveyed =
+    Envelope estimated =
         standing.matching(planned.measurement()).envelope(planned.query().threshold(), headroom);
-    double total = withHeadroom(seen.traffic().total(), surveyed.total());
-    double busiest = withHeadroom(seen.traffic().busiestSwitch(), surveyed.busiestSwitch());
-    return planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(surveyed.spread()));
+    double total = withHeadroom(seen.traffic().total(), estimated.total());
+    double busiest = withHeadroom(seen.traffic().busiestSwitch(), estimated.busiestSwitch());
+    return planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(estimated.spread()));
   }
 
-  private double withHeadroom(double traffic, double surveyed) {
-    return Math.ceil(Math.min(headroom * traffic, MAX_TIMES_SURVEYED * surveyed));
+  private double withHeadroom(double traffic, double estimated) {
+    return Math.ceil(Math.min(headroom * traffic, MAX_TIMES_ESTIMATED * estimated));
   }
 
   private static boolean takesOnlyPlentifulRoom(

@@ -33,7 +33,7 @@ final class WorstCaseEnvelope {
   /** The most that a key's count or a pair's coupon takes. */
   private static final int VALUE_BYTES = 9;
 
-  /** The part of a measurement's credit that is sure to go to its local threshold. */
+  /** The part of a measurement's error budget that is sure to go to its local threshold. */
   private static final double EVICTION_PART = 0.9;
 
   /** Of a switch's counters, what is left when the plan is as large as it may be. */
@@ -42,7 +42,7 @@ final class WorstCaseEnvelope {
   private WorstCaseEnvelope() {}
 
   static Envelope of(Query query, CostModel model, BudgetLimits limits, Reservations standing) {
-    int place = standing.queries() + (standing.survey.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
+    int place = standing.queries() + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
     double part = 1 / (HARMONIC_SUM * place);
     int switches = Math.max(1, standing.plan.switches());
     double reportBytes = new KeyFields(query.key()).bytes(1) + VALUE_BYTES;
@@ -62,11 +62,12 @@ final class WorstCaseEnvelope {
     // No more keys can stay above a local threshold than the traffic has room for.
     double total = link * spread;
     for (; total > exact.total(); total /= 1.25) {
-      Envelope swept = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
-      double mass = swept.busiestSwitch();
-      double credit = new ErrorBudgetAllocator(query, swept).errorBudget(mass, mass, 0, switches);
-      if (mass <= entries * ErrorBudgetAllocator.slackFor(EVICTION_PART * credit)) {
-        return swept;
+      Envelope evicting = new Envelope(Math.floor(total), Math.floor(Math.min(total, link)));
+      double mass = evicting.busiestSwitch();
+      double errorBudget =
+          new ErrorBudgetAllocator(query, evicting).errorBudget(mass, mass, 0, switches);
+      if (mass <= entries * ErrorBudgetAllocator.slackFor(EVICTION_PART * errorBudget)) {
+        return evicting;
       }
     }
     return exact;

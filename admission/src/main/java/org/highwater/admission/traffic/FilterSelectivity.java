@@ -27,16 +27,17 @@ final class FilterSelectivity {
     }
     int size = sample.size;
     double rate = size == 0 ? UNSAMPLED_RATE : Math.min(1, (rows.length + UNSEEN_HITS) / size);
-    double pull = pull(hits, sample.rowsAt, rate);
+    double priorWeight = priorWeight(hits, sample.rowsAt, rate);
     double[] matched = new double[population.length];
     for (int at = 0; at < matched.length; at++) {
-      matched[at] = population[at] * (hits[at] + pull * rate) / (sample.rowsAt[at] + pull);
+      matched[at] =
+          population[at] * (hits[at] + priorWeight * rate) / (sample.rowsAt[at] + priorWeight);
     }
     return matched;
   }
 
   /** The weight of the network's rate, in rows. */
-  private static double pull(double[] hits, int[] rowsAt, double rate) {
+  private static double priorWeight(double[] hits, int[] rowsAt, double rate) {
     double pairsOfHits = 0;
     double pairsOfRows = 0;
     for (int at = 0; at < hits.length; at++) {

@@ -15,7 +15,7 @@ import org.highwater.core.query.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The surveyed traffic as one measurement would see it. Arrays are indexed by place, and hold the
+ * The snapshot's traffic as one measurement would see it. Arrays are indexed by place, and hold the
  * highest figure of its switches.
  */
 public final class FilteredTraffic {
@@ -44,7 +44,7 @@ public final class FilteredTraffic {
   /** However many rows match, the flows that they missed may carry this part of the traffic. */
   private static final double MIN_MISSED = 0.6;
 
-  public final TrafficSnapshot survey;
+  public final TrafficSnapshot snapshot;
 
   /** The relative standard error of the sum of the draws; 0 if switches have counted them. */
   private final double error;
@@ -98,28 +98,30 @@ public final class FilteredTraffic {
   private final double[] distinctAt;
 
   /** How many times more flows its records have than as many of all records would; at least 1. */
-  private final double brevity;
+  private final double shortFlowFactor;
 
-  FilteredTraffic(TrafficSnapshot survey, Measurement measurement, Map<String, PrefixList> lists) {
-    this.survey = survey;
+  FilteredTraffic(
+      TrafficSnapshot snapshot, Measurement measurement, Map<String, PrefixList> lists) {
+    this.snapshot = snapshot;
     boolean distinct = measurement.measure().isDistinct();
     Filter filter = measurement.filter();
     boolean unfiltered = filter.onAnyDevice().equals(Filter.ALL);
-    TrafficSample sample = distinct ? survey.flowSample : survey.recordSample;
-    double[] population = distinct ? survey.switchFlows : survey.switchRecords;
+    TrafficSample sample = distinct ? snapshot.flowSample : snapshot.recordSample;
+    double[] population = distinct ? snapshot.switchFlows : snapshot.switchRecords;
     int[] rows = sample.select(filter, lists);
     this.rows = rows.length;
     matchingRows = unfiltered ? null : rows;
-    seen = (rows.length > 0 || unfiltered) && survey.switchesIn(filter) > 0;
+    seen = (rows.length > 0 || unfiltered) && snapshot.switchesIn(filter) > 0;
     double[] switchDraws =
-        survey.onlyAt(
+        snapshot.onlyAt(
             filter, unfiltered ? population : FilterSelectivity.of(sample, rows, population));
-    draws = survey.groups.highest(switchDraws);
+    draws = snapshot.groups.highest(switchDraws);
     error = unfiltered ? 0 : relativeError(switchDraws, population, sample.rowsAt);
-    brevity =
+    shortFlowFactor =
         distinct || unfiltered
             ? 1
-            : brevity(survey, survey.flowSample.select(filter, lists).length, rows.length);
+            : shortFlowFactor(
+                snapshot, snapshot.flowSample.select(filter, lists).length, rows.length);
     double v6Share = v6Share(sample, rows);
     KeyFields key = new KeyFields(measurement.key(), lists, 1);
     keys = new DistinctKeyCurve(sample, rows, key, v6Share);
@@ -128,12 +130,12 @@ public final class FilteredTraffic {
             ? new DistinctKeyCurve(
                 sample,
                 rows,
-                new KeyFields(measurement.key(), lists, survey.switchesIn(filter)),
+                new KeyFields(measurement.key(), lists, snapshot.switchesIn(filter)),
                 v6Share)
             : keys;
     keyBytes = key.bytes(v6Share);
-    distinctAt = key.isAddressesOnly() ? survey.addressPairs : survey.flows;
-    double[] drawSums = survey.groups.sums(switchDraws);
+    distinctAt = key.isAddressesOnly() ? snapshot.addressPairs : snapshot.flows;
+    double[] drawSums = snapshot.groups.sums(switchDraws);
     multiplicity = new double[draws.length];
     Arrays.setAll(multiplicity, at -> draws[at] > 0 ? drawSums[at] / draws[at] : 1);
     if (distinct) {
@@ -152,27 +154,28 @@ public final class FilteredTraffic {
     } else {
       boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
-      double[] switchWhole = inBytes ? survey.switchBytes : survey.switchPackets;
-      whole = survey.groups.highest(switchWhole);
-      wholeSums = survey.groups.sums(switchWhole);
+      double[] switchWhole = inBytes ? snapshot.switchBytes : snapshot.switchPackets;
+      whole = snapshot.groups.highest(switchWhole);
+      wholeSums = snapshot.groups.sums(switchWhole);
       double[] switchMass =
           unfiltered
-              ? survey.onlyAt(filter, switchWhole)
-              : volumes(switchDraws, switchWhole, meanWeight(survey, rows, inBytes));
-      mass = survey.groups.highest(switchMass);
-      massSums = survey.groups.sums(switchMass);
+              ? snapshot.onlyAt(filter, switchWhole)
+              : volumes(switchDraws, switchWhole, meanWeight(snapshot, rows, inBytes));
+      mass = snapshot.groups.highest(switchMass);
+      massSums = snapshot.groups.sums(switchMass);
     }
     double sum = 0;
     double wholeSum = 0;
     double most = 0;
     double wholeMost = 0;
     double flowSum = 0;
-    for (int at : survey.places) {
+    for (int at : snapshot.places) {
       sum += massSums[at];
       wholeSum += wholeSums == null ? 0 : wholeSums[at];
       most = Math.max(most, mass[at]);
       wholeMost = Math.max(wholeMost, whole == null || mass[at] == 0 ? 0 : whole[at]);
-      flowSum += drawSums[at] * (distinct ? 1 : survey.flows[at] / Math.max(1, survey.records[at]));
+      flowSum +=
+          drawSums[at] * (distinct ? 1 : snapshot.flows[at] / Math.max(1, snapshot.records[at]));
     }
     total = sum;
     wholeTotal = wholeSum;
@@ -182,11 +185,12 @@ public final class FilteredTraffic {
   }
 
   /**
-   * A flow's records repeat its key, which a few rows a switch cannot show. The floor is for
+   * A flow's records repeat its key, which a few rows a switch cannot show. The lower limit is for
    * filters that pick short flows out of long ones.
    */
   public double keysARecord(int at) {
-    return Math.min(1, Math.max(0.2, brevity * distinctAt[at] / Math.max(1, survey.records[at])));
+    return Math.min(
+        1, Math.max(0.2, shortFlowFactor * distinctAt[at] / Math.max(1, snapshot.records[at])));
   }
 
   /**
@@ -213,9 +217,9 @@ public final class FilteredTraffic {
   }
 
   /** A filter that picks one-packet flows has more of the sampled flows than of the records. */
-  private static double brevity(TrafficSnapshot survey, int flowRows, int recordRows) {
-    double ofFlows = (flowRows - 2 * Math.sqrt(flowRows)) / Math.max(1, survey.flowSample.size);
-    return Math.max(1, ofFlows * survey.recordSample.size / (recordRows + 1));
+  private static double shortFlowFactor(TrafficSnapshot snapshot, int flowRows, int recordRows) {
+    double ofFlows = (flowRows - 2 * Math.sqrt(flowRows)) / Math.max(1, snapshot.flowSample.size);
+    return Math.max(1, ofFlows * snapshot.recordSample.size / (recordRows + 1));
   }
 
   /** A row stands for many records at a busy switch, and for few at a light one. */
@@ -239,15 +243,15 @@ public final class FilteredTraffic {
     return total > 0 ? Math.min(envelope.total() / total, envelope.busiestSwitch() / busiest) : 1;
   }
 
-  private double[] pairs(KeyFields pair, Filter filter, DistinctKeyCurve diversity) {
+  private double[] pairs(KeyFields pair, Filter filter, DistinctKeyCurve curve) {
     boolean addressesOnly = pair.isAddressesOnly();
     // A pair's flows differ in ports and in flags, which are taken to count alike.
     double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
     double[] pairs = new double[draws.length];
     for (int at = 0; at < pairs.length; at++) {
-      double most = addressesOnly ? survey.addressPairs[at] : survey.flows[at];
-      double estimate = diversity.keysIn(draws[at]) * survey.pairCorrection[at];
-      double flowsAPair = survey.flows[at] / Math.max(1, survey.addressPairs[at]);
+      double most = addressesOnly ? snapshot.addressPairs[at] : snapshot.flows[at];
+      double estimate = curve.keysIn(draws[at]) * snapshot.pairCorrection[at];
+      double flowsAPair = snapshot.flows[at] / Math.max(1, snapshot.addressPairs[at]);
       double repeats = Math.pow(Math.max(1, Math.min(MAX_FLOWS_A_PAIR, flowsAPair)), alike);
       pairs[at] = Math.min(most, Math.min(draws[at] / repeats, estimate));
     }
@@ -266,10 +270,10 @@ public final class FilteredTraffic {
    * Record sizes have a heavy tail, so a sample's mean is usually too low and now and then far too
    * high. One standard error covers the first case, and the switch's exact total caps the second.
    */
-  private static double meanWeight(TrafficSnapshot survey, int[] rows, boolean inBytes) {
-    TrafficSample sample = survey.recordSample;
+  private static double meanWeight(TrafficSnapshot snapshot, int[] rows, boolean inBytes) {
+    TrafficSample sample = snapshot.recordSample;
     double meanOfAll =
-        (inBytes ? survey.allBytes : survey.allPackets) / Math.max(1, survey.allRecords);
+        (inBytes ? snapshot.allBytes : snapshot.allPackets) / Math.max(1, snapshot.allRecords);
     double sum = meanOfAll;
     double squares = meanOfAll * meanOfAll;
     for (int row : rows) {

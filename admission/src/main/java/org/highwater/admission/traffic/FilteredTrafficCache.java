@@ -12,7 +12,7 @@ import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 
 /**
- * The last few measurements' views of one survey. A query is costed when it is assessed and again
+ * The last few measurements' views of one snapshot. A query is costed when it is assessed and again
  * moments later when the plan has it, but all of a plan's views would be too large to keep.
  */
 public final class FilteredTrafficCache {
@@ -20,7 +20,7 @@ public final class FilteredTrafficCache {
 
   private record View(Measurement shape, Map<String, PrefixList> lists) {}
 
-  public final TrafficSnapshot survey;
+  public final TrafficSnapshot snapshot;
 
   private final Map<View, FilteredTraffic> recent =
       new LinkedHashMap<>(16, 0.75f, true) {
@@ -30,11 +30,11 @@ public final class FilteredTrafficCache {
         }
       };
 
-  /** Held so that each is built once for this survey. */
+  /** Held so that each is built once for this snapshot. */
   private final Set<LabelTable> tables = ConcurrentHashMap.newKeySet();
 
-  public FilteredTrafficCache(TrafficSnapshot survey) {
-    this.survey = survey;
+  public FilteredTrafficCache(TrafficSnapshot snapshot) {
+    this.snapshot = snapshot;
   }
 
   /** By the newest version of each prefix list that it uses. */
@@ -52,7 +52,7 @@ public final class FilteredTrafficCache {
         return known;
       }
     }
-    FilteredTraffic matching = new FilteredTraffic(survey, shape, lists);
+    FilteredTraffic matching = new FilteredTraffic(snapshot, shape, lists);
     synchronized (recent) {
       recent.put(new View(shape, lists), matching);
     }

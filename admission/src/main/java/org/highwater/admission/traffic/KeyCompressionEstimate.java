@@ -43,7 +43,7 @@ public final class KeyCompressionEstimate {
   private final List<int[]> busiestRows;
   private final Map<Integer, KeyCompressionEstimate> byPlace;
   private final Map<List<KeyPart>, Double> known = new ConcurrentHashMap<>();
-  private final Map<List<KeyPart>, List<DistinctKeyCurve>> diversities = new ConcurrentHashMap<>();
+  private final Map<List<KeyPart>, List<DistinctKeyCurve>> keyCurves = new ConcurrentHashMap<>();
 
   /**
    * @param bySwitch each switch's recent statistics messages
@@ -100,7 +100,9 @@ public final class KeyCompressionEstimate {
     return recentStats.stream().flatMap(one -> one.flowSample().stream()).distinct().toList();
   }
 
-  /** By place in the survey, the switches whose own keys pack clearly worse than the busiest's. */
+  /**
+   * By place in the snapshot, the switches whose own keys pack clearly worse than the busiest's.
+   */
   public Map<Integer, KeyCompressionEstimate> unlike(List<KeyPart> key) {
     Map<Integer, KeyCompressionEstimate> unlike = new HashMap<>(byPlace);
     unlike.values().removeIf(own -> own.keptPart(key) < CLEARLY_WORSE * keptPart(key));
@@ -129,7 +131,7 @@ public final class KeyCompressionEstimate {
 
   /** For each of the busiest switches. */
   private List<DistinctKeyCurve> keysOf(List<KeyPart> key) {
-    return diversities.computeIfAbsent(
+    return keyCurves.computeIfAbsent(
         key,
         unused ->
             busiestRows.stream()

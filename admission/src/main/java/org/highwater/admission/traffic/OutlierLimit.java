@@ -66,7 +66,7 @@ public final class OutlierLimit {
     }
     Predicate<TrafficStats> isTrusted =
         stats -> enrolled.size() == 1 || trusted.contains(stats.device());
-    recentStats.stream().filter(isTrusted.negate()).forEach(this::judge);
+    recentStats.stream().filter(isTrusted.negate()).forEach(this::check);
     for (TrafficStats stats : recentStats) {
       believed.add(isTrusted.test(stats) ? stats : limited(stats, enrolled.size()));
     }
@@ -132,7 +132,7 @@ public final class OutlierLimit {
         : claim;
   }
 
-  private void judge(TrafficStats stats) {
+  private void check(TrafficStats stats) {
     for (Figure figure : Figure.values()) {
       long claim = figure.claimed.applyAsLong(stats);
       if (claim > Math.max(figure.ordinary, requireNonNull(limits.get(figure)))) {

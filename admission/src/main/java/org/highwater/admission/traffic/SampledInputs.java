@@ -138,16 +138,16 @@ public final class SampledInputs {
     if (sampled.isEmpty() || matching.matchingRows == null || matching.rows == 0) {
       return sampled.isEmpty();
     }
-    TrafficSnapshot survey = matching.survey;
-    TrafficSample sample = survey.recordSample;
+    TrafficSnapshot snapshot = matching.snapshot;
+    TrafficSample sample = snapshot.recordSample;
     for (int row : matching.matchingRows) {
-      if (survey.isAmong(sampled, sample.switchOf[row])) {
+      if (snapshot.isAmong(sampled, sample.switchOf[row])) {
         return false;
       }
     }
     double sampledRows =
-        IntStream.range(0, survey.switches())
-            .filter(at -> survey.isAmong(sampled, at))
+        IntStream.range(0, snapshot.switches())
+            .filter(at -> snapshot.isAmong(sampled, at))
             .map(at -> sample.rowsAt[at])
             .sum();
     double matchingPart = matching.rows / Math.max(1, sample.size - sampledRows);
@@ -179,19 +179,23 @@ public final class SampledInputs {
 
   /** The epsilon of an answer in which the switches have spent all that they are allowed. */
   private double predicted(Query query, FilteredTraffic matching, Envelope envelope) {
-    double growth = query.threshold().isShare() ? SHARE_TRAFFIC : matching.survey.growth;
+    double growth = query.threshold().isShare() ? SHARE_TRAFFIC : matching.snapshot.growth;
     SampledVolume matched =
-        volume(query, query.filter(), matching.survey, matching.massSums, growth);
-    SampledVolume whole = volume(query, Filter.ALL, matching.survey, matching.wholeSums, growth);
-    ErrorBudgetAllocator allowance = new ErrorBudgetAllocator(query, envelope);
-    double threshold = allowance.thresholdAtLeast(matched.estimate(), whole.estimate());
+        volume(query, query.filter(), matching.snapshot, matching.massSums, growth);
+    SampledVolume whole = volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth);
+    ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
+    double threshold = allocator.thresholdAtLeast(matched.estimate(), whole.estimate());
     SampledSumBound bound =
-        new SampledSumBound(query, allowance.mostNoise(threshold), matched, whole);
+        new SampledSumBound(query, allocator.mostNoise(threshold), matched, whole);
     return bound.epsilonAt(bound.cutoff());
   }
 
   private SampledVolume volume(
-      Query query, Filter filter, TrafficSnapshot survey, double @Nullable [] mass, double growth) {
+      Query query,
+      Filter filter,
+      TrafficSnapshot snapshot,
+      double @Nullable [] mass,
+      double growth) {
     InputSampling all = InputSampling.NONE;
     int[] rates = new int[Stratum.LIMIT];
     for (Map.Entry<Integer, InputSampling> each : byDevice.entrySet()) {
@@ -203,7 +207,7 @@ public final class SampledInputs {
     }
     double[] masses = new double[Stratum.LIMIT];
     for (int at = 0; at < requireNonNull(mass).length; at++) {
-      int device = survey.device(at);
+      int device = snapshot.device(at);
       int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
       masses[Stratum.numberOf(rate)] += growth * mass[at];
     }

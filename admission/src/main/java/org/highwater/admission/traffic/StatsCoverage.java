@@ -10,12 +10,12 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 
 /**
- * Decides whether the statistics messages that this coordinator holds are a whole picture of the
+ * Decides whether the statistics messages that this coordinator holds are a complete view of the
  * network: one with a fresh statistics message from every connected switch. A switch that has gone
  * silent stays in it with its last ones, since its traffic is likely to return.
  */
 public final class StatsCoverage {
-  /** A whole picture is trusted for so long, through a pause or a cut. */
+  /** A complete view is trusted for so long, through a pause or a cut. */
   public static final int TRUSTED_MS = 15_000;
 
   /** After a start or a long silence, switches that are alive have connected by then. */
@@ -25,8 +25,9 @@ public final class StatsCoverage {
    * A connected switch that has sent no statistics message in an epoch and a bit is behind, or
    * broken.
    */
-  public static final int PATIENCE_MS = 6_500;
+  public static final int STATS_TIMEOUT_MS = 6_500;
 
+  /** Five minutes, which is long enough for a switch to be restarted. */
   private static final int SILENT_EPOCHS = 60;
 
   /** A few switches that join or lag do not hold up admission for all the others. */
@@ -42,7 +43,7 @@ public final class StatsCoverage {
    * Call it several times a second.
    *
    * @param nowMs monotonic
-   * @return the statistics messages to survey, or nothing while they are not whole
+   * @return the statistics messages to use, or nothing while they are not whole
    */
   public Optional<List<TrafficStats>> look(Fleet fleet, long nowMs) {
     List<Fleet.Peer> peers = fleet.peers();
@@ -60,18 +61,18 @@ public final class StatsCoverage {
     List<TrafficStats> held = fleet.recentStats();
     BitSet fresh = new BitSet();
     held.stream().filter(one -> one.isFreshIn(epoch)).forEach(one -> fresh.set(one.device()));
-    List<TrafficStats> surveyed = surveyed(held, fresh, epoch);
+    List<TrafficStats> estimated = estimated(held, fresh, epoch);
     BitSet known = (BitSet) fresh.clone();
     if (wasWhole) {
       // This coordinator has been listening, so an old statistics message is the switch's own
       // doing.
-      surveyed.forEach(one -> known.set(one.device()));
+      estimated.forEach(one -> known.set(one.device()));
     }
     wasWhole = isWhole(fleet.devices(), known, nowMs);
-    return wasWhole ? Optional.of(surveyed) : Optional.empty();
+    return wasWhole ? Optional.of(estimated) : Optional.empty();
   }
 
-  /** Whether the picture is known to be partial, as opposed to merely out of touch for now. */
+  /** Whether the view is known to be partial, as opposed to merely out of touch for now. */
   public boolean lacksSwitches() {
     return !wasWhole;
   }
@@ -93,7 +94,7 @@ public final class StatsCoverage {
         anyAbsent |= !device.connected();
         if (device.connected()) {
           long sinceMs = awaitedSinceMs.computeIfAbsent(device.id(), id -> nowMs);
-          awaited += nowMs - sinceMs < PATIENCE_MS ? 1 : 0;
+          awaited += nowMs - sinceMs < STATS_TIMEOUT_MS ? 1 : 0;
         }
       }
     }
@@ -101,7 +102,7 @@ public final class StatsCoverage {
         && !(anyAbsent && nowMs - listeningSinceMs < CONNECTING_MS);
   }
 
-  private static List<TrafficStats> surveyed(List<TrafficStats> held, BitSet fresh, long epoch) {
+  private static List<TrafficStats> estimated(List<TrafficStats> held, BitSet fresh, long epoch) {
     boolean idle =
         !fresh.isEmpty()
             && held.stream().noneMatch(one -> one.isFreshIn(epoch) && one.records() > 0);

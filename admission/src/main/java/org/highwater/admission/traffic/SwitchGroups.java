@@ -17,10 +17,12 @@ import java.util.stream.IntStream;
  * different members, so the switches that are likely to be the fullest have places of their own.
  */
 final class SwitchGroups {
-  /** Up to this size a whole plan is costed in about 0.1 s without any groups. */
+  /** A fleet of this size has about as many switches as a larger one has places. */
   private static final int MAX_UNGROUPED = 256;
 
-  /** So many switches lead in each figure. The fullest of 4,000 was always among these. */
+  /**
+   * So many switches lead in each figure. It covers the 40 busy ones of the {@code wide} workload.
+   */
   private static final int LEADERS = 48;
 
   /** Members differ by no more than a switch does from one epoch to the next. */

@@ -28,7 +28,7 @@ public final class TrafficSample {
 
   final int size;
 
-  /** Each row's switch, as an index into the survey. */
+  /** Each row's switch, as an index into the snapshot. */
   final int[] switchOf;
 
   /** How many rows each switch has. */

@@ -85,7 +85,7 @@ public final class TrafficSnapshot {
 
   public final KeyCompressionEstimate packing;
 
-  private final Map<Double, TransferRates> lendings = new ConcurrentHashMap<>();
+  private final Map<Double, TransferRates> transferRatesByGrowth = new ConcurrentHashMap<>();
 
   public TrafficSnapshot(
       List<TrafficStats> recent, DeviceSet enrolled, AdmissionSettings settings) {
@@ -93,9 +93,9 @@ public final class TrafficSnapshot {
     sampledInputs = new SampledInputs(bySwitch);
     bySwitch.removeIf(all -> all.stream().allMatch(one -> one.records() == 0));
     ExpectedLoad expected = settings.expectedLoad();
-    boolean imagined = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
+    boolean onlyExpected = bySwitch.isEmpty() && expected.totalBitsPerSecond() > 0;
     peaks =
-        imagined
+        onlyExpected
             ? expectedPeaks(expected, Math.max(1, enrolled.size()))
             : bySwitch.stream().map(SwitchPeaks::of).toList();
     groups = new SwitchGroups(peaks);
@@ -131,7 +131,7 @@ public final class TrafficSnapshot {
     flowSample = pool(bySwitch, TrafficStats::flowSample, true);
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
-    growth = imagined ? 1 : Math.max(settings.headroom(), growthTo(expected));
+    growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
   }
 
   private double[] bySwitch(ToDoubleFunction<SwitchPeaks> figure) {
@@ -160,17 +160,17 @@ public final class TrafficSnapshot {
   }
 
   /** The terms that switches would come to, if every busy one were short of counters. */
-  public TransferRates lending(double times) {
-    return lendings.computeIfAbsent(times, this::workOutLending);
+  public TransferRates transferRates(double times) {
+    return transferRatesByGrowth.computeIfAbsent(times, this::computeTransferRates);
   }
 
-  private TransferRates workOutLending(double times) {
+  private TransferRates computeTransferRates(double times) {
     double light = 0;
     double busy = 0;
     for (int at = 0; at < switches(); at++) {
-      boolean lends = switchRecords[at] * times < TransferRates.LIGHT_RECORDS;
-      light += lends ? switchBytes[at] : 0;
-      busy += lends ? 0 : switchBytes[at];
+      boolean isLight = switchRecords[at] * times < TransferRates.LIGHT_RECORDS;
+      light += isLight ? switchBytes[at] : 0;
+      busy += isLight ? 0 : switchBytes[at];
     }
     return TransferRates.between(light, busy);
   }

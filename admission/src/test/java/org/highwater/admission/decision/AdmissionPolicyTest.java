@@ -123,9 +123,9 @@ class AdmissionPolicyTest {
                 query(
                     "'key':['dst_ip@all'],'measure':'bytes','threshold':{'share':1e-6},'epsilon':0.1")))
         .isTrue();
-    assertThat(network.assessor.objectionToList("all", everyPrefixOf(8), network.catalog()))
+    assertThat(network.policy.objectionToList("all", everyPrefixOf(8), network.catalog()))
         .isEmpty();
-    assertThat(network.assessor.objectionToList("all", everyPrefixOf(16), network.catalog()))
+    assertThat(network.policy.objectionToList("all", everyPrefixOf(16), network.catalog()))
         .get()
         .asString()
         .contains("Cancel or loosen");
@@ -365,7 +365,7 @@ class AdmissionPolicyTest {
             return recent.get(recent.size() - 1);
           });
     }
-    network.assessor.study(recent, network.catalog());
+    network.policy.refresh(recent, network.catalog());
 
     assertThat(network.assess(spreaders(0.25))).isInstanceOf(Verdict.Admitted.class);
   }

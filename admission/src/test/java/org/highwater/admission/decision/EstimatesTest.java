@@ -39,8 +39,8 @@ class EstimatesTest {
     }
     TrafficSample sample = new TrafficSample(List.of(rows));
     KeyFields shape = new KeyFields(List.of(KeyPart.whole(Field.SRC_IP)));
-    DistinctKeyCurve diversity = new DistinctKeyCurve(sample, sample.select(Filter.ALL), shape, 1);
-    assertThat(diversity.keysIn(200_000) / keys.size()).isBetween(0.7, 1.5);
+    DistinctKeyCurve curve = new DistinctKeyCurve(sample, sample.select(Filter.ALL), shape, 1);
+    assertThat(curve.keysIn(200_000) / keys.size()).isBetween(0.7, 1.5);
   }
 
   @Property(tries = 200)

@@ -16,7 +16,7 @@ class FalseTrafficStatsTest {
   private static final long LATER_EPOCH = 103;
   private static final Query CHEAP =
       QueryText.parse("SELECT dst_ip WHERE src_port = 53 HAVING SUM(bytes) > 1 Gbps WITHIN 20%");
-  private static final Query DEAR =
+  private static final Query EXPENSIVE =
       QueryText.parse("SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > 100 WITHIN 20%");
 
   private final TestNetwork network = new TestNetwork().carry(50_000);
@@ -48,11 +48,12 @@ class FalseTrafficStatsTest {
   }
 
   @Test
-  void aDearQueryIsOfferedOnAllTheOtherSwitches() {
-    assertThat(network.assess(DEAR)).isInstanceOf(Verdict.Admitted.class);
+  void anExpensiveQueryIsOfferedOnAllTheOtherSwitches() {
+    assertThat(network.assess(EXPENSIVE)).isInstanceOf(Verdict.Admitted.class);
     hear(traffic(50_000).setThrottled(1).setCountersNeeded(Integer.MAX_VALUE));
 
-    Query offer = ((Verdict.Refused) network.assess(DEAR)).offeredWithoutDevices().orElseThrow();
+    Query offer =
+        ((Verdict.Refused) network.assess(EXPENSIVE)).offeredWithoutDevices().orElseThrow();
     assertThat(offer.filter().includesDevice(LIAR)).isFalse();
     assertThat(network.submit(offer)).isTrue();
   }

@@ -39,7 +39,7 @@ final class TestNetwork {
   static final int SWITCHES = 16;
   static final int RECORD_BYTES = 1_000;
 
-  final AdmissionPolicy assessor;
+  final AdmissionPolicy policy;
 
   private final List<PlannedQuery> queries = new ArrayList<>();
   private final List<ListVersion> lists = new ArrayList<>();
@@ -53,8 +53,8 @@ final class TestNetwork {
   }
 
   TestNetwork(AdmissionSettings settings) {
-    assessor = new AdmissionPolicy(settings);
-    assessor.study(List.of(), catalog());
+    policy = new AdmissionPolicy(settings);
+    policy.refresh(List.of(), catalog());
   }
 
   Catalog catalog() {
@@ -74,7 +74,7 @@ final class TestNetwork {
     for (int device = 0; device < SWITCHES; device++) {
       all.add(stats.apply(device));
     }
-    assessor.study(all, catalog());
+    policy.refresh(all, catalog());
     return this;
   }
 
@@ -115,14 +115,14 @@ final class TestNetwork {
   }
 
   Verdict assess(Query query) {
-    return assessor.assess(query, catalog());
+    return policy.assess(query, catalog());
   }
 
   boolean submit(Query query) {
     return assess(query) instanceof Verdict.Admitted admitted && apply(query, admitted);
   }
 
-  /** What the ledger does. */
+  /** What the state machine does. */
   boolean apply(Query query, Verdict.Admitted admitted) {
     Plan plan = catalog().plan();
     if (!admitted.claim().holds(plan, booked::get)) {
@@ -156,12 +156,12 @@ final class TestNetwork {
          "contributors": "0", "missing": "", "threshold": 1, "epsilon": 0, "delta": 0, "keys": [],
          "traffic": {"total": %d, "busiest_switch": %d}}"""
             .formatted(QueryIds.of(queries.get(0).number()), epoch, (long) total, (long) busiest);
-    assessor.hear(AnswerJson.parse(json.getBytes(StandardCharsets.UTF_8)));
+    policy.hear(AnswerJson.parse(json.getBytes(StandardCharsets.UTF_8)));
   }
 
   /** Whether the first query's envelope was raised. */
   boolean raise() {
-    Optional<EnvelopeIncrease> raise = assessor.raise(catalog());
+    Optional<EnvelopeIncrease> raise = policy.raise(catalog());
     PlannedQuery first = queries.get(0);
     raise.ifPresent(
         found ->
@@ -185,6 +185,6 @@ final class TestNetwork {
   }
 
   Capacity.Use use(Budget budget) {
-    return assessor.capacity(catalog()).budgets().get(budget.ordinal());
+    return policy.capacity(catalog()).budgets().get(budget.ordinal());
   }
 }

@@ -50,14 +50,14 @@ class StatsCoverageTest implements Fleet {
   void aSwitchThatSendsNoStatsIsGivenUpOn() {
     hear(1, SWITCHES, 100);
     assertThat(after(0)).isEmpty();
-    assertThat(after(StatsCoverage.PATIENCE_MS)).isPresent();
+    assertThat(after(StatsCoverage.STATS_TIMEOUT_MS)).isPresent();
   }
 
   @Test
   void aSwitchCannotRenewTheWaitByComingBack() {
     connected = 2;
     hear(0, 1, 100);
-    assertThat(after(StatsCoverage.PATIENCE_MS)).isPresent();
+    assertThat(after(StatsCoverage.STATS_TIMEOUT_MS)).isPresent();
     connected = 1;
     after(200);
     connected = 2;

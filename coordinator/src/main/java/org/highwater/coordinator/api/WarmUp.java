@@ -44,7 +44,7 @@ final class WarmUp {
   static List<Verdict> run() {
     Catalog catalog = new Catalog(Plan.NONE, DeviceSet.parse("0"), List.of(), Set.of());
     AdmissionPolicy assessor = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
-    assessor.study(List.of(busySwitch()), catalog);
+    assessor.refresh(List.of(busySwitch()), catalog);
     return QUERIES.stream().map(text -> submit(text, assessor, catalog)).toList();
   }
 

@@ -104,7 +104,7 @@ public final class CoverageStudy {
 
   private long tooLow(List<TrafficStats> known, List<Demand> truth) {
     AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(study.headroom()));
-    policy.study(known, catalog);
+    policy.refresh(known, catalog);
     return IntStream.range(0, queries.size())
         .filter(i -> !truth.get(i).isInside(policy.assess(queries.get(i), catalog).envelope()))
         .count();

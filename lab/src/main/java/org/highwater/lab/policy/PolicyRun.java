@@ -216,7 +216,7 @@ public final class PolicyRun {
   private AdmissionPolicy refreshed() {
     if (!refreshed) {
       refreshed = true;
-      admission.study(stats.stream().flatMap(List::stream).toList(), catalog());
+      admission.refresh(stats.stream().flatMap(List::stream).toList(), catalog());
     }
     return admission;
   }

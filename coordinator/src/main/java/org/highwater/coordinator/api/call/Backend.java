@@ -59,10 +59,10 @@ public record Backend(
 
   /** Blocks until admission knows the traffic, or says 503. */
   public Admission admissionWithFreshStats() {
-    if (!isReady() && !admission.hasSurvey()) {
+    if (!isReady() && !admission.hasSnapshot()) {
       throw notReady();
     }
-    if (!admission.awaitSurvey()) {
+    if (!admission.awaitSnapshot()) {
       throw new Problem(
           Problem.Kind.UNAVAILABLE,
           "nothing was saved: this coordinator has yet to hear what traffic the switches have");
