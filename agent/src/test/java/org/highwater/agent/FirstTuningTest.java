@@ -163,7 +163,7 @@ class FirstTuningTest {
       Threshold share = new Threshold(Threshold.Basis.TOTAL, 0.01);
       Query query =
           new Query("", List.of(KeyPart.whole(field)), Measure.BYTES, Filter.ALL, share, 0.1, 1e-6);
-      long number = queries.size() + 1;
+      long number = queries.size() + 1L;
       queries.add(
           new PlannedQuery(
               number,

@@ -147,9 +147,7 @@ public final class AlertCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) {
-      JsonNode reply = client.call(Request.delete(RULES + "/" + Request.escape(id)));
-      output.done("Removed " + id + ".", reply, Column.text("ID", "id"));
-      return 0;
+      return remove(client, output, RULES, id, Column.text("ID", "id"));
     }
   }
 }

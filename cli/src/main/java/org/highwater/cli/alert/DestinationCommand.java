@@ -96,9 +96,7 @@ final class DestinationCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) {
-      JsonNode reply = client.call(Request.delete(DESTINATIONS + "/" + Request.escape(name)));
-      output.done("Removed " + name + ".", reply, NAME);
-      return 0;
+      return remove(client, output, DESTINATIONS, name, NAME);
     }
   }
 }

@@ -127,8 +127,7 @@ public final class ListsCommand extends RemoteCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) {
-      output.done("Removed " + name + ".", client.call(Request.delete(path(name))), NAME);
-      return 0;
+      return remove(client, output, "/v1/lists", name, NAME);
     }
   }
 }

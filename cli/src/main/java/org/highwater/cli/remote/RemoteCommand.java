@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.HighwaterException;
 import org.highwater.client.ProblemException;
+import org.highwater.client.Request;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -38,6 +40,16 @@ public abstract class RemoteCommand implements Callable<Integer> {
       }
       throw new CommandException(ExitCodes.of(e), e.getMessage());
     }
+  }
+
+  /** Deletes one named member of a collection of the API, and says so. Returns the exit code. */
+  protected static int remove(
+      HighwaterClient client, Output output, String collection, String name, Column shown) {
+    output.done(
+        "Removed " + name + ".",
+        client.call(Request.delete(collection + "/" + Request.escape(name))),
+        shown);
+    return 0;
   }
 
   protected static ObjectNode object() {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
@@ -58,16 +57,7 @@ final class EpochChecks {
 
   List<Outcome> run() {
     List<Outcome> outcomes = new ArrayList<>();
-    history
-        .due()
-        .forEach(
-            (epoch, names) -> {
-              List<PublishedAnswer> answers =
-                  names.stream().map(history::answer).filter(Objects::nonNull).toList();
-              if (!answers.isEmpty()) {
-                outcomes.add(check(epoch, answers));
-              }
-            });
+    history.forEachAnsweredEpoch((epoch, answers) -> outcomes.add(check(epoch, answers)));
     return outcomes;
   }
 

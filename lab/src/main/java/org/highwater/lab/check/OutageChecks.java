@@ -3,7 +3,6 @@ package org.highwater.lab.check;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
-import java.util.Objects;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.AcknowledgedQuery;
@@ -38,17 +37,11 @@ final class OutageChecks {
   }
 
   void run() {
-    history
-        .due()
-        .forEach(
-            (epoch, names) -> {
-              List<PublishedAnswer> answers =
-                  names.stream().map(history::answer).filter(Objects::nonNull).toList();
-              if (!answers.isEmpty()) {
-                checkOverdue(epoch, answers);
-                checkNewQueries(epoch, answers);
-              }
-            });
+    history.forEachAnsweredEpoch(
+        (epoch, answers) -> {
+          checkOverdue(epoch, answers);
+          checkNewQueries(epoch, answers);
+        });
   }
 
   /** The time counts from the first return of a majority that then lasts. */

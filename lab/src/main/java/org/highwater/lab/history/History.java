@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
@@ -69,6 +71,19 @@ public final class History {
   public Map<String, List<Call>> attempts(Ask ask) {
     return calls(ask).stream()
         .collect(Collectors.groupingBy(Call::subject, LinkedHashMap::new, Collectors.toList()));
+  }
+
+  /** Gives the action each epoch's due answers that were read, if there are any. */
+  public void forEachAnsweredEpoch(BiConsumer<Long, List<PublishedAnswer>> action) {
+    due()
+        .forEach(
+            (epoch, names) -> {
+              List<PublishedAnswer> answers =
+                  names.stream().map(this::answer).filter(Objects::nonNull).toList();
+              if (!answers.isEmpty()) {
+                action.accept(epoch, answers);
+              }
+            });
   }
 
   /** Null if it was never read. */

@@ -1,7 +1,6 @@
 package org.highwater.lab.policy;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,6 +12,7 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.mix.MixSeats;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.oracle.Oracle.Claim;
 
@@ -37,21 +37,18 @@ public final class AdmissionStudy {
 
   private final Study study;
   private final PolicyRun simulation;
-  private final StandardMix mix;
-  private final Query[] seats;
+  private final MixSeats mix;
   private final MarkdownTable table;
   private final Map<String, Integer> notes = new TreeMap<>();
   private final List<Long> assessNanos = new ArrayList<>();
   private int refused;
   private int answers;
   private int notOk;
-  private long churned;
 
   public AdmissionStudy(Study study) {
     this.study = study;
     simulation = study.warm(study.workload());
-    mix = new StandardMix(study.workload(), study.queries());
-    seats = new Query[study.queries()];
+    mix = new MixSeats(study.workload(), study.queries(), simulation::cancel);
     table =
         new MarkdownTable(
             study.out(),
@@ -92,11 +89,7 @@ public final class AdmissionStudy {
   }
 
   private void seat(StandardMix.Entry entry) {
-    if (seats[entry.seat()] != null) {
-      simulation.cancel(seats[entry.seat()]);
-    }
-    seats[entry.seat()] = entry.query();
-    if (submit(entry.query()) instanceof Verdict.Refused refusal) {
+    if (submit(mix.take(entry)) instanceof Verdict.Refused refusal) {
       refused++;
       notes.merge("refused for " + refusal.budget().label(), 1, Integer::sum);
     }
@@ -111,7 +104,7 @@ public final class AdmissionStudy {
 
   /** Unfiltered queries of the mix, made stricter and kept from sharing, until none fits. */
   private List<Query> fill() {
-    List<Query> models = Arrays.stream(seats).filter(q -> q.filter().equals(Filter.ALL)).toList();
+    List<Query> models = mix.queries().stream().filter(q -> q.filter().equals(Filter.ALL)).toList();
     List<Query> admitted = new ArrayList<>();
     for (int n = 0, inARow = 0; inARow < REFUSALS && n < 2_000; n++) {
       Query model = models.get(n % models.size());
@@ -137,7 +130,7 @@ public final class AdmissionStudy {
   private void runEpochs(String phase, boolean churning) {
     for (int done = 0; done < study.epochs(); done++) {
       for (int i = 0; churning && mix.canChurn() && i < CHURN_AN_EPOCH; i++) {
-        seat(mix.arrival(churned++));
+        seat(mix.nextArrival());
       }
       Capacity capacity = simulation.capacity();
       long epoch = simulation.epoch();
@@ -175,7 +168,7 @@ public final class AdmissionStudy {
         1);
   }
 
-  private static long reserved(Capacity capacity, Budget budget) {
+  static long reserved(Capacity capacity, Budget budget) {
     return capacity.budgets().get(budget.ordinal()).reserved();
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.lab.policy;
 
 import static java.util.Objects.requireNonNull;
+import static org.highwater.lab.policy.AdmissionStudy.reserved;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import org.highwater.core.budget.Verdict;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.query.Query;
+import org.highwater.lab.mix.MixSeats;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.oracle.Demand;
 import org.highwater.lab.oracle.Oracle.Claim;
@@ -60,12 +62,10 @@ public final class CapacityStudy {
 
   private final Study study;
   private final PolicyRun simulation;
-  private final StandardMix mix;
-  private final Query[] seats;
+  private final MixSeats mix;
   private final MarkdownTable table;
   private final Set<Query> issued = new HashSet<>();
   private final Map<String, List<String>> notes = new TreeMap<>();
-  private long churned;
   private boolean confined;
   private int refused;
   private int envelopes;
@@ -75,8 +75,7 @@ public final class CapacityStudy {
   public CapacityStudy(Study study) {
     this.study = study;
     simulation = study.warm(study.workload());
-    mix = new StandardMix(study.workload(), study.queries());
-    seats = new Query[study.queries()];
+    mix = new MixSeats(study.workload(), study.queries(), simulation::cancel);
     table =
         new MarkdownTable(
             study.out(),
@@ -150,7 +149,7 @@ public final class CapacityStudy {
     int fewest = Integer.MAX_VALUE;
     for (int done = 0; done < study.epochs(); done++) {
       for (int i = 0; mix.canChurn() && i < arrivals / study.epochs(); i++) {
-        seat(phase, mix.arrival(churned++));
+        seat(phase, mix.nextArrival());
       }
       fewest = Math.min(fewest, runEpoch(phase, traffic));
     }
@@ -158,11 +157,7 @@ public final class CapacityStudy {
   }
 
   private void seat(String phase, StandardMix.Entry entry) {
-    if (seats[entry.seat()] != null) {
-      simulation.cancel(seats[entry.seat()]);
-    }
-    seats[entry.seat()] = entry.query();
-    Verdict verdict = simulation.submit(entry.query());
+    Verdict verdict = simulation.submit(mix.take(entry));
     if (verdict instanceof Verdict.Refused refusal) {
       refused++;
       note(
@@ -265,9 +260,5 @@ public final class CapacityStudy {
 
   private void note(String what, String name) {
     notes.computeIfAbsent(what, unused -> new ArrayList<>()).add(name);
-  }
-
-  private static long reserved(Capacity capacity, Budget budget) {
-    return capacity.budgets().get(budget.ordinal()).reserved();
   }
 }

@@ -25,6 +25,7 @@ import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Replay;
 import org.highwater.language.QueryText;
 import org.highwater.wire.codec.PlanCodec;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,7 @@ class IngressAndLabelsTest {
    * early and coarsened.
    */
   @Test
+  @Tag("slow")
   void aCrowdedSwitchKeepsWideKeysApart() {
     List<String> texts = new ArrayList<>();
     for (int length = 17; length <= 32; length++) {

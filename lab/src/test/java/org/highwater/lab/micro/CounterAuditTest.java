@@ -16,6 +16,7 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * {@code CounterBudget}. An array counts at 64 bits a counter unless it is listed here, so state
  * that somebody adds and forgets to budget makes this fail. docs/accuracy.md gives the rules.
  */
+@Tag("slow")
 class CounterAuditTest {
   private static final long FIRST_EPOCH = 360_000_000;
   private static final int EPOCHS = 3;

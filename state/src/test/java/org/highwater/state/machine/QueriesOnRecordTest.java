@@ -9,9 +9,11 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class QueriesOnRecordTest {
   @Test
   void submittingAndCancellingWithoutEndIsStoppedUntilAnswersExpire(@TempDir Path directory)

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +65,7 @@ class StoreTest {
   }
 
   @Test
+  @Tag("slow")
   void aFullDiskIsReportedAndOutlastedWithNothingLost() throws Exception {
     assumeTrue(
         run("mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", directory.toString()),

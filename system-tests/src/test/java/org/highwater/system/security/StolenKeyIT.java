@@ -8,7 +8,6 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,19 +16,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
-import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
-import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.attack.HostileSwitch;
-import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.Examples;
 import org.highwater.language.QueryText;
 import org.highwater.system.support.Reader;
@@ -44,44 +39,24 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.WireVersion;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * What the holder of a node's key can do, and what is left of it once the key is revoked. Switch 0
  * is honest; the others are played by the test.
  */
-class StolenKeyIT {
+class StolenKeyIT extends SwitchPortAttack {
   private static final int IPV6_BYTES = 16;
 
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
-
-  private static Cluster cluster;
-  private static HighwaterClient client;
   private static Reader sums;
   private static Reader distinct;
-  private static Authority authority;
-  private static InetSocketAddress port;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = AttackedCluster.up(directory, 4);
-    client = HighwaterClient.connect(cluster.apis(), cluster.token());
+    startCluster(4);
     sums = new Reader(client, client.submit(Examples.HEAVY_PREFIXES));
     distinct = new Reader(client, client.submit(Examples.SUPERSPREADERS));
-    authority = Authority.load(directory.resolve("tls"));
-    CoordinatorConfig config = AttackedCluster.config(directory);
-    port = config.bindAddress(config.self().switchAddress());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    Cluster.down(directory);
-    client.close();
   }
 
   @Test

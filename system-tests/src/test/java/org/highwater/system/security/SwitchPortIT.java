@@ -4,16 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
-import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.answer.Answer;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.attack.HostileSwitch;
-import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.Examples;
 import org.highwater.system.support.Reader;
 import org.highwater.system.support.SteadyTrace;
@@ -25,37 +21,18 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.WireVersion;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Switch 0 is honest and switch 1 is down, while the holders of others' keys try their worst. */
-class SwitchPortIT {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  static Path directory;
+class SwitchPortIT extends SwitchPortAttack {
 
-  private static Cluster cluster;
-  private static HighwaterClient client;
   private static Reader reader;
-  private static Authority authority;
-  private static InetSocketAddress port;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = AttackedCluster.up(directory, 3);
-    client = HighwaterClient.connect(cluster.apis(), cluster.token());
+    startCluster(3);
     reader = new Reader(client, client.submit(Examples.HEAVY_PREFIXES));
-    authority = Authority.load(directory.resolve("tls"));
-    CoordinatorConfig config = AttackedCluster.config(directory);
-    port = config.bindAddress(config.self().switchAddress());
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    Cluster.down(directory);
-    client.close();
   }
 
   @Test
