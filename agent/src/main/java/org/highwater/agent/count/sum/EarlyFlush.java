@@ -69,7 +69,8 @@ final class EarlyFlush {
     }
     long bytes = reports.roughBytes(quanta);
     double stillToCome = reporter.epochBytes() * (Epochs.forecastFactor(reporter.elapsedMs()) - 1);
-    if (bytes * switches > HARMLESS_BYTES && bytes / 2 + stillToCome < reporter.roomUntilClose()) {
+    if (bytes * switches > HARMLESS_BYTES
+        && bytes / 2.0 + stillToCome < reporter.roomUntilClose()) {
       reports.reportEarly(quanta);
     }
   }

@@ -36,7 +36,7 @@ class SumTableTest {
       key.add(SumTable.tag(random.nextInt(SLOTS), random.nextInt(2)));
       int varied = random.nextInt(addressWords + extraWords);
       for (int word = 0; word < addressWords + extraWords; word++) {
-        key.add(word == varied ? (long) random.nextInt(variety) << random.nextInt(2) * 44 : 0);
+        key.add(word == varied ? (long) random.nextInt(variety) << (random.nextInt(2) * 44) : 0);
       }
       return key;
     }
