@@ -246,7 +246,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       source.skipTo(cursor.readUntilMs());
     }
     stats.open(epoch);
-    backlog.open(plan.get(), meter.reportBytes());
+    backlog.open(plan.get());
     meter.open(epoch, plan.get(), plan.compile(epoch, id));
     if (readyMs - Epochs.startMs(epoch) > BEHIND_MS) {
       meter.assumeTrafficContinues();

@@ -14,31 +14,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * How much of a switch's backlog may make it report more coarsely. Inside the envelope, only what
  * it would have had on a link that never failed: a failure may make it late, but must not widen
- * anyone's bound. Beyond the envelope, or when its own reports fill the uplink, all of it counts,
- * or the switch would never catch up.
+ * anyone's bound. Beyond the envelope all of it counts, so that the switch catches up sooner.
  */
 public final class Backlog {
   /** Beyond the envelope, epochs that are past their deadline get this part of the uplink. */
   private static final double LATE_PART = 0.8;
 
-  /** An uplink that an epoch's reports fill beyond this part has no time to send a backlog. */
-  private static final double FULL_PART = 0.85;
-
   private Plan plan = Plan.NONE;
-  private boolean full;
-  private boolean late;
 
   /** Of all bytes; null until it is needed, which is seldom. */
   private @Nullable Envelope envelope;
 
   private double othersPace;
 
-  /**
-   * @param lastReportBytes what this switch reported in the epoch before
-   */
-  public void open(Plan next, long lastReportBytes) {
-    // A backlog makes the reports coarser, and so fewer, which must not end the catching up.
-    full = lastReportBytes > FULL_PART * Budgets.REPORT_BYTES_PER_EPOCH || (full && late);
+  public void open(Plan next) {
     envelope = next == plan ? envelope : null;
     plan = next;
     othersPace = 0;
@@ -58,8 +47,8 @@ public final class Backlog {
     long lateShare =
         (long) (LATE_PART * Budgets.REPORT_BYTES_PER_MS * (Epochs.LENGTH_MS - elapsedMs));
     long real = timelyBytes + Math.min(lateBytes, lateShare);
-    late = lateBytes > 0;
-    boolean counts = real > idealBytes && (full || isBeyondEnvelope(pace(trafficBytes, elapsedMs)));
+
+    boolean counts = real > idealBytes && isBeyondEnvelope(pace(trafficBytes, elapsedMs));
     return counts ? real : idealBytes;
   }
 

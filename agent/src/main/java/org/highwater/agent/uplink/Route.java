@@ -48,7 +48,7 @@ final class Route {
 
   /** Whether it has been probed, and may yet answer in time. */
   boolean isAnswering(long withinMs, long nowMs) {
-    return (serving || !heard) && probedMs != NOT_PROBED && nowMs - probedMs < withinMs;
+    return serving && probedMs != NOT_PROBED && nowMs - probedMs < withinMs;
   }
 
   /** A standby speaks once a second. */

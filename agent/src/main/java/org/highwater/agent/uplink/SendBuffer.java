@@ -136,6 +136,19 @@ final class SendBuffer {
     return sum;
   }
 
+  long bytesLackedBy(Downstream probeAnswer, long firstEpoch) {
+    long sum = 0;
+    for (Held held : epochs.tailMap(firstEpoch, true).values()) {
+      BitSet unneeded = held.unneededBy(probeAnswer);
+      for (int i = unneeded.nextClearBit(0);
+          i < held.frames.size();
+          i = unneeded.nextClearBit(i + 1)) {
+        sum += held.frames.get(i).length;
+      }
+    }
+    return sum;
+  }
+
   /** Starts again with a new home, which is to be sent exactly what it lacks. */
   void restart(Downstream probeAnswer) {
     settle(probeAnswer);

@@ -112,6 +112,11 @@ final class Sender {
     buffer.restart(probeAnswer);
   }
 
+  /** How many fewer timely bytes there would be left to send, with that coordinator as the home. */
+  long bytesSavedBy(Downstream probeAnswer) {
+    return timelyBytes() - buffer.bytesLackedBy(probeAnswer, firstTimelyEpoch());
+  }
+
   boolean isAllHeldBy(Downstream probeAnswer) {
     return buffer.isAllHeldBy(probeAnswer);
   }

@@ -2,6 +2,7 @@ package org.highwater.agent.uplink;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -123,6 +124,8 @@ public final class Uplink implements Connection.Listener {
   private void keepConnections(long now) {
     int working = 0;
     boolean seeking = now > homeDueMs();
+    // A home that had no spare copies needs the whole epoch again, and another may hold more of it.
+    boolean behind = sender.timelyBytes() > Budgets.UPLINK_BYTES_PER_SECOND;
     for (Route route : routes) {
       if (route == home || working < holders) {
         route.neededMs = now;
@@ -139,11 +142,14 @@ public final class Uplink implements Connection.Listener {
         route.dialedMs = now;
         route.connection = dialer.dial(route.address, this);
       }
-      int interval = route == home ? HOME_STATUS_MS : STANDBY_STATUS_MS;
+      int interval = route == home || behind ? HOME_STATUS_MS : STANDBY_STATUS_MS;
       if (seeking && route != home && route.mayBeProbed()) {
         sendStatus(route, true, now);
       } else if (route.open && now - route.statusSentMs >= interval) {
-        sendStatus(route, route.mayBeProbed() && isPreferred(route, now), now);
+        sendStatus(
+            route,
+            route != home && route.mayBeProbed() && (behind || isPreferred(route, now)),
+            now);
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
       seeking &= route == home || !route.isAnswering(budget.suspicionMs(), now);
@@ -166,7 +172,7 @@ public final class Uplink implements Connection.Listener {
   private void onProbeAnswer(Route route, Downstream news, long now) {
     long probedMs = route.probedMs;
     route.probedMs = Route.NOT_PROBED;
-    if (!route.serving || route == home || isAwaitingBetterAnswer(route, now)) {
+    if (!route.serving || route == home) {
       return;
     }
     // Had the home made progress since the probe left, it would be due later than that.
@@ -176,21 +182,10 @@ public final class Uplink implements Connection.Listener {
         home.abandon(sender.bytesInFlight(), pacer, now);
       }
       moveTo(route, news, now);
-    } else if (isPreferred(route, now) && sender.isAllHeldBy(news)) {
+    } else if (sender.bytesSavedBy(news) > Budgets.UNACKNOWLEDGED_BYTES
+        || (isPreferred(route, now) && sender.isAllHeldBy(news))) {
       moveTo(route, news, now);
     }
-  }
-
-  /** A coordinator further down the switch's order holds fewer of its frames, or none. */
-  private boolean isAwaitingBetterAnswer(Route answered, long now) {
-    for (Route route : routes) {
-      if (route != home
-          && routes.prefers(route, answered)
-          && route.isAnswering(budget.suspicionMs(), now)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void moveTo(Route route, Downstream probeAnswer, long now) {

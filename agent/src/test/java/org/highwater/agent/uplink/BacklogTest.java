@@ -26,7 +26,7 @@ class BacklogTest {
     PlannedQuery planned =
         new PlannedQuery(1, query, null, new Envelope(1_000, 100), 0, PlannedQuery.STANDING, 1, 1);
     plan = new Plan(1, 1, 0, 7, 20, List.of(planned));
-    backlog.open(plan, 0);
+    backlog.open(plan);
   }
 
   @Test
@@ -44,19 +44,6 @@ class BacklogTest {
   @Test
   void beyondTheEnvelopeLateEpochsGetMostOfTheUplink() {
     assertThat(backlog.bytes(0, 1_000_000, 0, 51, 2_500)).isBetween(300_000L, 450_000L);
-  }
-
-  @Test
-  void aFullUplinkCatchesUpEvenInsideTheEnvelope() {
-    backlog.open(plan, 1_050_000);
-    assertThat(backlog.bytes(300_000, 100_000, 0, 49, 2_500)).isEqualTo(400_000);
-
-    backlog.open(plan, 600_000);
-    assertThat(backlog.bytes(300_000, 50_000, 0, 49, 2_500)).isEqualTo(350_000);
-    backlog.bytes(0, 0, 0, 49, 4_900);
-
-    backlog.open(plan, 600_000);
-    assertThat(backlog.bytes(300_000, 0, 0, 49, 2_500)).isZero();
   }
 
   @Test

@@ -240,8 +240,9 @@ public final class MergeScheduler {
     // This node holds its share of the fleet's frames, with the spare copies.
     long bytes = holdings.bytesHeldHere(epoch) * coordinators / mesh.holders();
     long bytesPerCore = bytes / ((long) working * host.workers().threads());
-    return awaited.intersects(keepingUp.apply(TimeBudget.PAUSE_TOLERANCE_MS))
-        ? budget.extendedCutoffMs(bytesPerCore, coordinators - working < mesh.holders() - 1)
+    int lost = coordinators - working;
+    return lost > 0 && awaited.intersects(keepingUp.apply(TimeBudget.PAUSE_TOLERANCE_MS))
+        ? budget.extendedCutoffMs(bytesPerCore, lost < mesh.holders() - 1)
         : budget.cutoffMs(bytesPerCore);
   }
 

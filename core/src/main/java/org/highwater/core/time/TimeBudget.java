@@ -120,10 +120,10 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   }
 
   /**
-   * How long an epoch may wait for switches that are still sending. The usual cutoff keeps time for
-   * two merges at the full capacity. A smaller epoch needs less, and a view that has lost all the
-   * coordinators that it can spare needs only one. That time goes to switches whose uplinks are
-   * full, and that have to send frames again after a failover.
+   * How long an epoch may wait for switches that are still sending, after a coordinator was lost.
+   * The usual cutoff keeps time for two merges at the full capacity. A smaller epoch needs less,
+   * and a view that has lost all the coordinators that it can spare needs only one. That time goes
+   * to switches whose uplinks are full, and that have to send frames again after a failover.
    */
   public int extendedCutoffMs(long bytesPerCore, boolean anotherFailureTolerated) {
     int recoveryMs = Math.max(electionMs(), suspicionMs() + loadedMergeMs(bytesPerCore));

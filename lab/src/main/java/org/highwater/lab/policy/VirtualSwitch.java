@@ -60,7 +60,7 @@ final class VirtualSwitch {
   private long epoch;
   private long records;
   private long trafficBytes;
-  private long reportBytes;
+
   private int row;
 
   VirtualSwitch(int id, Policy policy, SplittableRandom random) {
@@ -77,7 +77,6 @@ final class VirtualSwitch {
   private void send(long unusedEpoch, byte[] message, boolean unusedSealed) {
     frames.add(message);
     backlog += message.length;
-    reportBytes += message.length;
   }
 
   void limitCounters(int counters) {
@@ -100,8 +99,7 @@ final class VirtualSwitch {
     schedule.open(records);
     records = 0;
     trafficBytes = 0;
-    pressure.open(plan, reportBytes);
-    reportBytes = 0;
+    pressure.open(plan);
     counting.open(epoch, plan, program);
   }
 

@@ -15,8 +15,8 @@ public enum Scenario {
   TENFOLD_STORM(10),
 
   /**
-   * Every switch is busy, and each coordinator's link carries only 0.7 to 2 times its own switches'
-   * reports. With all spare copies it would need 2 or 3 times.
+   * Sixty switches send about 100 kB/s each. A coordinator can send only 0.4 to 1.2 times what its
+   * own switches send to it, where its spare copies would need 1 or 2 times.
    */
   FULL_LINKS(1);
 

@@ -3,11 +3,13 @@ package org.highwater.lab.simulation.cluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Link;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.state.message.Command;
@@ -63,20 +65,22 @@ public final class SimulatedCluster {
     }
     form(random.nextLong());
     if (scenario == Scenario.FULL_LINKS) {
-      narrowLinks(random.nextDouble(0.7, 2));
+      narrowLinks(random.nextDouble(0.4, 1.2), host -> host.outbound);
     }
   }
 
   /**
-   * @param capacity in multiples of the reports that one coordinator's own switches send
+   * Sets the rate of one direction of every coordinator's link.
+   *
+   * @param capacity in multiples of what one coordinator's own switches send in {@link
+   *     Scenario#FULL_LINKS}
    */
-  private void narrowLinks(double capacity) {
-    int switchesAtOneHome = (switches.size() + coordinators.size() - 1) / coordinators.size();
-    long bytesPerSecond = (long) (capacity * switchesAtOneHome * Traffic.BUSY_BYTES_PER_SECOND);
-    for (Host host : coordinatorHosts()) {
-      host.outbound.setBytesPerSecond(bytesPerSecond);
-      host.inbound.setBytesPerSecond(bytesPerSecond);
-    }
+  public void narrowLinks(double capacity, Function<Host, Link> direction) {
+    double ownBytesPerSecond =
+        (double) PaddingSwitch.BYTES_PER_SECOND * switches.size() / coordinators.size();
+    coordinatorHosts()
+        .forEach(
+            host -> direction.apply(host).setBytesPerSecond((long) (capacity * ownBytesPerSecond)));
   }
 
   public List<Host> coordinatorHosts() {
@@ -98,10 +102,16 @@ public final class SimulatedCluster {
 
   private void startSwitch(Host host, SplittableRandom random) {
     int id = host.identity().switchId();
+    List<String> addresses =
+        coordinators.stream().map(each -> each.member().getSwitches()).toList();
+    if (traffic.isPadding(id)) {
+      host.loop(new PaddingSwitch(id, addresses, network.dialerOf(host), host, random)::poll);
+      return;
+    }
     Switch node =
         new Switch(
             id,
-            coordinators.stream().map(each -> each.member().getSwitches()).toList(),
+            addresses,
             traffic.sourceOf(id),
             network.dialerOf(host),
             seen.uplinks.of(host),

@@ -21,8 +21,10 @@ public final class Traffic {
   /** With {@link Question#PAIRS}, enough to fill the uplink after any delay. */
   private static final int BUSY_RECORDS = 45_000;
 
-  /** What a busy switch was measured to send with {@link Question#VICTIMS}. */
-  static final int BUSY_BYTES_PER_SECOND = 70_000;
+  /**
+   * In {@link Scenario#FULL_LINKS}, all but the first few of so many switches send only padding.
+   */
+  private static final int PADDED_FLEET = 60;
 
   /** In a storm every second switch is busy. It covers the time of a run's first fault. */
   private static final long STORM_EPOCH = Epochs.at(Timeline.START_MS) + 2;
@@ -48,7 +50,12 @@ public final class Traffic {
   }
 
   public int switches() {
-    return switches;
+    return scenario == Scenario.FULL_LINKS ? PADDED_FLEET : switches;
+  }
+
+  /** Whether it has no traffic, and is a {@link PaddingSwitch}. */
+  public boolean isPadding(int device) {
+    return device >= switches;
   }
 
   /** Whether it is busy in some epoch. */
@@ -60,8 +67,7 @@ public final class Traffic {
     boolean stormy = hasStorm && epoch >= STORM_EPOCH && epoch < STORM_EPOCH + STORM_EPOCHS;
     return switch (scenario) {
       case STANDARD -> (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
-      case FULL_UPLINKS, TENFOLD_STORM -> device < 2;
-      case FULL_LINKS -> true;
+      case FULL_UPLINKS, TENFOLD_STORM, FULL_LINKS -> device < 2;
     };
   }
 
@@ -82,6 +88,9 @@ public final class Traffic {
 
   /** In time order. The first and last fall on the epoch's first and last millisecond. */
   public List<Flow> flows(int device, long epoch) {
+    if (isPadding(device)) {
+      return List.of();
+    }
     SplittableRandom random = new SplittableRandom(Hashing.mix(seed + device, epoch));
     int busyRecords = BUSY_RECORDS * (isBeyondEnvelope(epoch) ? scenario.stormFactor : 1);
     int count = isBusy(device, epoch) ? busyRecords : random.nextInt(QUIET_RECORDS);

@@ -8,7 +8,7 @@ import org.highwater.lab.simulation.cluster.Scenario;
 public interface Invariant {
   void check(Evidence run, Findings findings);
 
-  /** Links that cannot carry the reports may cost contributors, and nothing else. */
+  /** Without spare copies a failover may cost contributors, and nothing else. */
   static List<Invariant> of(Scenario scenario) {
     Set<Class<?>> ofContributors =
         Set.of(HealthySwitchesContribute.class, LateReportsRevised.class, LateNotLost.class);

@@ -2,11 +2,18 @@ package org.highwater.lab.simulation.world;
 
 /**
  * One direction of a host's link to the network: a first-in, first-out queue that drains at a fixed
- * rate. A {@link Socket} keeps one window of bytes in it at a time, so connections share the rate
- * about evenly, as TCP's do, and a heartbeat waits behind one window of every busy connection.
+ * rate. A {@link Socket} keeps one window of bytes in it at a time. Windows shrink as connections
+ * get more, so that they share the rate about evenly and keep the buffer full, as TCP's do. No
+ * packet is dropped.
  */
 public final class Link {
+  /** The buffer of the link that {@code lab/overload} shapes. */
+  private static final int BUFFER_MS = 50;
+
+  private static final int SEGMENT_BYTES = 1_448;
+
   private long bytesPerSecond;
+  private int windowsQueued;
 
   /** When the last byte that is queued will have left. */
   private long idleAtMicros;
@@ -23,8 +30,18 @@ public final class Link {
     bytesPerSecond = rate;
   }
 
+  /** The most that one more connection may queue. */
+  long windowBytes() {
+    return Math.max(SEGMENT_BYTES, bytesPerSecond * BUFFER_MS / 1_000 / (windowsQueued + 1));
+  }
+
+  void onWindowLeft() {
+    windowsQueued--;
+  }
+
   /** Queues the bytes, and returns the millisecond in which the last of them leaves. */
   long enqueue(int bytes, long nowMs) {
+    windowsQueued++;
     idleAtMicros = Math.max(idleAtMicros, 1_000 * nowMs) + bytes * 1_000_000L / bytesPerSecond;
     return idleAtMicros / 1_000;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.link.Connection;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,6 @@ final class Socket implements Connection {
 
   private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
 
-  /** The most of one connection that waits in a link's queue, in milliseconds of that link. */
-  private static final int WINDOW_MS = 20;
-
   private enum Kind {
     HELLO,
     WELCOME,
@@ -31,17 +29,22 @@ final class Socket implements Connection {
     RESET
   }
 
-  private record Segment(Kind kind, byte @Nullable [] message, long arrivesMs) {}
+  private record Segment(Kind kind, byte @Nullable [] message, long arrivesMs) {
+    int bytes() {
+      return message == null ? 0 : message.length;
+    }
+  }
 
   final Host host;
   private final Network network;
   private final Timeline timeline;
   private final Listener listener;
 
-  /** Those that have yet to pass the links, and how many bytes of the first have been queued. */
+  /** Those that have yet to pass the links, and how many bytes of the first have passed. */
   private final Deque<Segment> unsent = new ArrayDeque<>();
 
-  private int queuedBytes;
+  private long passedBytes;
+  private boolean windowInQueue;
 
   /** Those that have passed the links, and are on their way. */
   private final Deque<Segment> outgoing = new ArrayDeque<>();
@@ -117,7 +120,6 @@ final class Socket implements Connection {
   void abandon(boolean reset) {
     closed = true;
     unsent.clear();
-    queuedBytes = 0;
     int kept = retryMs == 0 ? network.random.nextInt(outgoing.size() + 1) : 0;
     while (outgoing.size() > kept) {
       outgoing.pollLast();
@@ -140,34 +142,44 @@ final class Socket implements Connection {
       return;
     }
     unsent.add(new Segment(kind, message, 0));
-    if (queuedBytes == 0) {
-      passLinks();
-    }
+    passLinks();
   }
 
   /** Queues one window at a time, and goes on when it has left. */
   private void passLinks() {
-    while (!unsent.isEmpty()) {
-      Segment first = unsent.peek();
-      int leftBytes = (first.message() == null ? 0 : first.message().length) - queuedBytes;
-      if (leftBytes == 0) {
-        unsent.poll();
-        queuedBytes = 0;
-        propagate(first.kind(), first.message());
-        continue;
-      }
-      Link out = host.outbound;
-      Link in = requireNonNull(other).host.inbound;
-      long windowBytes = Math.min(out.bytesPerSecond(), in.bytesPerSecond()) * WINDOW_MS / 1_000;
-      int bytes = (int) Math.min(leftBytes, windowBytes);
-      long nowMs = timeline.nowMs();
-      long leavesMs = Math.max(out.enqueue(bytes, nowMs), in.enqueue(bytes, nowMs));
-      queuedBytes += bytes;
-      if (leavesMs > nowMs) {
-        timeline.at(leavesMs, this::passLinks);
-        return;
-      }
+    if (windowInQueue || unsent.isEmpty()) {
+      return;
     }
+    Link out = host.outbound;
+    Link in = requireNonNull(other).host.inbound;
+    long windowBytes = Math.min(out.windowBytes(), in.windowBytes());
+    long waitingBytes = -passedBytes;
+    for (Iterator<Segment> each = unsent.iterator();
+        each.hasNext() && waitingBytes < windowBytes; ) {
+      waitingBytes += each.next().bytes();
+    }
+    int bytes = (int) Math.max(0, Math.min(waitingBytes, windowBytes));
+    long nowMs = timeline.nowMs();
+    long leavesMs = Math.max(out.enqueue(bytes, nowMs), in.enqueue(bytes, nowMs));
+    windowInQueue = true;
+    if (leavesMs > nowMs) {
+      timeline.at(leavesMs, () -> onPassed(bytes));
+    } else {
+      onPassed(bytes);
+    }
+  }
+
+  private void onPassed(int bytes) {
+    windowInQueue = false;
+    host.outbound.onWindowLeft();
+    requireNonNull(other).host.inbound.onWindowLeft();
+    passedBytes += bytes;
+    while (!unsent.isEmpty() && unsent.element().bytes() <= passedBytes) {
+      Segment passed = unsent.remove();
+      passedBytes -= passed.bytes();
+      propagate(passed.kind(), passed.message());
+    }
+    passLinks();
   }
 
   private void propagate(Kind kind, byte @Nullable [] message) {

@@ -1,0 +1,105 @@
+package org.highwater.lab.simulation.cluster;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.uplink.EventCounters;
+import org.highwater.agent.uplink.Uplink;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EpochTrailer;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.SwitchStatus;
+
+/**
+ * A switch with a real {@link Uplink} and no traffic, which sends reports of a measurement that no
+ * query has. Coordinators store and replicate them, and skip them in a merge. So dozens of these
+ * can fill links of a realistic rate, for which counting real records would take too long.
+ */
+final class PaddingSwitch implements Uplink.Owner {
+  private static final int FRAME_BYTES = 15_000;
+
+  /**
+   * One frame leaves in each such time, and a quarter of the epoch's at its close, as in kestrel.
+   */
+  private static final int FRAME_INTERVAL_MS = 200;
+
+  private static final int CLOSING_FRAMES = 8;
+
+  static final int BYTES_PER_SECOND =
+      (Epochs.LENGTH_MS / FRAME_INTERVAL_MS + CLOSING_FRAMES)
+          * FRAME_BYTES
+          / (Epochs.LENGTH_MS / 1_000);
+
+  private static final long UNKNOWN_MEASUREMENT = 1_000_000;
+  private static final byte[] PADDING = new byte[FRAME_BYTES];
+
+  private final Clock clock;
+  private final long incarnation;
+  private final Uplink uplink;
+  private final FrameBuilder frames;
+  private final BlockBuilder block = new BlockBuilder();
+  private final PlanCompiler compiler = new PlanCompiler();
+  private Plan plan = Plan.NONE;
+  private long epoch;
+  private long nextFrameMs;
+
+  PaddingSwitch(
+      int id,
+      List<String> coordinators,
+      Connection.Dialer dialer,
+      Clock clock,
+      SplittableRandom random) {
+    this.clock = clock;
+    incarnation = random.nextLong();
+    uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, new EventCounters());
+    frames = new FrameBuilder(uplink::enqueue);
+    epoch = Epochs.at(clock.unixMs());
+    frames.open(epoch);
+    frames.seal(EpochTrailer.ABSTAIN);
+    frames.open(++epoch);
+    nextFrameMs = Epochs.startMs(epoch) + random.nextInt(FRAME_INTERVAL_MS);
+  }
+
+  /** Does what is due, and returns the milliseconds until it should be called again. */
+  long poll() {
+    long nowMs = clock.unixMs();
+    for (;
+        nextFrameMs <= Math.min(nowMs, Epochs.closeMs(epoch));
+        nextFrameMs += FRAME_INTERVAL_MS) {
+      addFrame();
+    }
+    if (nowMs >= Epochs.closeMs(epoch) && plan != Plan.NONE) {
+      for (int frame = 0; frame < CLOSING_FRAMES; frame++) {
+        addFrame();
+      }
+      EpochTrailer seal = new EpochTrailer(plan.version(), plan.baseVersion(), 0, 0, 1);
+      frames.seal(seal.withSecret(plan.secrets().inForce(epoch).version()));
+      frames.open(++epoch);
+    }
+    return Math.max(10, Math.min(20, uplink.poll()));
+  }
+
+  private void addFrame() {
+    block.startPair(false, new long[1], 4).append(PADDING, 0, FRAME_BYTES);
+    frames.add(UNKNOWN_MEASUREMENT, block, 0, null);
+  }
+
+  @Override
+  public SwitchStatus.Builder status() {
+    return SwitchStatus.newBuilder()
+        .setIncarnation(incarnation)
+        .setPlanVersion(plan.version())
+        .setPlanBaseVersion(plan.baseVersion())
+        .setUnixMs(clock.unixMs());
+  }
+
+  @Override
+  public void hear(Downstream news) {
+    plan = news.hasPlan() ? compiler.apply(plan, news.getPlan()) : plan;
+  }
+}

@@ -1,0 +1,97 @@
+package org.highwater.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Observations;
+import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Coordinators whose links cannot carry all that they are offered. A capacity of 1 is what one
+ * coordinator's own switches send. Seed 4 has three coordinators, and seed 7 has five.
+ */
+class FullLinksTest {
+  private static final int EPOCHS = 5;
+  private static final double AMPLE = 100;
+
+  private final Timeline timeline = new Timeline(null);
+  private SimulatedCluster cluster;
+  private long epoch = Epochs.at(Timeline.START_MS) + 2;
+
+  /** Spare copies once filled these links, and healthy coordinators took each other for faulty. */
+  @ParameterizedTest
+  @CsvSource({"4, 0.4, 100", "4, 0.7, 100", "4, 1.2, 100", "4, 1.5, 1.5", "7, 0.7, 100", "7, 2, 2"})
+  void spareCopiesYieldSoThatEverySwitchIsOnTimeAndNobodyIsExcluded(
+      long seed, double outbound, double inbound) {
+    start(seed);
+    double exclusionsAtStart = exclusions();
+    setCapacity(outbound, inbound);
+
+    for (int i = 0; i < EPOCHS; i++) {
+      assertThat(runEpochOnTime()).isEqualTo(cluster.switches.size());
+    }
+    assertThat(exclusions()).isEqualTo(exclusionsAtStart);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0.7", "7, 1.2", "7, 0.7"})
+  void linksThatCannotTakeInTheReportsCostContributorsOnlyWhileTheyAreNarrow(
+      long seed, double capacity) {
+    start(seed);
+    setCapacity(capacity, capacity);
+    for (int i = 0; i < EPOCHS; i++) {
+      runEpochOnTime();
+    }
+
+    setCapacity(AMPLE, AMPLE);
+    runEpochOnTime();
+
+    assertThat(runEpochOnTime()).isEqualTo(cluster.switches.size());
+  }
+
+  private void start(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    cluster = new SimulatedCluster(Scenario.FULL_LINKS, timeline, random.split());
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    setCapacity(AMPLE, AMPLE);
+    timeline.runUntil(Epochs.startMs(epoch));
+  }
+
+  private void setCapacity(double outbound, double inbound) {
+    cluster.narrowLinks(outbound, host -> host.outbound);
+    cluster.narrowLinks(inbound, host -> host.inbound);
+  }
+
+  /**
+   * Requires every answer on every coordinator at the deadline, and returns the fewest switches.
+   */
+  private int runEpochOnTime() {
+    timeline.runUntil(Epochs.closeMs(epoch) + Epochs.DEADLINE_MS);
+    List<Integer> contributors =
+        cluster.seen.queries.keySet().stream()
+            .map(
+                query -> {
+                  List<Observations.Revision> revisions = cluster.seen.revisions(query, epoch);
+                  assertThat(revisions).as(Timeline.epochLabel(epoch)).isNotEmpty();
+                  assertThat(revisions.get(0).readMs()).hasSameSizeAs(cluster.coordinators);
+                  return revisions.get(0).answer().contributors().size();
+                })
+            .toList();
+    epoch++;
+    return Collections.min(contributors);
+  }
+
+  private double exclusions() {
+    return cluster.seen.metrics.stream()
+        .mapToDouble(each -> each.counter("highwater.view.exclusions").count())
+        .sum();
+  }
+}
