@@ -188,6 +188,7 @@ public final class PeerMesh implements Connection.Listener {
     boolean behindOthers = !inTouch && isAnyPeerInTouch(now);
     behindSinceMs = behindOthers ? Math.min(behindSinceMs, now) : Long.MAX_VALUE;
     boolean behind = behindOthers && now - behindSinceMs > budget.suspicionMs();
+    links.setSteadyMs(majority.steadyForMs());
     links.setInTouch(inTouch).setLogBehind(behind).setStarved(now < starvedUntilMs);
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
@@ -385,6 +386,23 @@ public final class PeerMesh implements Connection.Listener {
   /** How long this node has reached a majority of the voters without standing still itself. */
   public long steadyForMs() {
     return majority.steadyForMs();
+  }
+
+  /**
+   * How long the cluster has had a majority. A coordinator that joins a working cluster ends no
+   * outage, so it takes its peers' word, once their heartbeats have had time to tell it about the
+   * switches.
+   */
+  public long sinceOutageMs() {
+    long ownMs = majority.steadyForMs();
+    long now = clock.monotonicMs();
+    return ownMs < TimeBudget.PAUSE_TOLERANCE_MS
+        ? ownMs
+        : linkStates.values().stream()
+            .filter(
+                heard -> now - heard.atMs() < TALKING_MS && view.contains(heard.state().getName()))
+            .mapToLong(heard -> heard.state().getSteadyMs())
+            .reduce(ownMs, Math::max);
   }
 
   /** Safe for any thread. */

@@ -216,7 +216,7 @@ public final class MergeScheduler {
 
   /** Returns null if it is not time yet. */
   private @Nullable Trigger triggerOfFirstAnswers(long epoch, Catalog catalog, BitSet available) {
-    long steadyMs = mesh.steadyForMs();
+    long steadyMs = mesh.sinceOutageMs();
     // Just after an outage nobody has been heard from, which does not mean that nobody is there.
     BitSet awaited = catalog.enrolled().toBitSet();
     if (steadyMs >= RECONNECT_MS) {

@@ -57,7 +57,7 @@ final class BenchCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       description =
           "standard, before-traffic, spread (or spread-even, spread-proportional, spread-scan),"
-              + " storm-up, storm-down, churn, dense, dense-distinct, live or soak.")
+              + " storm-up, storm-down, storm-tenfold, churn, dense, dense-distinct, live or soak.")
   String scenarioName = "standard";
 
   @Mixin GeneratedTrafficOptions generated;

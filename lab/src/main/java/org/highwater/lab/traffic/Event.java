@@ -29,7 +29,10 @@ public record Event(Kind kind, long epoch, long epochs) {
     /** Hot keys and entry points change everywhere, and the volume triples. */
     STORM_UP,
     /** Hot keys and entry points change everywhere, and the volume falls to a fifth. */
-    STORM_DOWN;
+    STORM_DOWN,
+
+    /** As {@link #STORM_UP}, with ten times the records. */
+    STORM_TENFOLD;
 
     @Override
     public String toString() {

@@ -75,7 +75,7 @@ public final class EventRecords {
           scan(address(SCANNER) + i, i == 0 ? ATTACK_ENTRY_POINTS : 1_470);
         }
       }
-      case STORM_UP, STORM_DOWN -> {}
+      case STORM_UP, STORM_DOWN, STORM_TENFOLD -> {}
     }
   }
 

@@ -31,10 +31,16 @@ record TrafficPhase(Workload workload, long seed, double volume) {
     long seed = HashRandom.mix(workload.seed());
     double volume = 1;
     for (Event event : workload.events()) {
-      boolean up = event.kind() == Event.Kind.STORM_UP;
-      if ((up || event.kind() == Event.Kind.STORM_DOWN) && event.isActiveIn(epoch)) {
+      double growth =
+          switch (event.kind()) {
+            case STORM_UP -> Event.STORM_GROWTH;
+            case STORM_DOWN -> 0.2;
+            case STORM_TENFOLD -> 10;
+            default -> 1;
+          };
+      if (growth != 1 && event.isActiveIn(epoch)) {
         seed = HashRandom.of(seed, event.epoch());
-        volume *= up ? Event.STORM_GROWTH : 0.2;
+        volume *= growth;
       }
     }
     return new TrafficPhase(workload, seed, volume);

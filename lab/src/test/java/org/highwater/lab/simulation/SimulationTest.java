@@ -59,6 +59,14 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("slow")
+  void aTenfoldStormCostsOnlyAccuracy() {
+    Scenario storm = Scenario.TENFOLD_STORM;
+    assertThat(Sweep.run(1, 8, storm, FaultKind.of(storm), THREADS, failure -> {}).failures())
+        .isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 5; seed++) {
       List<String> first = new ArrayList<>();

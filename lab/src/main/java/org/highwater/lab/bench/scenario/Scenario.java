@@ -22,6 +22,7 @@ public interface Scenario {
           "spread-scan",
           "storm-up",
           "storm-down",
+          "storm-tenfold",
           "churn",
           "dense",
           "dense-distinct",
@@ -45,6 +46,7 @@ public interface Scenario {
       case "spread-scan" -> new SpreadAttack(List.of(Event.Kind.SPREAD_SCAN));
       case "storm-up" -> new Storm(Event.Kind.STORM_UP);
       case "storm-down" -> new Storm(Event.Kind.STORM_DOWN);
+      case "storm-tenfold" -> new Storm(Event.Kind.STORM_TENFOLD);
       case "churn" -> new ChurnThenGreed();
       case "dense" -> new Dense(0.5);
       case "dense-distinct" -> new Dense(Examples.SUPERSPREADERS.epsilon());

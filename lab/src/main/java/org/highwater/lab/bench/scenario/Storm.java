@@ -42,6 +42,10 @@ final class Storm implements Scenario {
 
   @Override
   public List<Check> criteria(Outcome outcome, Figures figures) {
+    if (kind == Event.Kind.STORM_TENFOLD) {
+      // It may cost accuracy and contributors.
+      return List.of(Criteria.onTime(figures));
+    }
     long storm = Criteria.eventOf(outcome.workload(), kind).epoch();
     double shareOk = Outcome.shareOk(outcome.between(storm, storm));
     double before = Usage.of(outcome.readings(), 0, storm - 2).coordinatorResidentBytes();

@@ -60,7 +60,7 @@ final class PaddingSwitch implements Uplink.Owner {
     frames = new FrameBuilder(uplink::enqueue);
     epoch = Epochs.at(clock.unixMs());
     frames.open(epoch);
-    frames.seal(EpochTrailer.ABSTAIN);
+    frames.seal(EpochTrailer.PARTIAL);
     frames.open(++epoch);
     nextFrameMs = Epochs.startMs(epoch) + random.nextInt(FRAME_INTERVAL_MS);
   }

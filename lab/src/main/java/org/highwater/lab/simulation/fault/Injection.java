@@ -216,6 +216,7 @@ final class Injection {
     for (Link link : List.of(host.inbound, host.outbound)) {
       long takenAway = Math.max(0, link.bytesPerSecond() - bytesPerSecond);
       change(by -> link.setBytesPerSecond(link.bytesPerSecond() - by), (int) takenAway);
+      change(by -> link.bufferMs += by, 950);
     }
     return impairing(List.of(host));
   }

@@ -7,10 +7,14 @@ package org.highwater.lab.simulation.world;
  * packet is dropped.
  */
 public final class Link {
-  /** The buffer of the link that {@code lab/overload} shapes. */
-  private static final int BUFFER_MS = 50;
 
   private static final int SEGMENT_BYTES = 1_448;
+
+  /**
+   * The longest that its queue gets. At first it is that of the links that {@code lab/overload}
+   * shapes.
+   */
+  public int bufferMs = 50;
 
   private long bytesPerSecond;
   private int windowsQueued;
@@ -32,7 +36,7 @@ public final class Link {
 
   /** The most that one more connection may queue. */
   long windowBytes() {
-    return Math.max(SEGMENT_BYTES, bytesPerSecond * BUFFER_MS / 1_000 / (windowsQueued + 1));
+    return Math.max(SEGMENT_BYTES, bytesPerSecond * bufferMs / 1_000 / (windowsQueued + 1));
   }
 
   void onWindowLeft() {
