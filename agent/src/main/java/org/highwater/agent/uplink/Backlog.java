@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * anyone's bound. Beyond the envelope all of it counts, so that the switch catches up sooner.
  */
 public final class Backlog {
-  /** Beyond the envelope, epochs that are past their deadline get this part of the uplink. */
+  /**
+   * Beyond the envelope, epochs that are past their deadline get this part of the uplink. With 0.7,
+   * revisions came up to 1.8 s late in the fault campaign.
+   */
   private static final double LATE_PART = 0.8;
 
   private Plan plan = Plan.NONE;

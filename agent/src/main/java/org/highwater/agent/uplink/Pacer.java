@@ -14,14 +14,21 @@ public final class Pacer {
   /** A mutual TLS handshake with short certificate chains, and then some. */
   static final int HANDSHAKE_BYTES = 4_000;
 
+  /** The window moves in steps of this, which is 1% of it. */
   private static final int SLICE_MS = 10;
+
   private static final int SLICES = TimeBudget.UPLINK_WINDOW_MS / SLICE_MS;
   private static final int LIMIT = Budgets.UPLINK_BYTES_PER_SECOND - 3_000;
 
   /** Reports leave this much for status messages, so that a busy switch is never taken for dead. */
   private static final int CONTROL_RESERVE = 5_000;
 
+  /**
+   * TLS 1.3 records with AES-GCM, rounded to the safe side, and TCP with timestamps at an MTU of
+   * 1,500.
+   */
   private static final int TLS_RECORD = 16_000;
+
   private static final int TLS_OVERHEAD = 38;
   private static final int SEGMENT = 1_448;
   private static final int SEGMENT_OVERHEAD = 52;

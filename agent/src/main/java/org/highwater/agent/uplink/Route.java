@@ -6,12 +6,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A switch's connection to one coordinator, and what it last heard from there. */
 final class Route {
-  static final long NOT_PROBED = Long.MIN_VALUE;
 
   /** Past this, a new connection will heal sooner than TCP's backed-off retransmissions. */
   private static final int GIVE_UP_MS = 5_000;
 
-  /** A handshake can take this long when thousands of switches arrive at once. */
+  /**
+   * A handshake can take this long when thousands of switches arrive at once. It is a little over
+   * the 30 s that a coordinator allows for one.
+   */
   private static final int FIRST_WORD_MS = 35_000;
 
   final String address;
@@ -23,12 +25,14 @@ final class Route {
   long heardMs;
 
   /** Since then it has been serving, and the switch has not had to leave it. */
-  long soundSinceMs;
+  long healthySinceMs;
 
   long statusSentMs;
 
-  /** When the probe left that it has not answered yet. */
-  long probedMs = NOT_PROBED;
+  /** Whether it has yet to answer a probe, and when that left. */
+  boolean probePending;
+
+  long probedMs;
 
   long neededMs;
   long retryAtMs = Long.MIN_VALUE;
@@ -43,12 +47,12 @@ final class Route {
 
   /** One that does not serve says so as soon as it does again, so it need not be asked. */
   boolean mayBeProbed() {
-    return serving && probedMs == NOT_PROBED;
+    return serving && !probePending;
   }
 
   /** Whether it has been probed, and may yet answer in time. */
   boolean isAnswering(long withinMs, long nowMs) {
-    return serving && probedMs != NOT_PROBED && nowMs - probedMs < withinMs;
+    return serving && probePending && nowMs - probedMs < withinMs;
   }
 
   /** A standby speaks once a second. */
@@ -62,34 +66,34 @@ final class Route {
    */
   void abandon(int stuckBytes, Pacer pacer, long nowMs) {
     if (stuckBytes > Pacer.HANDSHAKE_BYTES) {
-      hangUp();
+      disconnect();
       // Or the next dial would pass for a standby, and no other would be sought.
       failures++;
     } else if (stuckBytes > 0) {
       pacer.withhold(stuckBytes, nowMs, nowMs + GIVE_UP_MS);
     }
-    soundSinceMs = nowMs;
+    healthySinceMs = nowMs;
   }
 
-  void hear(Downstream news, long nowMs) {
-    soundSinceMs = serving ? soundSinceMs : nowMs;
-    serving = news.getServing();
+  void hear(Downstream downstream, long nowMs) {
+    healthySinceMs = serving ? healthySinceMs : nowMs;
+    serving = downstream.getServing();
     heard = true;
     heardMs = nowMs;
     failures = 0;
   }
 
   /** A first attempt that may well succeed, so that there is no need to try another yet. */
-  boolean isPromising(long nowMs) {
+  boolean isFirstDialPending(long nowMs) {
     return connection != null && !heard && failures == 0 && nowMs - dialedMs < GIVE_UP_MS;
   }
 
-  boolean isHopeless(long nowMs) {
+  boolean hasTimedOut(long nowMs) {
     return connection != null
         && (heard ? nowMs - heardMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
   }
 
-  void hangUp() {
+  void disconnect() {
     if (connection != null) {
       connection.close();
     }
@@ -97,7 +101,7 @@ final class Route {
     open = false;
     heard = false;
     serving = false;
-    probedMs = NOT_PROBED;
+    probePending = false;
     framesSent = 0;
   }
 }

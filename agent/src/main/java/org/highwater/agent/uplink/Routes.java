@@ -34,7 +34,7 @@ final class Routes implements Iterable<Route> {
     routes.forEach(route -> known.put(route.address, route));
     routes =
         order.stream().map(at -> known.containsKey(at) ? known.remove(at) : new Route(at)).toList();
-    known.values().forEach(Route::hangUp);
+    known.values().forEach(Route::disconnect);
   }
 
   boolean prefers(Route route, Route other) {

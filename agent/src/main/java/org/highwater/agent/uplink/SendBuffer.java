@@ -20,6 +20,7 @@ final class SendBuffer {
   /** Leaves room for the frame and the blocks that are still being built. */
   private static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000;
 
+  /** An hour of an idle switch's seals, whose bookkeeping the bytes do not count. */
   private static final int MAX_EPOCHS = 720;
 
   /** One epoch's frames, by sequence number. */
@@ -151,7 +152,7 @@ final class SendBuffer {
 
   /** Starts again with a new home, which is to be sent exactly what it lacks. */
   void restart(Downstream probeAnswer) {
-    settle(probeAnswer);
+    dropFinalized(probeAnswer);
     for (Held held : epochs.values()) {
       BitSet unneeded = held.unneededBy(probeAnswer);
       held.sent.andNot(unneeded);
@@ -168,28 +169,28 @@ final class SendBuffer {
     for (Held held : epochs.values()) {
       BitSet lacking = (BitSet) held.sent.clone();
       lacking.andNot(held.unneededBy(probeAnswer));
-      if (!lacking.isEmpty() && !isSettled(held, probeAnswer)) {
+      if (!lacking.isEmpty() && !isFinalized(held, probeAnswer)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Lets go of the epochs that a coordinator says are settled. */
-  void settle(Downstream news) {
+  /** Lets go of the epochs that a coordinator says are finalized. */
+  void dropFinalized(Downstream downstream) {
     for (Iterator<Held> all = epochs.values().iterator(); all.hasNext(); ) {
       Held held = all.next();
-      if (isSettled(held, news)) {
+      if (isFinalized(held, downstream)) {
         bytes -= held.bytes;
         all.remove();
       }
     }
   }
 
-  private static boolean isSettled(Held held, Downstream news) {
-    long offset = held.epoch - news.getWindowStart();
+  private static boolean isFinalized(Held held, Downstream downstream) {
+    long offset = held.epoch - downstream.getWindowStart();
     return held.sealed
-        && news.getWindowStart() > 0
-        && (offset < 0 || (offset < Long.SIZE && (news.getFinalized() >>> offset & 1) != 0));
+        && downstream.getWindowStart() > 0
+        && (offset < 0 || (offset < Long.SIZE && (downstream.getFinalized() >>> offset & 1) != 0));
   }
 }

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * frames, so that a full uplink does not starve them.
  */
 final class Sender {
-  /** A backlog rests after a close until the seal is made, but no longer than this. */
-  private static final int WAIT_FOR_SEAL_MS = 700;
 
   /** A shorter fragment would spend over 2.5% of its bytes on headers. */
   private static final int MIN_FRAGMENT_BYTES = 4_000;
@@ -55,7 +53,7 @@ final class Sender {
    */
   private int waitingBytes;
 
-  private long lateCredit;
+  private long backfillCredit;
   private int bytesInFlight;
   private long waitingSinceMs;
   private long sealedEpoch;
@@ -88,7 +86,7 @@ final class Sender {
 
   /** What it still needs credit for. */
   long uncreditedBytes() {
-    return lateBytes() == 0 ? 0 : Math.max(0, lateBytes() - lateCredit);
+    return lateBytes() == 0 ? 0 : Math.max(0, lateBytes() - backfillCredit);
   }
 
   private long firstTimelyEpoch() {
@@ -142,7 +140,7 @@ final class Sender {
     while (true) {
       InFlight next = unfinished;
       if (next == null) {
-        SendBuffer.Held held = buffer.next(firstTimely, nearClose || lateCredit <= 0);
+        SendBuffer.Held held = buffer.next(firstTimely, nearClose || backfillCredit <= 0);
         if (held == null) {
           return false;
         }
@@ -153,7 +151,7 @@ final class Sender {
         return true;
       }
       next.held.sent.set(next.index);
-      lateCredit -= next.held.epoch < firstTimely ? next.sentBytes - before : 0;
+      backfillCredit -= next.held.epoch < firstTimely ? next.sentBytes - before : 0;
       unfinished = next.sentBytes < next.frame.length ? next : null;
       if (unfinished == null) {
         waitingSinceMs = inFlight.isEmpty() ? now : waitingSinceMs;
@@ -200,12 +198,12 @@ final class Sender {
   }
 
   /**
-   * A backlog rests for a window before a close, or it would leave the pacer nothing for that. A
-   * switch that is epochs behind has no close to save for.
+   * A backlog rests from a window before a close until the seal is made, or it would leave the
+   * pacer nothing for that. A switch that is epochs behind has no close to save for.
    */
   private boolean isNearClose(long unixMs) {
     long dueMs = Epochs.closeMs(sealedEpoch + 1);
-    return unixMs >= dueMs - TimeBudget.UPLINK_WINDOW_MS && unixMs < dueMs + WAIT_FOR_SEAL_MS;
+    return unixMs >= dueMs - TimeBudget.UPLINK_WINDOW_MS && unixMs < dueMs + TimeBudget.SILENCE_MS;
   }
 
   /** The caller has had the pacer's leave. */
@@ -214,18 +212,18 @@ final class Sender {
     pacer.written(clock.monotonicMs());
   }
 
-  void hear(Route home, Downstream news, long now) {
-    while (!inFlight.isEmpty() && inFlight.peek().number <= news.getAcknowledged()) {
+  void hear(Route home, Downstream downstream, long now) {
+    while (!inFlight.isEmpty() && inFlight.peek().number <= downstream.getAcknowledged()) {
       InFlight done = inFlight.poll();
       done.held.acknowledged.set(done.index);
       bytesInFlight -= done.wireBytes;
       waitingSinceMs = now;
     }
-    if (news.getBackfillCredit() > 0) {
-      lateCredit = Math.min(lateCredit + news.getBackfillCredit(), lateBytes());
+    if (downstream.getBackfillCredit() > 0) {
+      backfillCredit = Math.min(backfillCredit + downstream.getBackfillCredit(), lateBytes());
     }
     // If it ever counts a frame twice, that must not acknowledge each later one before its time.
-    home.framesSent = Math.max(home.framesSent, news.getAcknowledged());
-    buffer.settle(news);
+    home.framesSent = Math.max(home.framesSent, downstream.getAcknowledged());
+    buffer.dropFinalized(downstream);
   }
 }

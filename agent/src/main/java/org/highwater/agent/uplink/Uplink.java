@@ -22,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * out of the view, when the connection closes, or when the home has made no progress for as long as
  * a silent peer is given. It then probes its first standby, which answers with the frames that it
  * holds. If the home has not recovered by then, the standby becomes the home, and is sent exactly
- * the rest.
+ * the rest. A switch that is more than a second behind also asks whether another coordinator holds
+ * more of its epoch.
  */
 public final class Uplink implements Connection.Listener {
+  /** Nearly two fit in a silence, after which the home no longer has the switch waited for. */
   private static final int HOME_STATUS_MS = 400;
+
+  /** A standby needs only to know that the switch is there. Chosen by judgement. */
   private static final int STANDBY_STATUS_MS = 1_500;
 
   /** A connection is kept this long after it was last needed, as a handshake is expensive. */
@@ -36,7 +40,7 @@ public final class Uplink implements Connection.Listener {
     SwitchStatus.Builder status();
 
     /** From any coordinator: even one without a majority may know a newer plan. */
-    void hear(Downstream news);
+    void hear(Downstream downstream);
   }
 
   private final Connection.Dialer dialer;
@@ -130,10 +134,10 @@ public final class Uplink implements Connection.Listener {
       if (route == home || working < holders) {
         route.neededMs = now;
       } else if (!route.open || now - route.neededMs > KEEP_SPARE_MS) {
-        route.hangUp();
+        route.disconnect();
         continue;
       }
-      if (route.isHopeless(now)) {
+      if (route.hasTimedOut(now)) {
         lose(route, now);
       }
       if (route.connection == null
@@ -153,7 +157,7 @@ public final class Uplink implements Connection.Listener {
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
       seeking &= route == home || !route.isAnswering(budget.suspicionMs(), now);
-      working += route.isWorking(now) || route.isPromising(now) ? 1 : 0;
+      working += route.isWorking(now) || route.isFirstDialPending(now) ? 1 : 0;
     }
   }
 
@@ -166,25 +170,25 @@ public final class Uplink implements Connection.Listener {
     return home != null
         && routes.prefers(route, home)
         && (now - startedMs < TimeBudget.HOLD_DOWN_MS
-            || (quiet && now - route.soundSinceMs > TimeBudget.HOLD_DOWN_MS));
+            || (quiet && now - route.healthySinceMs > TimeBudget.HOLD_DOWN_MS));
   }
 
-  private void onProbeAnswer(Route route, Downstream news, long now) {
-    long probedMs = route.probedMs;
-    route.probedMs = Route.NOT_PROBED;
+  private void onProbeAnswer(Route route, Downstream downstream, long now) {
+    boolean asked = route.probePending;
+    route.probePending = false;
     if (!route.serving || route == home) {
       return;
     }
     // Had the home made progress since the probe left, it would be due later than that.
-    if (probedMs > homeDueMs()) {
+    if (asked && route.probedMs > homeDueMs()) {
       if (home != null) {
         events.count("failovers");
         home.abandon(sender.bytesInFlight(), pacer, now);
       }
-      moveTo(route, news, now);
-    } else if (sender.bytesSavedBy(news) > Budgets.UNACKNOWLEDGED_BYTES
-        || (isPreferred(route, now) && sender.isAllHeldBy(news))) {
-      moveTo(route, news, now);
+      moveTo(route, downstream, now);
+    } else if (sender.bytesSavedBy(downstream) > Budgets.UNACKNOWLEDGED_BYTES
+        || (isPreferred(route, now) && sender.isAllHeldBy(downstream))) {
+      moveTo(route, downstream, now);
     }
   }
 
@@ -200,7 +204,7 @@ public final class Uplink implements Connection.Listener {
 
   private void lose(Route route, long now) {
     events.count("connections_lost", route.heard ? 1 : 0);
-    route.hangUp();
+    route.disconnect();
     route.failures++;
     int pause = Math.min(STANDBY_STATUS_MS, 100 * route.failures);
     route.retryAtMs = now + pause / 2 + random.nextInt(pause);
@@ -214,6 +218,7 @@ public final class Uplink implements Connection.Listener {
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);
       route.statusSentMs = now;
+      route.probePending |= probe;
       route.probedMs = probe ? now : route.probedMs;
     } else {
       route.statusSentMs = now - STANDBY_STATUS_MS;
@@ -243,22 +248,22 @@ public final class Uplink implements Connection.Listener {
       return;
     }
     long now = clock.monotonicMs();
-    Downstream news = Messages.parseControl(message, Downstream.parser());
-    route.hear(news, now);
-    routes.forEach(each -> each.serving &= !news.getExcludedList().contains(each.address));
+    Downstream downstream = Messages.parseControl(message, Downstream.parser());
+    route.hear(downstream, now);
+    routes.forEach(each -> each.serving &= !downstream.getExcludedList().contains(each.address));
     if (route == home) {
-      sender.hear(home, news, now);
+      sender.hear(home, downstream, now);
     }
-    if (news.getProbed()) {
-      onProbeAnswer(route, news, now);
+    if (downstream.getProbed()) {
+      onProbeAnswer(route, downstream, now);
     }
-    if (news.getCoordinatorsCount() > 0) {
-      routes.setCoordinators(news.getCoordinatorsList());
-      holders = Math.max(2, news.getHolders());
-      budget = new TimeBudget(news.getRoundTripMs(), budget.linkBitsPerSecond());
+    if (downstream.getCoordinatorsCount() > 0) {
+      routes.setCoordinators(downstream.getCoordinatorsList());
+      holders = Math.max(2, downstream.getHolders());
+      budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
     }
-    owner.hear(news);
+    owner.hear(downstream);
     if (now > homeDueMs()) {
       keepConnections(now);
     }
@@ -276,7 +281,7 @@ public final class Uplink implements Connection.Listener {
   }
 
   public void close() {
-    routes.forEach(Route::hangUp);
+    routes.forEach(Route::disconnect);
     home = null;
   }
 }

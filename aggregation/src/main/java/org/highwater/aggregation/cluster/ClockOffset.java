@@ -1,18 +1,19 @@
 package org.highwater.aggregation.cluster;
 
+import org.highwater.core.time.TimeBudget;
+
 /**
  * Another node's Unix time less this one's monotonic time. Delay only ever makes a sample too low,
  * so the highest of the last few seconds is the best.
  */
 final class ClockOffset {
-  private static final int WINDOW_MS = 1_500;
 
   private long current = Long.MIN_VALUE;
   private long previous = Long.MIN_VALUE;
   private long windowStartMs;
 
   void sample(long theirUnixMs, long nowMs) {
-    if (current == Long.MIN_VALUE || nowMs - windowStartMs > WINDOW_MS) {
+    if (current == Long.MIN_VALUE || nowMs - windowStartMs > TimeBudget.EXPIRY_MS) {
       previous = current;
       current = Long.MIN_VALUE;
       windowStartMs = nowMs;

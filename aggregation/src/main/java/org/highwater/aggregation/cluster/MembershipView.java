@@ -38,15 +38,15 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
   /**
    * @param all sorted by name; at most 64
    * @param states the latest of each coordinator that has been heard lately
-   * @param talking those whose state is still being renewed. The others are suspected first
+   * @param fresh those whose state is still being renewed. The others are suspected first
    */
   static MembershipView of(
-      List<Member> all, Collection<LinkState> states, Collection<String> talking) {
+      List<Member> all, Collection<LinkState> states, Collection<String> fresh) {
     List<String> names = all.stream().map(Member::name).toList();
     Graph late = new Graph(names, states, LinkState::getLateList);
     Graph recent = new Graph(names, states, LinkState::getRecentlyLateList);
-    long alive = talking.stream().mapToLong(name -> bitOf(names, name)).sum();
-    Comparator<Long> mostLikelyFirst =
+    long alive = fresh.stream().mapToLong(name -> bitOf(names, name)).sum();
+    Comparator<Long> likeliestFaultFirst =
         Comparator.<Long>comparingInt(set -> Long.bitCount(set & alive))
             .thenComparingInt(Long::bitCount)
             .thenComparingInt(set -> -recent.degree(set))
@@ -59,17 +59,19 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
             ? new Graph(names, states, LinkState::getSilentList)
                 .covers(names.size() - 1).stream()
                     .filter(set -> leavesMajority(all, set))
-                    .min(mostLikelyFirst)
-            : late.covers(tolerated).stream().min(mostLikelyFirst);
+                    .min(likeliestFaultFirst)
+            : late.covers(tolerated).stream().min(likeliestFaultFirst);
     if (cover.isEmpty()) {
       return NONE;
     }
     List<Long> requests = new ArrayList<>();
     if (!congested) {
       stating(names, states, LinkState::getLogBehind)
-          .sorted(mostLikelyFirst)
+          .sorted(likeliestFaultFirst)
           .forEach(requests::add);
-      stating(names, states, LinkState::getHeldDown).sorted(mostLikelyFirst).forEach(requests::add);
+      stating(names, states, LinkState::getHeldDown)
+          .sorted(likeliestFaultFirst)
+          .forEach(requests::add);
       // All or none: where several are short of processors, taking turns would only move switches.
       requests.add(stating(names, states, LinkState::getStarved).reduce(0L, (a, b) -> a | b));
     }

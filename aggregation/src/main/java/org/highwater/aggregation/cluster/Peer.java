@@ -20,10 +20,13 @@ import org.highwater.wire.tls.Identity;
  * copies never queue behind each other. Heartbeats acknowledge all three.
  */
 final class Peer implements Connection.Listener {
-  private static final int HEARTBEATS = 0;
-  private static final int MERGES = 1;
-  private static final int SPARES = 2;
-  private static final int CONNECTIONS = 3;
+  /** The connections that each side dials, in their order. */
+  private enum Channel {
+    HEARTBEATS,
+    MERGES,
+    SPARE_COPIES
+  }
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** Past this, a new connection heals sooner than TCP's backed-off retransmissions. */
@@ -85,7 +88,7 @@ final class Peer implements Connection.Listener {
   /** When this node sent the last heartbeat that the peer has acknowledged. */
   private long acknowledgedMs = NEVER;
 
-  private long excusedMs = NEVER;
+  private long silenceIgnoredUntilMs = NEVER;
   private long sampledMs = NEVER;
 
   /**
@@ -99,25 +102,25 @@ final class Peer implements Connection.Listener {
 
   void keepConnected(Connection.Dialer dialer, long now) {
     // A handshake can be slow, but hardly that of a peer whose own has got through.
-    int patience = isOpen() || now - heardMs < TimeBudget.SILENCE_MS ? 1 : 4;
-    if (now - Math.max(waitingSinceMs(), dialedMs) > (long) REDIAL_SILENT_MS * patience) {
-      hangUp();
+    int factor = isOpen() || now - heardMs < TimeBudget.SILENCE_MS ? 1 : 4;
+    if (now - Math.max(waitingSinceMs(), dialedMs) > (long) REDIAL_SILENT_MS * factor) {
+      disconnect();
     }
     if (outbound.isEmpty() && now - dialedMs > TimeBudget.PAUSE_TOLERANCE_MS) {
       dialedMs = now;
-      while (outbound.size() < CONNECTIONS) {
+      while (outbound.size() < Channel.values().length) {
         outbound.add(dialer.dial(member.peerAddress(), this));
       }
     }
   }
 
-  void hangUp() {
+  void disconnect() {
     boolean wasOpen = isOpen();
     outbound.forEach(Connection::close);
     outbound.clear();
     opened = 0;
     acknowledgedMs = NEVER;
-    excusedMs = NEVER;
+    silenceIgnoredUntilMs = NEVER;
     merges.acknowledged = merges.sent;
     spares.acknowledged = spares.sent;
     replication.rewind();
@@ -127,12 +130,12 @@ final class Peer implements Connection.Listener {
   }
 
   boolean isOpen() {
-    return opened == CONNECTIONS;
+    return opened == Channel.values().length;
   }
 
   /** How long no heartbeat has come from it. Without connections both ways, that is for ever. */
   long quietForMs(long now) {
-    return now - Math.max(acknowledgedMs == NEVER ? NEVER : heardMs, excusedMs);
+    return now - Math.max(acknowledgedMs == NEVER ? NEVER : heardMs, silenceIgnoredUntilMs);
   }
 
   /** How long a heartbeat has been unacknowledged, or another connection has been stalled. */
@@ -142,17 +145,17 @@ final class Peer implements Connection.Listener {
 
   /** Whether heartbeats get through in both directions, however slow the rest is. */
   boolean answers(long now) {
-    return now - Math.max(acknowledgedMs, excusedMs) <= TimeBudget.SILENCE_MS;
+    return now - Math.max(acknowledgedMs, silenceIgnoredUntilMs) <= TimeBudget.SILENCE_MS;
   }
 
   private long waitingSinceMs() {
     long stalledMs = Math.min(merges.waitingSinceMs(), spares.waitingSinceMs());
-    return Math.max(Math.min(acknowledgedMs, stalledMs), excusedMs);
+    return Math.max(Math.min(acknowledgedMs, stalledMs), silenceIgnoredUntilMs);
   }
 
-  /** This node stood still, so the silence was its own. */
-  void excuse(long now) {
-    excusedMs = now;
+  /** This node stood still, so the silence until now was its own. */
+  void ignoreSilenceUntil(long now) {
+    silenceIgnoredUntilMs = now;
   }
 
   /** Adds this node's acknowledgements. */
@@ -161,7 +164,7 @@ final class Peer implements Connection.Listener {
       heartbeat.setHears(incarnation).setHeardSentMs(heardSentMs).setHeardAgoMs(now - heardMs);
       heartbeat.setSpareNumber(spareNumber).setMergeNumber(mergeNumber);
       PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
-      outbound.get(HEARTBEATS).send(Messages.control(message));
+      send(Channel.HEARTBEATS, Messages.control(message));
     }
   }
 
@@ -170,13 +173,17 @@ final class Peer implements Connection.Listener {
     merges.onSent(merges.sent + 1, clock.monotonicMs());
     PeerMessage numbered =
         PeerMessage.newBuilder().setMerge(message).setNumber(merges.sent).build();
-    outbound.get(MERGES).send(Messages.control(numbered));
+    send(Channel.MERGES, Messages.control(numbered));
   }
 
   /** Only while it is open. */
   void sendSpare(byte[] message) {
     spares.onSent(replication.lastNumber(), clock.monotonicMs());
-    outbound.get(SPARES).send(message);
+    send(Channel.SPARE_COPIES, message);
+  }
+
+  private void send(Channel channel, byte[] message) {
+    outbound.get(channel.ordinal()).send(message);
   }
 
   /** Returns whether the peer has restarted since its last heartbeat. */
@@ -202,7 +209,7 @@ final class Peer implements Connection.Listener {
 
   /** The peer dials all its connections anew together, so one more replaces them all. */
   void addInbound(Connection connection) {
-    if (inbound.size() == CONNECTIONS) {
+    if (inbound.size() == Channel.values().length) {
       closeInbound();
     }
     inbound.add(connection);
@@ -218,7 +225,7 @@ final class Peer implements Connection.Listener {
     spareNumber = 0;
     mergeNumber = 0;
     acknowledgedMs = NEVER;
-    excusedMs = NEVER;
+    silenceIgnoredUntilMs = NEVER;
     onReset.accept(this);
   }
 
@@ -226,8 +233,8 @@ final class Peer implements Connection.Listener {
   public void opened(Connection connection, Identity peer) {
     if (outbound.contains(connection)) {
       if (peer.role() != Identity.Role.COORDINATOR || !peer.name().equals(member.name())) {
-        hangUp();
-      } else if (++opened == CONNECTIONS) {
+        disconnect();
+      } else if (++opened == Channel.values().length) {
         dialedMs = clock.monotonicMs();
         onReset.accept(this);
       }
@@ -242,7 +249,7 @@ final class Peer implements Connection.Listener {
   @Override
   public void closed(Connection connection) {
     if (outbound.contains(connection)) {
-      hangUp();
+      disconnect();
     }
   }
 }

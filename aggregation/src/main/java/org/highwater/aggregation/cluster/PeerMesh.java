@@ -39,7 +39,7 @@ public final class PeerMesh implements Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMesh.class);
 
   /** A coordinator that has stopped is known to be quiet a little before its links are late. */
-  private static final int TALKING_MS = TimeBudget.PAUSE_TOLERANCE_MS - TimeBudget.HEARTBEAT_MS;
+  private static final int FRESH_MS = TimeBudget.PAUSE_TOLERANCE_MS - TimeBudget.HEARTBEAT_MS;
 
   /** What the rest of the report path hears from its peers. */
   public interface Listener {
@@ -140,7 +140,7 @@ public final class PeerMesh implements Connection.Listener {
     for (Peer peer : List.copyOf(peers.values())) {
       if (!next.members().contains(peer.member)) {
         peers.remove(peer.member.name());
-        peer.hangUp();
+        peer.disconnect();
         peer.closeInbound();
       }
     }
@@ -157,7 +157,7 @@ public final class PeerMesh implements Connection.Listener {
   }
 
   private void onReset(Peer peer) {
-    long quietSinceMs = clock.monotonicMs() - TALKING_MS;
+    long quietSinceMs = clock.monotonicMs() - FRESH_MS;
     linkStates.computeIfPresent(
         peer.member.name(),
         (unused, last) ->
@@ -174,13 +174,13 @@ public final class PeerMesh implements Connection.Listener {
   public void tick(long firstOpen, boolean closing, boolean inTouch, boolean starved) {
     long now = clock.monotonicMs();
     firstOpenEpoch = firstOpen;
-    noticeStall(now);
+    detectOwnStall(now);
     LinkState.Builder links = LinkState.newBuilder().setName(name).setIncarnation(incarnation);
     for (Peer peer : peers.values()) {
       peer.keepConnected(dialer, now);
-      judge(peer, links, now);
+      addLinkState(peer, links, now);
       // Second copies leave the links to the merge, after which most are no longer needed.
-      replicate(peer, closing ? 1 : Replication.COPIES);
+      replicate(peer, closing ? 1 : Placement.MAX_FAILURES);
     }
     majority.count(self, peers.values(), now);
     starvedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : starvedUntilMs;
@@ -196,16 +196,16 @@ public final class PeerMesh implements Connection.Listener {
 
   private boolean isAnyPeerInTouch(long now) {
     return linkStates.values().stream()
-        .anyMatch(heard -> heard.state().getInTouch() && now - heard.atMs() < TALKING_MS);
+        .anyMatch(heard -> heard.state().getInTouch() && now - heard.atMs() < FRESH_MS);
   }
 
-  private void noticeStall(long now) {
+  private void detectOwnStall(long now) {
     long gapMs = now - tickedMs;
     if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2) {
       stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
       for (Peer peer : peers.values()) {
         if (peer.quietForMs(tickedMs) <= budget.suspicionMs()) {
-          peer.excuse(now);
+          peer.ignoreSilenceUntil(now);
         }
       }
     }
@@ -215,7 +215,7 @@ public final class PeerMesh implements Connection.Listener {
     tickedMs = now;
   }
 
-  private void judge(Peer peer, LinkState.Builder links, long now) {
+  private void addLinkState(Peer peer, LinkState.Builder links, long now) {
     String other = peer.member.name();
     if (peer.answers(now) != peer.reachable) {
       peer.reachable = !peer.reachable;
@@ -269,22 +269,22 @@ public final class PeerMesh implements Connection.Listener {
   private int copyOf(int device, int own, int other) {
     int rank = Placement.rank(device, other, switchAddresses.size());
     int ahead = Placement.rank(device, own, switchAddresses.size()) < rank ? rank - 1 : rank;
-    return rank < holders ? Math.min(ahead, Replication.COPIES - 1) : -1;
+    return rank < holders ? Math.min(ahead, Placement.MAX_FAILURES - 1) : -1;
   }
 
   private void updateView(long now) {
     List<LinkState> states = new ArrayList<>(List.of(ownLinks));
-    List<String> talking = new ArrayList<>(List.of(name));
+    List<String> fresh = new ArrayList<>(List.of(name));
     for (Heard heard : linkStates.values()) {
       if (now - heard.atMs() < TimeBudget.SILENCE_MS) {
         states.add(heard.state());
       }
-      if (now - heard.atMs() < TALKING_MS) {
-        talking.add(heard.state().getName());
+      if (now - heard.atMs() < FRESH_MS) {
+        fresh.add(heard.state().getName());
       }
     }
     MembershipView next =
-        self == null ? MembershipView.NONE : MembershipView.of(catalog.members(), states, talking);
+        self == null ? MembershipView.NONE : MembershipView.of(catalog.members(), states, fresh);
     if (next.blamed().contains(name) && linksRecentlyLate(states) > 1) {
       // With only one late link, the fault may as well be at its other end.
       heldDownUntilMs = now + TimeBudget.HOLD_DOWN_MS;
@@ -400,7 +400,7 @@ public final class PeerMesh implements Connection.Listener {
         ? ownMs
         : linkStates.values().stream()
             .filter(
-                heard -> now - heard.atMs() < TALKING_MS && view.contains(heard.state().getName()))
+                heard -> now - heard.atMs() < FRESH_MS && view.contains(heard.state().getName()))
             .mapToLong(heard -> heard.state().getSteadyMs())
             .reduce(ownMs, Math::max);
   }

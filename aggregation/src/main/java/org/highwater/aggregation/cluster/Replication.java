@@ -11,17 +11,16 @@ import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.StoredFrame;
+import org.highwater.core.catalog.Placement;
 import org.highwater.wire.frame.ReplicatedFrame;
 
 /**
  * Sends one peer spare copies of the frames that switches sent to this coordinator. There is no
- * queue, only cursors into each stored epoch. A switch's first spare copy goes before any second
- * one, since one failure is far likelier than two, and then the newest epoch goes first. No answer
- * waits for a spare copy.
+ * queue, only cursors into each stored epoch. A switch has a spare copy for each tolerated failure,
+ * numbered from 0. Its first goes before any second one, since one failure is far likelier than
+ * two, and then the newest epoch goes first. No answer waits for a spare copy.
  */
 final class Replication {
-  /** A switch has at most so many spare copies, which are numbered from 0. */
-  static final int COPIES = 2;
 
   private record InFlight(long number, long epoch, int copy, int index, int bytes) {}
 
@@ -51,7 +50,8 @@ final class Replication {
     for (int copy = 0; copy < copies; copy++) {
       for (EpochReports reports : store.epochs().descendingMap().values()) {
         List<StoredFrame> frames = reports.ownFrames();
-        int[] next = cursors.computeIfAbsent(reports.epoch(), epoch -> new int[COPIES]);
+        int[] next =
+            cursors.computeIfAbsent(reports.epoch(), epoch -> new int[Placement.MAX_FAILURES]);
         for (;
             next[copy] < frames.size() && window.hasRoom(inFlightBytes, maxBytes);
             next[copy]++) {
@@ -83,7 +83,7 @@ final class Replication {
 
   /** Whether the peer has acknowledged every copy that it is owed of this epoch. */
   boolean isComplete(EpochReports reports) {
-    int[] next = cursors.getOrDefault(reports.epoch(), new int[COPIES]);
+    int[] next = cursors.getOrDefault(reports.epoch(), new int[Placement.MAX_FAILURES]);
     return Math.min(next[0], next[1]) == reports.ownFrames().size()
         && inFlight.stream().noneMatch(copy -> copy.epoch() == reports.epoch());
   }

@@ -39,11 +39,8 @@ import org.jspecify.annotations.Nullable;
 /** Talks to switches: takes their connections and frames, and has them answered. */
 public final class Ingest implements Connection.Listener {
   private static final int DROP_SILENT_MS = 20_000;
-  private static final int CONNECTED_MS = 2_000;
 
-  /** A switch is waited for if it was heard this recently and is at most this far behind. */
-  private static final int KEEPING_UP_HEARD_MS = 700;
-
+  /** A switch is waited for if it is not silent, and is at most this far behind. */
   private static final int KEEPING_UP_BEHIND_MS = 2_000;
 
   /** With this much unacknowledged, a switch is told at once, so that it can keep sending. */
@@ -154,13 +151,13 @@ public final class Ingest implements Connection.Listener {
     BitSet connected = new BitSet();
     BitSet keepingUp = new BitSet();
     for (SwitchSession session : inOrder) {
-      if (session.status != null && now - session.heardMs < CONNECTED_MS) {
+      if (session.status != null && now - session.heardMs < TimeBudget.EXPIRY_MS) {
         long behind = session.status.getBehindMs() - session.clockOffsetMs;
         // Only ever set, since clearing a bit searches the set for its last one.
         if (session.isHome() && session.status.getPlanVersion() > 0) {
           connected.set(session.device);
         }
-        if (now - session.heardMs < KEEPING_UP_HEARD_MS && behind < KEEPING_UP_BEHIND_MS) {
+        if (now - session.heardMs < TimeBudget.SILENCE_MS && behind < KEEPING_UP_BEHIND_MS) {
           keepingUp.set(session.device);
         }
       }

@@ -34,7 +34,7 @@ public final class EpochWatermark {
   private long outageRevisableUntil = Long.MIN_VALUE;
 
   /** For each closed epoch of the window, who may forget it; null while it lacks an answer. */
-  private BitSet[] settled = {};
+  private BitSet[] finalized = {};
 
   public EpochWatermark(AnswerLog log, ReportStore store) {
     this.log = log;
@@ -59,9 +59,9 @@ public final class EpochWatermark {
     firstOpenEpoch = first;
     windowStart = Math.min(first, firstRevisable(currentEpoch));
     store.setFirstEpoch(windowStart);
-    settled = new BitSet[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
-    for (int offset = 0; offset < settled.length; offset++) {
-      settled[offset] = settle(catalog, windowStart + offset, isReplicated);
+    finalized = new BitSet[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
+    for (int offset = 0; offset < finalized.length; offset++) {
+      finalized[offset] = switchesThatMayForget(catalog, windowStart + offset, isReplicated);
     }
   }
 
@@ -86,7 +86,7 @@ public final class EpochWatermark {
         : Math.min(usual, Math.max(outageStart, oldest));
   }
 
-  private @Nullable BitSet settle(
+  private @Nullable BitSet switchesThatMayForget(
       Catalog catalog, long epoch, Predicate<EpochReports> isReplicated) {
     BitSet inSomeAnswer = new BitSet();
     boolean allInAll = true;
@@ -132,15 +132,15 @@ public final class EpochWatermark {
     long lastClosed = Epochs.at(clusterTimeMs) - 1;
     long offset = lastClosed - windowStart;
     return clusterTimeMs - Epochs.closeMs(lastClosed) < Epochs.DEADLINE_MS
-        && (offset >= settled.length || (offset >= 0 && settled[(int) offset] == null));
+        && (offset >= finalized.length || (offset >= 0 && finalized[(int) offset] == null));
   }
 
   /** Tells a switch which epochs it may forget. */
-  public void describe(int device, Downstream.Builder news) {
+  public void describe(int device, Downstream.Builder downstream) {
     long bits = 0;
-    for (int offset = 0; offset < settled.length; offset++) {
-      bits |= settled[offset] != null && settled[offset].get(device) ? 1L << offset : 0;
+    for (int offset = 0; offset < finalized.length; offset++) {
+      bits |= finalized[offset] != null && finalized[offset].get(device) ? 1L << offset : 0;
     }
-    news.setWindowStart(windowStart).setFinalized(bits);
+    downstream.setWindowStart(windowStart).setFinalized(bits);
   }
 }

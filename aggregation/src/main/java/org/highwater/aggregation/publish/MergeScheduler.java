@@ -18,6 +18,7 @@ import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Placement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -40,19 +41,29 @@ import org.slf4j.LoggerFactory;
 public final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
 
-  /** After an outage, switches need this long to come back before their absence means anything. */
+  /**
+   * After an outage, switches need this long to come back before their absence means anything. It
+   * is about their longest pause between two dials.
+   */
   private static final int RECONNECT_MS = 2_000;
 
-  /** After an outage, switches get this long to send what they kept of the overdue epochs. */
+  /**
+   * After an outage, switches get this long to send what they kept of the overdue epochs. A full
+   * uplink sends one epoch in that time.
+   */
   private static final int BACKLOG_MS = 5_000;
 
-  /** Late switches tend to come together, so a revision waits this long for more of them. */
+  /**
+   * Late switches tend to come together, so a revision waits this long for more of them. Chosen by
+   * judgement, as a tenth of the 10 s in which it is due.
+   */
   private static final int REVISION_DELAY_MS = 1_000;
 
-  /** The most epochs that are merged at once, and the most merges of one epoch. */
-  private static final int MAX_MERGES = 3;
-
-  private static final long NEVER = Long.MAX_VALUE;
+  /**
+   * The most epochs that are merged at once, and the most merges of one epoch: the first, and one
+   * for each tolerated failure.
+   */
+  private static final int MAX_MERGES = 1 + Placement.MAX_FAILURES;
 
   /** Why a merge was started. */
   private enum Trigger {
@@ -82,17 +93,17 @@ public final class MergeScheduler {
     final List<Attempt> attempts = new ArrayList<>();
 
     long restUntilMs = Long.MIN_VALUE;
-    long revisableSinceMs = NEVER;
+    long revisableSinceMs = Long.MAX_VALUE;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
-    @Nullable BitSet fruitless;
+    @Nullable BitSet switchesThatImprovedNothing;
   }
 
   private final MergeDispatcher.Host host;
   private final TimeBudget budget;
   private final PeerMesh mesh;
   private final MergeDispatcher merges;
-  private final ReportLocations holdings;
+  private final ReportLocations locations;
   private final EpochWatermark watermark;
   private final IntFunction<BitSet> keepingUp;
   private final SplittableRandom random;
@@ -111,7 +122,7 @@ public final class MergeScheduler {
       TimeBudget budget,
       PeerMesh mesh,
       MergeDispatcher merges,
-      ReportLocations holdings,
+      ReportLocations locations,
       EpochWatermark watermark,
       IntFunction<BitSet> keepingUp,
       SplittableRandom random,
@@ -120,7 +131,7 @@ public final class MergeScheduler {
     this.budget = budget;
     this.mesh = mesh;
     this.merges = merges;
-    this.holdings = holdings;
+    this.locations = locations;
     this.watermark = watermark;
     this.keepingUp = keepingUp;
     this.random = random;
@@ -166,11 +177,8 @@ public final class MergeScheduler {
   }
 
   private boolean hasRoom() {
-    return epochsMerging() < (mesh.view().congested() ? 1 : MAX_MERGES);
-  }
-
-  private long epochsMerging() {
-    return epochs.values().stream().filter(this::isMerging).count();
+    long merging = epochs.values().stream().filter(this::isMerging).count();
+    return merging < (mesh.view().congested() ? 1 : MAX_MERGES);
   }
 
   private boolean isMerging(EpochState state) {
@@ -188,7 +196,7 @@ public final class MergeScheduler {
     if (isMerging(state) || now < state.restUntilMs || merges.isMerging(epoch, view)) {
       return;
     }
-    BitSet available = holdings.whole(epoch, view);
+    BitSet available = locations.whole(epoch, view);
     available.and(catalog.enrolled().toBitSet());
     List<PlannedQuery> active = catalog.plan().activeIn(epoch);
     List<PlannedQuery> unanswered =
@@ -201,13 +209,12 @@ public final class MergeScheduler {
       return;
     }
     List<PlannedQuery> revisable =
-        available.equals(state.fruitless) ? List.of() : revisable(epoch, active, available);
-    state.revisableSinceMs = revisable.isEmpty() ? NEVER : Math.min(state.revisableSinceMs, now);
-    if (!revisable.isEmpty()
-        && now - state.revisableSinceMs >= REVISION_DELAY_MS
-        && isQuiet()
-        // Side by side, large revisions would all still be running at the next close.
-        && epochsMerging() == 0) {
+        available.equals(state.switchesThatImprovedNothing)
+            ? List.of()
+            : revisable(epoch, active, available);
+    state.revisableSinceMs =
+        revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
+    if (!revisable.isEmpty() && now - state.revisableSinceMs >= REVISION_DELAY_MS && isQuiet()) {
       start(epoch, state, Trigger.REVISION, revisable, available, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
@@ -220,9 +227,9 @@ public final class MergeScheduler {
     // Just after an outage nobody has been heard from, which does not mean that nobody is there.
     BitSet awaited = catalog.enrolled().toBitSet();
     if (steadyMs >= RECONNECT_MS) {
-      awaited.and(keepingUp.apply(TimeBudget.EXPECTED_MS));
+      awaited.and(keepingUp.apply(TimeBudget.EXPIRY_MS));
     }
-    awaited.andNot(holdings.excused(epoch));
+    awaited.andNot(locations.excused(epoch));
     awaited.andNot(available);
     if (awaited.isEmpty() && !available.isEmpty()) {
       return Trigger.COMPLETE;
@@ -238,7 +245,7 @@ public final class MergeScheduler {
     int coordinators = catalog.members().size();
     int working = mesh.view().members().size();
     // This node holds its share of the fleet's frames, with the spare copies.
-    long bytes = holdings.bytesHeldHere(epoch) * coordinators / mesh.holders();
+    long bytes = locations.bytesHeldHere(epoch) * coordinators / mesh.holders();
     long bytesPerCore = bytes / ((long) working * host.workers().threads());
     int lost = coordinators - working;
     return lost > 0 && awaited.intersects(keepingUp.apply(TimeBudget.PAUSE_TOLERANCE_MS))
@@ -274,7 +281,7 @@ public final class MergeScheduler {
       end(state, state.attempts.get(0));
     }
     state.attempts.add(attempt);
-    state.revisableSinceMs = NEVER;
+    state.revisableSinceMs = Long.MAX_VALUE;
     // Once the deadline is out of reach, a whole answer matters more than a quick one.
     long withinMs = trigger == Trigger.REVISION ? 0 : budget.lastScanMs() - sinceCloseMs(epoch);
     MergeRequest.Builder request =
@@ -286,7 +293,7 @@ public final class MergeScheduler {
             .setGroups(attempt.groupsLeft)
             .setWithinMs((int) Math.max(0, withinMs));
     queries.forEach(query -> request.addQueries(query.number()));
-    holdings
+    locations
         .assign(epoch, attempt.participants, switches)
         .forEach(share -> request.addSwitches(ReportLocations.bytesOf(share)));
     Counter.builder("highwater.merges")
@@ -339,7 +346,7 @@ public final class MergeScheduler {
     long now = host.clock().monotonicMs();
     LOG.debug("Merged epoch {} in {} ms", epoch, now - attempt.startedMs);
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
-    state.fruitless = attempt.answers == 0 ? attempt.switches : null;
+    state.switchesThatImprovedNothing = attempt.answers == 0 ? attempt.switches : null;
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     List.copyOf(state.attempts).forEach(each -> end(state, each));

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 /** The whole fleet, pieced together from what each coordinator says of its own switches. */
 final class FleetRegistry implements Fleet {
 
-  private static final int CONNECTED_MS = 1_500;
-  private static final int ASK_EVERY_MS = 500;
-
   private record Homes(BitSet switches, long heardMs) {}
 
   private record Named(BitSet switches, long heardMs) {}
@@ -55,7 +52,7 @@ final class FleetRegistry implements Fleet {
     if (heartbeat.getHasSwitches()) {
       homes.put(coordinator, new Homes(bits(heartbeat.getSwitches()), now));
       named.add(new Named(bits(heartbeat.getKeepingUp()), now));
-      while (now - named.peek().heardMs() > TimeBudget.EXPECTED_MS) {
+      while (now - named.peek().heardMs() > TimeBudget.EXPIRY_MS) {
         named.poll();
       }
     }
@@ -74,7 +71,7 @@ final class FleetRegistry implements Fleet {
     BitSet wanted = new BitSet();
     homes.keySet().forEach(name -> wanted.or(switchesAt(name)));
     // A node that has just started does not wait to ask about the first switches that it hears of.
-    askAtMs = wanted.isEmpty() ? now : now + ASK_EVERY_MS;
+    askAtMs = wanted.isEmpty() ? now : now + TimeBudget.SILENCE_MS;
     long epoch = Epochs.at(clusterTimeMs());
     for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
       wanted.set(id, !recentStats.of(id).isFreshIn(epoch));
@@ -83,10 +80,10 @@ final class FleetRegistry implements Fleet {
   }
 
   /** Passes on what a peer asks for, of the switches whose home is {@code self}. */
-  void retell(String self, PeerHeartbeat asking, Consumer<StatsMessage> to) {
+  void resend(String self, PeerHeartbeat asking, Consumer<StatsMessage> to) {
     BitSet wanted = bits(asking.getStatsWanted());
     wanted.and(switchesAt(self));
-    wanted.stream().forEach(id -> recentStats.retell(id, Epochs.at(clusterTimeMs()), to));
+    wanted.stream().forEach(id -> recentStats.resend(id, Epochs.at(clusterTimeMs()), to));
   }
 
   private static BitSet bits(ByteString bytes) {
@@ -123,7 +120,7 @@ final class FleetRegistry implements Fleet {
 
   private BitSet switchesAt(String coordinator) {
     Homes last = homes.get(coordinator);
-    return last == null || clock.monotonicMs() - last.heardMs() > CONNECTED_MS
+    return last == null || clock.monotonicMs() - last.heardMs() > TimeBudget.EXPIRY_MS
         ? new BitSet()
         : last.switches();
   }

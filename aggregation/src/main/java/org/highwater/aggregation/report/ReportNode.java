@@ -32,12 +32,13 @@ import org.highwater.wire.message.PeerHeartbeat;
  * listeners; only decoding and merging happen elsewhere.
  */
 public final class ReportNode {
+  /** A tenth of a heartbeat, which is the shortest time that the report path waits for. */
   public static final int TICK_MS = 4;
 
   /** One heartbeat in so many carries the switches' progress, and one follows the log's answers. */
   private static final int GOSSIP_EVERY = 2;
 
-  private static final int SETTLE_EVERY = 5;
+  private static final int FINALIZE_EVERY = 5;
 
   /**
    * What the node runs on.
@@ -65,9 +66,9 @@ public final class ReportNode {
   private final TrafficStatsQueue newStats = new TrafficStatsQueue();
   private final Workers workers;
   private final PeerMesh mesh;
-  private final FleetRegistry roster;
+  private final FleetRegistry fleet;
   private final EpochWatermark watermark;
-  private final ReportLocations holdings;
+  private final ReportLocations locations;
   private final Ingest ingest;
   private final Decoder decoder;
   private final MergeDispatcher merges;
@@ -88,9 +89,9 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
-    roster = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
+    fleet = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
     watermark = new EpochWatermark(log, store);
-    holdings = new ReportLocations(store);
+    locations = new ReportLocations(store);
     ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
     decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
     MergeDispatcher.Host host =
@@ -111,9 +112,9 @@ public final class ReportNode {
             on.budget(),
             mesh,
             merges,
-            holdings,
+            locations,
             watermark,
-            roster::keepingUpWithin,
+            fleet::keepingUpWithin,
             on.random().split(),
             metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
@@ -131,7 +132,7 @@ public final class ReportNode {
   }
 
   public Fleet fleet() {
-    return roster;
+    return fleet;
   }
 
   /** Call every {@link #TICK_MS}. A node that has not caught up takes no part in anything. */
@@ -177,15 +178,15 @@ public final class ReportNode {
       ingest.setCatalog(catalog);
       tuner.setPlan(catalog.plan());
       if (first) {
-        settle();
+        followLog();
       }
     }
   }
 
   /** News of whole switches or of the view goes out at once, since merges and moves wait for it. */
   private void sendHeartbeatIfDue(long now, boolean viewChanged) {
-    List<Holding> changes = holdings.takeChanges(currentEpoch());
-    changes.forEach(holding -> holdings.onHolding(name, holding));
+    List<Holding> changes = locations.takeChanges(currentEpoch());
+    changes.forEach(holding -> locations.onHolding(name, holding));
     boolean due = now - heartbeatMs >= TimeBudget.HEARTBEAT_MS;
     if (!due && !viewChanged && changes.isEmpty()) {
       return;
@@ -199,8 +200,8 @@ public final class ReportNode {
       addGossip(heartbeat);
     }
     mesh.sendHeartbeats(heartbeat);
-    if (due && heartbeats % SETTLE_EVERY == 0) {
-      settle();
+    if (due && heartbeats % FINALIZE_EVERY == 0) {
+      followLog();
     }
   }
 
@@ -210,14 +211,14 @@ public final class ReportNode {
     ingest.describe(heartbeat);
     heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
     newStats.moveTo(heartbeat);
-    roster.hear(name, heartbeat.build());
-    roster.askForStats(heartbeat);
+    fleet.hear(name, heartbeat.build());
+    fleet.askForStats(heartbeat);
   }
 
-  private void settle() {
+  private void followLog() {
     watermark.refresh(catalog, currentEpoch(), mesh::isReplicated);
-    holdings.forgetBefore(watermark.windowStart());
-    roster.refresh(catalog, mesh);
+    locations.forgetBefore(watermark.windowStart());
+    fleet.refresh(catalog, mesh);
   }
 
   private boolean send(String to, MergeMessage message) {
@@ -239,9 +240,9 @@ public final class ReportNode {
   private final class FromPeers implements PeerMesh.Listener {
     @Override
     public void onHeartbeat(String peer, PeerHeartbeat heartbeat) {
-      heartbeat.getHoldingsList().forEach(holding -> holdings.onHolding(peer, holding));
-      roster.hear(peer, heartbeat);
-      roster.retell(name, heartbeat, newStats::addUnlessWaiting);
+      heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
+      fleet.hear(peer, heartbeat);
+      fleet.resend(name, heartbeat, newStats::addUnlessWaiting);
       heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
       if (heartbeat.hasProgress()) {
         tuner.hearPeer(peer, heartbeat.getProgress());
@@ -255,14 +256,14 @@ public final class ReportNode {
 
     @Override
     public void onReset(String peer) {
-      holdings.announceAgain();
+      locations.announceAgain();
       merges.onReset(peer);
       scheduler.onReset(peer);
     }
 
     @Override
     public void onRestart(String peer) {
-      holdings.forget(peer);
+      locations.forget(peer);
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * dead. Its port bounds it, by reading no more from a socket whose messages are waiting here.
  */
 final class SwitchInbox implements Executor {
+  /** Chosen by judgement: so many messages take well under a tick. */
   private static final int SLICE = 128;
 
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();

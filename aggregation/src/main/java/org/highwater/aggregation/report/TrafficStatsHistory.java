@@ -112,7 +112,7 @@ final class TrafficStatsHistory {
   }
 
   /** Passes on the newest that is fresh, for a coordinator that has missed it. */
-  void retell(int device, long epoch, Consumer<StatsMessage> to) {
+  void resend(int device, long epoch, Consumer<StatsMessage> to) {
     Heard heard = of(device);
     if (heard.isFreshIn(epoch)) {
       to.accept(heard.forecast == null ? heard.last : heard.forecast);

@@ -12,6 +12,7 @@ import org.highwater.wire.message.StatsMessage;
  * hang up.
  */
 final class TrafficStatsQueue {
+  /** A sixteenth of the largest message. */
   private static final int BYTES_PER_HEARTBEAT = 1 << 20;
 
   private final Map<Integer, StatsMessage> waiting = new LinkedHashMap<>();

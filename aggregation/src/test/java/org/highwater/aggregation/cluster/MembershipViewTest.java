@@ -112,12 +112,12 @@ class MembershipViewTest {
       states.add(state.build());
     }
 
-    List<String> talking = List.of(all.substring(random.nextInt(3)).split(""));
+    List<String> fresh = List.of(all.substring(random.nextInt(3)).split(""));
 
-    MembershipView view = MembershipView.of(members(all), states, talking);
+    MembershipView view = MembershipView.of(members(all), states, fresh);
 
     Collections.shuffle(states, random);
-    assertThat(MembershipView.of(members(all), states, talking)).isEqualTo(view);
+    assertThat(MembershipView.of(members(all), states, fresh)).isEqualTo(view);
     assertThat(view.members().isEmpty() || 2 * view.members().size() > all.length()).isTrue();
     assertThat(states)
         .filteredOn(state -> view.contains(state.getName()))
@@ -132,8 +132,8 @@ class MembershipViewTest {
   private static String view(String all, LinkState.Builder... states) {
     List<LinkState> built = new ArrayList<>();
     List.of(states).forEach(state -> built.add(state.build()));
-    List<String> talking = built.stream().map(LinkState::getName).toList();
-    return String.join("", MembershipView.of(members(all), built, talking).members());
+    List<String> fresh = built.stream().map(LinkState::getName).toList();
+    return String.join("", MembershipView.of(members(all), built, fresh).members());
   }
 
   private static List<Member> members(String all) {

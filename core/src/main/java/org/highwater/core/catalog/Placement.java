@@ -10,7 +10,7 @@ import java.util.List;
  */
 public final class Placement {
   /** Three copies outlive any two coordinators, and more would only fill the links. */
-  private static final int MAX_FAILURES = 2;
+  public static final int MAX_FAILURES = 2;
 
   private Placement() {}
 

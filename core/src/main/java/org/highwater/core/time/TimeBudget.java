@@ -43,8 +43,11 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** A coordinator that was excluded stays out for this long, and switches avoid it as long. */
   public static final int HOLD_DOWN_MS = 5_000;
 
-  /** A switch is waited for this long after a coordinator last named it, since it may be moving. */
-  public static final int EXPECTED_MS = 1_400;
+  /**
+   * What a peer or a switch last said is forgotten after this long. One silence passes before a
+   * switch leaves its home, and the second lets its new home name it.
+   */
+  public static final int EXPIRY_MS = 2 * SILENCE_MS;
 
   /**
    * The upper end of the log's random election timeout; the lower end is the pause tolerance. Ratis

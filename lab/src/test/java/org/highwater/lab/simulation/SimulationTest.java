@@ -66,6 +66,15 @@ class SimulationTest {
         .isEmpty();
   }
 
+  /** In seed 60 a restarted coordinator became the first of the view, and delayed a merge. */
+  @Test
+  @Tag("slow")
+  void failuresOnFullLinksCostOnlyContributors() {
+    Scenario full = Scenario.FULL_LINKS;
+    assertThat(Sweep.run(49, 64, full, FaultKind.of(full), THREADS, failure -> {}).failures())
+        .isEmpty();
+  }
+
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 5; seed++) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorProcess {
   private static final int WORKERS = 4;
   private static final long HELD_BYTES = 1 << 30;
-  private static final int UPKEEP_MS = 2_500;
+  private static final int MAINTENANCE_MS = 2_500;
   private static final long RETENTION_MS = 3_600_000;
 
   public final Host host;
@@ -93,10 +93,10 @@ public final class CoordinatorProcess {
           requireNonNull(node).tick();
           return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0L);
         });
-    host.after(UPKEEP_MS, this::keepUp);
+    host.after(MAINTENANCE_MS, this::maintain);
   }
 
-  private void keepUp() {
+  private void maintain() {
     if (consensus.leader() == host) {
       append(Command.newBuilder().setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS)), r -> {});
       // The state machine takes this only when a new secret is due. Nothing is revoked here.
@@ -104,7 +104,7 @@ public final class CoordinatorProcess {
           Command.newBuilder().setRotateSecret(RotateSecret.newBuilder().setSecret(host.unixMs())),
           r -> {});
     }
-    host.after(UPKEEP_MS, this::keepUp);
+    host.after(MAINTENANCE_MS, this::maintain);
   }
 
   /** As the API does: only while in touch, and stamped with the cluster's time. */

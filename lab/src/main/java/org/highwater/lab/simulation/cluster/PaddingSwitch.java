@@ -99,7 +99,7 @@ final class PaddingSwitch implements Uplink.Owner {
   }
 
   @Override
-  public void hear(Downstream news) {
-    plan = news.hasPlan() ? compiler.apply(plan, news.getPlan()) : plan;
+  public void hear(Downstream downstream) {
+    plan = downstream.hasPlan() ? compiler.apply(plan, downstream.getPlan()) : plan;
   }
 }
