@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
+import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
@@ -21,6 +22,7 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
@@ -281,6 +283,10 @@ public final class Ingest implements Connection.Listener {
   private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
+    EpochReports due = store.epochs().get(Epochs.at(mesh.clusterTimeMs() - Epochs.DEADLINE_MS));
+    if (news && status.getHome() && due != null) {
+      due.adopt(session.device);
+    }
     lookAtMs.set(session.place, Long.MIN_VALUE);
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();

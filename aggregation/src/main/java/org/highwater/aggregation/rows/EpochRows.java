@@ -98,6 +98,7 @@ public final class EpochRows {
   private boolean awaited;
   private long queuedBytes;
   private int ownFramesQueued;
+  private int adoptedQueued;
   private long decodedReports;
   private int references = 1;
 
@@ -131,6 +132,11 @@ public final class EpochRows {
     for (; ownFramesQueued < own.size(); ownFramesQueued++) {
       queue.add(own.get(ownFramesQueued).from());
       queuedBytes += own.get(ownFramesQueued).length();
+    }
+    for (; adoptedQueued < reports.adopted().size(); adoptedQueued++) {
+      Contribution moved = reports.adopted().get(adoptedQueued);
+      queue.add(moved);
+      queuedBytes += moved.frames().stream().mapToInt(StoredFrame::length).sum();
     }
   }
 

@@ -34,6 +34,7 @@ public final class EpochReports {
   private final Int2IntOpenHashMap bytesByDevice = new Int2IntOpenHashMap();
   private final List<Contribution> contributions = new ArrayList<>();
   private final List<StoredFrame> ownFrames = new ArrayList<>();
+  private final List<Contribution> adopted = new ArrayList<>();
   private final BitSet whole = new BitSet();
   private final BitSet own = new BitSet();
   private final BitSet excused = new BitSet();
@@ -124,6 +125,25 @@ public final class EpochReports {
     return null;
   }
 
+  /**
+   * Makes this the home of a switch that has moved here with nothing left to send. Its spare copy
+   * is then decoded at once, while the merge still waits for the switches that do have to send
+   * again.
+   */
+  public void adopt(int device) {
+    Contribution held = wholeContribution(device);
+    if (held != null && !own.get(device)) {
+      own.set(device);
+      adopted.add(held);
+      version++;
+    }
+  }
+
+  /** In the order of {@link #adopt}. Not a copy. */
+  public List<Contribution> adopted() {
+    return adopted;
+  }
+
   /** Keeps a contribution out of every answer, because one of its frames cannot be read. */
   public void markDamaged(Contribution contribution) {
     contribution.damaged = true;
@@ -157,7 +177,10 @@ public final class EpochReports {
     return whole;
   }
 
-  /** The switches that have sent frames straight to this coordinator. Not a copy. */
+  /**
+   * The switches that have sent frames straight to this coordinator, or have moved to it. Not a
+   * copy.
+   */
   public BitSet own() {
     return own;
   }

@@ -39,6 +39,21 @@ class ReportStoreTest {
   }
 
   @Test
+  void aSwitchThatMovesHereWithNothingToSendIsAdoptedOnce() {
+    store.add(7, 1, frame(EPOCH, 0, true), false);
+    store.add(8, 1, frame(EPOCH, 0, false), false);
+    EpochReports held = store.epochs().get(EPOCH);
+
+    held.adopt(7);
+    held.adopt(7);
+    held.adopt(8);
+
+    assertThat(held.adopted()).containsExactly(held.wholeContribution(7));
+    assertThat(held.own().stream()).containsExactly(7);
+    assertThat(held.ownFrames()).as("it is not copied to the other holders again").isEmpty();
+  }
+
+  @Test
   void theRunThatWasWholeFirstIsNotReplacedByAnother() {
     store.add(7, 1, frame(EPOCH, 0, false), true);
     store.add(7, 2, frame(EPOCH, 0, true), true);
