@@ -24,6 +24,8 @@ Entries describe the code as it was at the commits that they name. Older ones us
 ## Merging and publishing
 
 - [Store, then ask: a report path that survives a storm](store-then-ask.md)
+- [A failover on a full uplink](failover-on-a-full-uplink.md), and a storm that begins in an outage
+- [A cutoff for each epoch](cutoff.md)
 - The design that it replaced: [merging in the relay](relay-merge.md), and [its overloads](relay-overload.md)
 - [A query saved at the last moment](plan-delivery.md)
 - [From the merge to the client](answer-delivery.md)
