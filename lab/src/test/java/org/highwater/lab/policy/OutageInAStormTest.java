@@ -24,38 +24,47 @@ class OutageInAStormTest {
 
   @Test
   void noQueryIsDegradedInsideItsEnvelope() {
-    admitTheMixAndChurnItThroughAStorm();
-    Workload storm = stormFromTheEpochAfterNext();
-    run.runInOutage(storm);
+    admitTheMixAndChurnItThroughStorms();
+
+    for (int outage = 0; outage < 3; outage++) {
+      Workload storm = stormFromTheEpochAfterNext();
+      for (int epoch = 0; epoch < 3; epoch++) {
+        assertThat(degradedInsideTheirEnvelopes(storm)).isEmpty();
+      }
+      run.run();
+      run.run();
+    }
+  }
+
+  private List<String> degradedInsideTheirEnvelopes(Workload traffic) {
     long epoch = run.epoch();
-
-    List<Claim> degraded = run.runInOutage(storm).notOk();
-
+    List<Claim> degraded = run.runInOutage(traffic).notOk();
     List<Query> queries = degraded.stream().map(Claim::query).toList();
-    List<Demand> demands = Demand.of(Replay.of(storm), epoch, DeviceSet.parse("0-24"), queries);
-    assertThat(
-            IntStream.range(0, degraded.size())
-                .filter(
-                    i -> demands.get(i).isInside(run.envelopeOf(degraded.get(i).answer().query())))
-                .mapToObj(i -> queries.get(i).name()))
-        .isEmpty();
+    List<Demand> demands = Demand.of(Replay.of(traffic), epoch, DeviceSet.parse("0-24"), queries);
+    return IntStream.range(0, degraded.size())
+        .filter(i -> demands.get(i).isInside(run.envelopeOf(degraded.get(i).answer().query())))
+        .mapToObj(i -> queries.get(i).name())
+        .toList();
   }
 
   /** Queries that were admitted in a storm have envelopes that cover the next one. */
-  private void admitTheMixAndChurnItThroughAStorm() {
+  private void admitTheMixAndChurnItThroughStorms() {
     run.run();
     run.run();
     List<Query> mix = StandardMix.queries(calm, StandardMix.QUERIES);
     mix.forEach(run::submit);
+    run.run();
     Random random = new Random(1);
-    Workload storm = stormFromTheEpochAfterNext();
-    for (int epoch = 0; epoch < 6; epoch++) {
-      run.run(storm);
-      run.raiseEnvelopes();
-      for (int change = 0; change < 50; change++) {
-        Query query = mix.get(random.nextInt(mix.size()));
-        run.cancel(query);
-        run.submit(query);
+    for (int storms = 0; storms < 2; storms++) {
+      Workload storm = stormFromTheEpochAfterNext();
+      for (int epoch = 0; epoch < 6; epoch++) {
+        run.run(storm);
+        run.raiseEnvelopes();
+        for (int change = 0; change < 25; change++) {
+          Query query = mix.get(random.nextInt(mix.size()));
+          run.cancel(query);
+          run.submit(query);
+        }
       }
     }
   }

@@ -44,6 +44,20 @@ class FullLinksTest {
     assertThat(exclusions()).isEqualTo(exclusionsAtStart);
   }
 
+  /** Behind a long queue, only the window for spare copies keeps the heartbeats on time. */
+  @Test
+  void spareCopiesDoNotFillALongQueue() {
+    start(4);
+    cluster.coordinatorHosts().forEach(host -> host.outbound.bufferMs = 2_000);
+    double exclusionsAtStart = exclusions();
+    setCapacity(0.7, AMPLE);
+
+    for (int i = 0; i < EPOCHS; i++) {
+      assertThat(runEpochOnTime()).isEqualTo(cluster.switches.size());
+    }
+    assertThat(exclusions()).isEqualTo(exclusionsAtStart);
+  }
+
   @ParameterizedTest
   @CsvSource({"4, 0.7", "7, 1.2"})
   void linksThatCannotTakeInTheReportsCostContributorsOnlyWhileTheyAreNarrow(
