@@ -37,7 +37,7 @@ The first two rows are inferred from when answers were read. `TimeBudget` takes 
 ## What the extension buys, and costs
 
 After [the other fixes](failover-on-a-full-uplink.md), 200 seeds of failovers on full uplinks pass with the extension and without it. The simulation's busy switches send evenly, though, and real ones send their sums in a burst at the close.
-In three runs of the campaign on an overloaded machine, one merge used it, at 2,248 ms, and was read at 2.5 s. The switches that it waited for had been cut off, so they were not owed a place.
+In three runs of the campaign on an overloaded machine, two merges used it, at 1,926 and 2,248 ms, and no answer took over 2.54 s. In both epochs the checker would have excused the missing switches.
 It makes one seed in 200 of `FULL_LINKS` late, by 65 ms (seed 60, with two of five killed).
 
 We kept it because the 2,220 ms follow from the protocol, and all 13 earlier failures of `CONTRIBUTORS` had three voters, where it applies in full. If further campaigns never use it, it should go.

@@ -31,7 +31,7 @@ That is one run of each. The guess had been that the time budget lacks a second 
 | 2 | After leaving a silent home, the pacer kept room for up to 32 kB stuck in its socket, in every window for 6 s | One switch sent 8 frames in a window beside another's 10, and was late in the epoch *after* the failover | The socket is closed if more is stuck in it than a handshake costs |
 | 3 | A coordinator that is being cut off sees its links go late one by one. For 30 ms it blamed a healthy peer, whose switches moved to it | A missing switch had a healthy home, and the cut coordinator's log had that view | Switches are told only of exclusions that a majority shares |
 | 4 | On a busy machine, a healthy coordinator that lacked a processor for 240 ms asked to be left out, which let a flapping one back in | The view changed with no late link, 2.7 s after a close | That request yields to all others, and is ignored if too many make it |
-| 5 | With both holders away for a moment, a switch moved to the third coordinator, which has no copies, and sent its whole epoch again | Frame 0 arrived at the close. It takes three voters: of five, three are holders | A switch that is over a second behind keeps asking, and moves to a coordinator that holds 64 kB more |
+| 5 | With both holders away for a moment, a switch moved to the third coordinator, which has no copies, and sent its whole epoch again | Frame 0 arrived at the close. It is likelier with three voters, of which only two are holders | A switch that is over a second behind keeps asking, and moves to a coordinator that holds 64 kB more |
 
 The first cause probably also explains why switches at a budget of 1,060,000 bytes [never caught up](store-then-ask.md#the-busiest-switches-stayed-late-runs-4-to-7).
 
@@ -76,6 +76,8 @@ And with a fixed window for each connection the queues grew to 800 ms and everyt
 | both ways: 1.2 | all, within 2.4 s | **18,** at about 3.0 s |
 | both ways: 0.7 | **1 to 6,** within 2.9 s | **6, after up to 3.4 s** |
 
+These figures were taken while the model and the cutoff were still changing, and the first row with the fixed window. `FullLinksTest` holds the final code to most of the cases.
+
 Spare copies do yield. But when the reports themselves do not fit, every switch is equally late, where the relay filled the link with whole switches. Two epochs after the links widen, every switch is back.
 With faults on top of narrow outbound links, seeds 60 and 81 of the first 200 miss the deadline. In 81, a full link makes a third coordinator late while two others are faulty, and one answer takes 22 s. **Neither is fixed.**
 
@@ -108,7 +110,7 @@ With faults on top of narrow outbound links, seeds 60 and 81 of the first 200 mi
 - **Revisions no longer run one at a time.** That rule had changed nothing in its only run. Like overdue epochs, up to three run at once.
 - **Seven timers that meant "silent" or "forgotten" are now two,** in `TimeBudget`.
 
-**The target of 81 constants is missed: there are COUNT.** About half of them are in the merge, the rows, the store and the switches' sessions, and many are tags, sizes of formats and limits on hostile input, which only a different count would remove.
+**The target of 81 constants is missed: there are 115, against 128 before.** About half of them are in the merge, the rows, the store and the switches' sessions, and many are tags, sizes of formats and limits on hostile input, which only a different count would remove.
 
 ```
 git grep -E 'static final (int|long|double|float) ' -- aggregation/src/main '*/agent/uplink/*' '*/TimeBudget.java' ':!*Test.java' | wc -l     # 128 at 773209c7
