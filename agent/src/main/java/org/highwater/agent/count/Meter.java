@@ -130,7 +130,8 @@ public final class Meter {
     outOfRange = false;
     frames.open(epoch);
     sample.open(totals.records, plan.switches());
-    flows.open(sample.capacity() / 2);
+    // Any switch may turn out busy, and admission needs many flows to tell how its keys compress.
+    flows.open(Budgets.sampleSize(Long.MAX_VALUE, plan.switches()) / 2);
     budget.open(
         next,
         sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
@@ -371,7 +372,8 @@ public final class Meter {
                         .filter(this::isDegraded)
                         .count());
     sample.addTo(stats);
-    flows.addTo(stats);
+    int rows = Math.max(sample.capacity(), Budgets.sampleSize(totals.records, plan.switches()));
+    flows.addTo(stats, rows / 2);
     return stats;
   }
 }

@@ -99,14 +99,19 @@ public final class FlowSample {
     return estimate(pairs);
   }
 
-  public void addTo(StatsMessage.Builder stats) {
+  /** Adds the totals, and up to so many of the sampled flows. Any of them are a uniform sample. */
+  public void addTo(StatsMessage.Builder stats, int mostFlows) {
     stats.setFlows(estimate(flows)).setAddressPairs(estimate(pairs));
     boolean anyInterface = Arrays.stream(interfaces).anyMatch(index -> index != 0);
-    for (int place = 0; place < least.length; place++) {
-      if (anyInterface && least[place] != Long.MAX_VALUE) {
+    for (int place = 0, added = 0; place < least.length && added < mostFlows; place++) {
+      if (least[place] == Long.MAX_VALUE) {
+        continue;
+      }
+      added++;
+      if (anyInterface) {
         stats.addFlowSampleInIf(interfaces[place]);
       }
-      for (int word = 0; word < WORDS && least[place] != Long.MAX_VALUE; word++) {
+      for (int word = 0; word < WORDS; word++) {
         stats.addFlowSample(words[place * WORDS + word]);
       }
     }

@@ -87,7 +87,7 @@ public final class StartupSample {
         () -> {
           StatsMessage.Builder stats = totals.clone();
           sample.addTo(stats);
-          flows.addTo(stats);
+          flows.addTo(stats, sample.capacity() / 2);
           return stats;
         });
   }

@@ -161,7 +161,7 @@ public final class CoverageStudy {
               .setPackets(packets)
               .setBytes(bytes);
       sample.addTo(stats);
-      flows.addTo(stats);
+      flows.addTo(stats, sample.capacity() / 2);
       return stats;
     }
   }
