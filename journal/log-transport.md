@@ -34,7 +34,7 @@ The trial is commit `8ad81b74`, which is in the history without its changes. The
 transport and appender, with mutual TLS and its default settings. Status polls, durability marks and forwarded proposals stayed on our links, since Ratis has no messages for them.
 So gRPC could have replaced about 500 of our 1,770 lines, and the trial needed 290 to apply the rules of recovery to it. Its port checked neither roles nor revocations.
 
-**The fault tests.** Ours passed all 17. With gRPC, 15 passed, among them 15 rounds of `RandomFaultsIT`, and nothing acknowledged was lost. Each was run once.
+**The fault tests.** Ours passed all 17, and later [longer runs](runs/log-under-load.md). With gRPC, 15 passed, one of them `RandomFaultsIT` with 15 rounds, and nothing acknowledged was lost. Each was run once.
 
 - `emptyOldAndCorruptDisksAreMadeGoodByTheMajority` failed. The follower came back with an empty log and asked for entry 0. The leader kept its next index at 3,084, and the follower was still out when the test gave up after 60 s.
   This is the second row of the table above. The same test had just got over a wiped disk and an old one.
