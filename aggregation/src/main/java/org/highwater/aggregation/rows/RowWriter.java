@@ -9,11 +9,12 @@ import java.util.List;
 import org.highwater.aggregation.store.Arena;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.bound.PairSampling;
-import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.Summary;
+import org.highwater.wire.frame.UnpackedPairs;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,6 @@ final class RowWriter {
   private static final ThreadLocal<long[]> PARTITIONED = ThreadLocal.withInitial(() -> new long[0]);
 
   private final Schema schema;
-  private final ReportReader[] readers;
   private final Block block = new Block();
 
   /**
@@ -55,7 +55,6 @@ final class RowWriter {
 
   RowWriter(Schema schema) {
     this.schema = schema;
-    readers = new ReportReader[schema.size()];
   }
 
   /**
@@ -67,6 +66,11 @@ final class RowWriter {
     runStart = -1;
     int reports = 0;
     Frame frame = Frame.fromSwitch(message);
+    UnpackedPairs pairs = frame.pairs();
+    for (int place = 0; place < pairs.measurements(); place++) {
+      int index = schema.indexOf(pairs.id(place));
+      reports += index >= 0 ? addPairs(index, pairs, place) : 0;
+    }
     for (long shards = frame.sections(); shards != 0; shards &= shards - 1) {
       block.open(frame, Long.numberOfTrailingZeros(shards));
       while (block.skipToNext()) {
@@ -85,68 +89,94 @@ final class RowWriter {
     return size;
   }
 
-  private int addBlock(int index) {
-    ReportReader reader = readerOf(index);
-    reader.open(block);
+  private int addPairs(int index, UnpackedPairs pairs, int place) {
+    if (!schema.isDistinct(index)) {
+      throw new BadFrameException("pairs for the sum " + pairs.id(place));
+    }
     list = 2 * index + 1;
-    int reports = 0;
-    int level = 0;
-    if (reader instanceof PairReader pairs) {
-      level = (int) block.scale();
-      for (; pairs.next(); reports += (int) pairs.amount) {
-        for (int place = 0; place < pairs.amount; place++) {
-          // A coupon with its sign bit set is as far above every cut as the largest number.
-          long coupon = pairs.coupon(place);
-          addRow(pairs, coupon < 0 ? Long.MAX_VALUE : coupon);
-        }
+    int v4Bytes = schema.keyBytes(index, false);
+    int v6Bytes = schema.keyBytes(index, true);
+    for (int pair = pairs.first(place), end = pairs.first(place + 1); pair < end; pair++) {
+      boolean v6 = pairs.isV6(pair);
+      int keyBytes = pairs.keyBytes(pair);
+      if (keyBytes != (v6 ? v6Bytes : v4Bytes)) {
+        throw new BadFrameException("a key that measurement " + pairs.id(place) + " cannot have");
       }
-    } else {
-      for (; reader.next(); reports++) {
-        addRow(reader, reader.amount);
+      int at = addRow(v6, keyBytes, pairs.keyWord(pair, 0), pairs.coupon(pair));
+      for (int word = 1; Long.BYTES * word < keyBytes; word++) {
+        buffer[at + word] = pairs.keyWord(pair, word);
       }
     }
     endRun(0);
-    checkFilter(schema.measurement(index), block.summary());
-    declare(index, level, block.summary());
-    return reports;
+    declare(index, pairs.level(place), null);
+    return pairs.first(place + 1) - pairs.first(place);
   }
 
-  /** Counting one filter's coupons by the other's rule would be wrong by a quarter or more. */
-  private static void checkFilter(Measurement measurement, @Nullable Summary summary) {
-    if (summary != null
-        && measurement.measure().isDistinct()
-        && summary.lossyFilter() != measurement.lossyFilter()) {
+  private int addBlock(int index) {
+    if (!schema.isDistinct(index)) {
+      int reports = addSums(index);
+      declare(index, 0, block.summary());
+      return reports;
+    }
+    Summary summary = block.summary();
+    if (block.scale() > PairSampling.MAX_LEVEL || block.reports().remaining() > 0) {
+      throw new BadFrameException("not a block of the distinct count " + block.measurement());
+    }
+    // Counting one filter's coupons by the other's rule would be wrong by a quarter or more.
+    if (summary != null && summary.lossyFilter() != schema.measurement(index).lossyFilter()) {
       throw new BadFrameException(
-          "measurement " + measurement.id() + " ran another duplicate filter");
+          "measurement " + block.measurement() + " ran another duplicate filter");
     }
+    declare(index, (int) block.scale(), summary);
+    return 0;
   }
 
-  private ReportReader readerOf(int index) {
-    if (readers[index] == null) {
-      Measurement measurement = schema.measurement(index);
-      readers[index] =
-          measurement.measure().isDistinct()
-              ? new PairReader(schema.layout(index), PairSampling.of(measurement))
-              : new SumReader(schema.layout(index));
+  private int addSums(int index) {
+    list = 2 * index + 1;
+    ByteSource source = block.reports();
+    byte[] bytes = source.array();
+    int report = 0;
+    for (; report < block.v4Reports() || source.remaining() > 0; report++) {
+      boolean v6 = report >= block.v4Reports();
+      int keyBytes = schema.keyBytes(index, v6);
+      if (keyBytes == Schema.NO_SUCH_KEY) {
+        throw new BadFrameException("IPv6 reports for a key without addresses");
+      }
+      int keyAt = source.skip(keyBytes);
+      long count = block.count(report);
+      long amount = count * block.scale();
+      // One that wrapped around would take from what other switches reported for the key.
+      if ((Math.multiplyHigh(count, block.scale()) | (amount >>> 62)) != 0) {
+        throw new BadFrameException("a report of 2^62 or more");
+      }
+      long first = ByteSource.fixedAt(bytes, keyAt, Math.min(Long.BYTES, keyBytes));
+      int at = addRow(v6, keyBytes, first, amount);
+      for (int done = Long.BYTES; done < keyBytes; done += Long.BYTES) {
+        buffer[at + done / Long.BYTES] =
+            ByteSource.fixedAt(bytes, keyAt + done, Math.min(Long.BYTES, keyBytes - done));
+      }
     }
-    return readers[index];
+    endRun(0);
+    return report;
   }
 
-  private void addRow(ReportReader report, long value) {
-    int wanted =
-        report.v6 ? Runs.V6 : report.keyBytes <= 4 && value >>> 32 == 0 ? Runs.NARROW : Runs.V4;
-    if (runStart < 0 || wanted != shape || size - runStart + report.words >= Runs.MAX_WORDS) {
+  /** Returns where the row begins. The caller writes any words of the key after its first. */
+  private int addRow(boolean v6, int keyBytes, long firstWord, long value) {
+    int keyWords = Schema.keyWords(keyBytes);
+    int wanted = v6 ? Runs.V6 : keyBytes <= 4 && value >>> 32 == 0 ? Runs.NARROW : Runs.V4;
+    if (runStart < 0 || wanted != shape || size - runStart + keyWords >= Runs.MAX_WORDS) {
       endRun(0);
       beginRun(wanted);
     }
+    int at = size;
     if (wanted == Runs.NARROW) {
-      buffer[size++] = report.key[0] << 32 | value;
-      return;
+      buffer[size++] = (firstWord << 32) | value;
+    } else {
+      buffer[at] = firstWord;
+      buffer[at + keyWords] = value;
+      size += keyWords + 1;
     }
-    for (int word = 0; word < report.words; word++) {
-      buffer[size++] = report.key[word];
-    }
-    buffer[size++] = value;
+    return at;
   }
 
   private void declare(int index, int level, @Nullable Summary summary) {

@@ -2,8 +2,10 @@ package org.highwater.aggregation.rows;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -11,11 +13,19 @@ import org.highwater.wire.frame.KeyLayout;
 
 /** The measurements of one epoch, numbered from 0. Blocks of any other are not decoded. */
 public final class Schema {
+  /** The length of an IPv6 key that has no address. */
+  static final int NO_SUCH_KEY = -1;
+
   private final List<Measurement> measurements = new ArrayList<>();
   private final List<KeyLayout> layouts = new ArrayList<>();
   private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
 
   private final Partitioner partitioner;
+
+  // Decoding and scanning need these for every run. In arrays they stay in the cache.
+  private final int[] v4Bytes;
+  private final int[] v6Bytes;
+  private final BitSet distinct = new BitSet();
 
   Schema(Plan plan, long epoch) {
     partitioner = partitionerOf(plan, epoch);
@@ -25,6 +35,14 @@ public final class Schema {
         measurements.add(query.measurement());
         layouts.add(new KeyLayout(query.measurement().key()));
       }
+    }
+    v4Bytes = layouts.stream().mapToInt(layout -> layout.bytes(false)).toArray();
+    v6Bytes =
+        layouts.stream()
+            .mapToInt(key -> (key.headerMask & Header.V6) == 0 ? NO_SUCH_KEY : key.bytes(true))
+            .toArray();
+    for (int index = 0; index < measurements.size(); index++) {
+      distinct.set(index, measurements.get(index).measure().isDistinct());
     }
   }
 
@@ -45,7 +63,15 @@ public final class Schema {
 
   /** The words of a row's key. A narrow row's has none of its own. */
   int keyWords(int measurement, int shape) {
-    return shape == Runs.NARROW ? 0 : keyWords(layout(measurement).bytes(shape == Runs.V6));
+    return shape == Runs.NARROW ? 0 : keyWords(keyBytes(measurement, shape == Runs.V6));
+  }
+
+  int keyBytes(int measurement, boolean v6) {
+    return v6 ? v6Bytes[measurement] : v4Bytes[measurement];
+  }
+
+  boolean isDistinct(int measurement) {
+    return distinct.get(measurement);
   }
 
   int size() {

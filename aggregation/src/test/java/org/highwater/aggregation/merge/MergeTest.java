@@ -27,6 +27,8 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
@@ -38,6 +40,7 @@ import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
 
 /** Holds the merge across coordinators to a plain map of sets on one machine. */
@@ -173,6 +176,9 @@ class MergeTest {
               });
       frames.open(EPOCH);
       BlockBuilder block = new BlockBuilder();
+      PairPacker packer = new PairPacker();
+      RecordBatch record = new RecordBatch();
+      OneDistinctCount slot = new OneDistinctCount(ID, sampling, level);
       long scale = distinct ? level : quantum;
       for (int i = 0; i < count; i++) {
         long rank = (long) Math.pow(50_000, random.nextDouble());
@@ -185,8 +191,12 @@ class MergeTest {
         }
         long value = distinct ? coupon(level) : 1 + random.nextInt(5);
         if (distinct) {
-          long[] words = wordsOf(key.toArray(), ByteOrder.BIG_ENDIAN);
-          block.startPair(v6, words, layout.bytes(v6)).fixed(value, sampling.couponBytes(level));
+          record.size = 0;
+          record.add(0, v6 ? rank % 5 : 0, rank / 3, 0, rank % 2, Header.of(v6, 0, 0, 0, 0), 1, 1);
+          packer.add(0, layout, record, 0, sampling, value);
+          if (packer.isFull()) {
+            slot.flush(packer, frames);
+          }
         } else if (v6) {
           block.addV6(layout, rank % 5, rank / 3, 0, rank % 2, 0, value);
         } else {
@@ -199,6 +209,7 @@ class MergeTest {
           frames.add(ID, block, scale, null);
         }
       }
+      slot.flush(packer, frames);
       levels[device] = distinct ? level : 0;
       frames.add(ID, block, scale, summaryOf(device));
       frames.seal(seal());

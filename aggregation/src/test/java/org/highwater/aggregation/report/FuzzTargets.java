@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.aggregation.merge.OneDistinctCount;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.PairSampling;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
@@ -18,6 +20,7 @@ import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
 
 /**
@@ -73,16 +76,17 @@ final class FuzzTargets {
 
       BlockBuilder block = new BlockBuilder();
       boolean distinct = planned.query().measure().isDistinct();
-      for (int i = 0; i < (distinct ? HEAVY : 1); i++) {
-        if (distinct) {
-          block
-              .startPair(false, new long[2], layout.bytes(false))
-              .fixed(
-                  PairSampling.COMPACT.coupon(random.nextLong()),
-                  PairSampling.COMPACT.couponBytes(0));
-        } else {
-          block.addV4(layout, 0, 0, HEAVY);
+      if (distinct) {
+        PairPacker packer = new PairPacker();
+        RecordBatch zeros = new RecordBatch();
+        zeros.add(0, 0, 0, 0, 0, 0, 1, 1);
+        PairSampling sampling = PairSampling.COMPACT;
+        for (int i = 0; i < HEAVY; i++) {
+          packer.add(0, layout, zeros, 0, sampling, sampling.coupon(random.nextLong()));
         }
+        new OneDistinctCount(planned.measurement().id(), sampling, 0).flush(packer, builder);
+      } else {
+        block.addV4(layout, 0, 0, HEAVY);
       }
       builder.add(
           planned.measurement().id(), block, distinct ? 0 : 1, new Summary(HEAVY, 0, 0, 0, 0));

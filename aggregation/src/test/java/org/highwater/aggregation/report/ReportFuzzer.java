@@ -57,6 +57,7 @@ public final class ReportFuzzer {
   }
 
   private static void readBlocks(Frame frame) {
+    require(frame.pairs().measurements() >= 0, "a negative number of measurements");
     Block block = new Block();
     for (int shard = 0; shard < Measurement.SHARDS; shard++) {
       block.open(frame, shard);
@@ -75,8 +76,9 @@ public final class ReportFuzzer {
   }
 
   /**
-   * The input is the victims' section of a sound frame, which gets the fuzzer to the merge at once.
-   * Its first byte chooses the sampling rate, the order of arrival, and how many take part.
+   * The input is the victims' section, or the pack, of a sound frame, which gets the fuzzer to the
+   * merge at once. Its first byte chooses which, the sampling rate, the order of arrival, and how
+   * many take part.
    */
   private static void checkBlocks(byte[] input) {
     int choices = input.length == 0 ? 0 : input[0];
@@ -85,21 +87,32 @@ public final class ReportFuzzer {
         new LocalMerge(FuzzTargets.EPOCH, ReportNodeFixture.CATALOG, 1 + (choices >> 1 & 1), 42);
     Runnable honest = () -> merge.add(FuzzTargets.HONEST, FuzzTargets.HONEST_FRAME);
     Runnable hostile =
-        () -> merge.add(FuzzTargets.HOSTILE, frame(blocks, 1 << (choices >> 3 & 31) % 31));
+        () ->
+            merge.add(
+                FuzzTargets.HOSTILE,
+                frame(blocks, 1 << (choices >> 3 & 31) % 31, (choices & 4) != 0));
     ((choices & 1) == 0 ? List.of(honest, hostile) : List.of(hostile, honest))
         .forEach(Runnable::run);
     FuzzTargets.check(merge.merge());
   }
 
   static byte[] frame(byte[] blocks, int samplingRate) {
+    return frame(blocks, samplingRate, false);
+  }
+
+  private static byte[] frame(byte[] body, int samplingRate, boolean isPack) {
     ByteSink frame = new ByteSink().oneByte(Messages.FRAME).varint(FuzzTargets.EPOCH).varint(1);
     frame.varint(2 * FuzzTargets.PLAN.version()).varint(1).varint(0).varint(0).varint(samplingRate);
     if (samplingRate > 1) {
       frame.varint(InputSampling.STANDARD_PACKET_BYTES).varint(0).varint(0);
     }
     frame.varint(FuzzTargets.PLAN.secrets().newest().version());
-    frame.fixed(1L << FuzzTargets.SHARD, 8).varint(blocks.length).append(blocks, 0, blocks.length);
-    return frame.toArray();
+    if (isPack) {
+      frame.fixed(Long.MIN_VALUE, 8);
+    } else {
+      frame.fixed(1L << FuzzTargets.SHARD, 8).varint(body.length);
+    }
+    return frame.append(body, 0, body.length).toArray();
   }
 
   /** Each message follows its length in one byte. */

@@ -28,6 +28,7 @@ import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.Summary;
+import org.highwater.wire.frame.UnpackedPairs;
 
 /**
  * What the admitted mix costs a large fleet before, in and after a storm: bytes, what is left for
@@ -49,7 +50,7 @@ public final class StormStudy {
     int level;
     double bytes;
 
-    /** For a distinct count, each block's bytes over the probability that it was sampled with. */
+    /** For a distinct count, each pack's bytes over the probability that it was sampled with. */
     double unsampledBytes;
   }
 
@@ -191,14 +192,14 @@ public final class StormStudy {
 
   private void add(Frame frame, Map<Long, Reported> reported) {
     Block block = new Block();
+    int blockBytes = 0;
     for (long sections = frame.sections(); sections != 0; sections &= sections - 1) {
       for (block.open(frame, Long.numberOfTrailingZeros(sections)); block.next(); ) {
         Reported own = reported.computeIfAbsent(block.measurement(), unused -> new Reported());
-        double bytes = (double) oneIn * block.reports().remaining();
-        own.bytes += bytes;
+        own.bytes += (double) oneIn * block.reports().remaining();
+        blockBytes += block.reports().remaining();
         if (program.pairSlotOf(block.measurement()) >= 0) {
           own.level = Math.max(own.level, (int) block.scale());
-          own.unsampledBytes += bytes / probability((int) block.scale());
         }
         Summary summary = block.summary();
         if (summary != null) {
@@ -213,6 +214,16 @@ public final class StormStudy {
           own.startLevel = Math.max(own.startLevel, summary.startLevel());
         }
       }
+    }
+    // Measurements share a pack's keys and coupons, so each pair is given an equal part of it.
+    UnpackedPairs pairs = frame.pairs();
+    double bytesPerPair = (double) (frame.size() - blockBytes) / pairs.first(pairs.measurements());
+    for (int place = 0; place < pairs.measurements(); place++) {
+      Reported own = reported.computeIfAbsent(pairs.id(place), unused -> new Reported());
+      double bytes = oneIn * bytesPerPair * (pairs.first(place + 1) - pairs.first(place));
+      own.bytes += bytes;
+      own.unsampledBytes += bytes / probability(pairs.level(place));
+      own.level = Math.max(own.level, pairs.level(place));
     }
   }
 

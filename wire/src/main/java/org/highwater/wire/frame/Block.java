@@ -17,16 +17,12 @@ import org.jspecify.annotations.Nullable;
  * [byte eviction threshold] [varint start level]
  * varint  how many reports have IPv4 keys; the others, which follow, have IPv6 keys
  * [varint the first report that has no count, and varint how many in a row have none]
- * of a sum: a packed key, then a varint count of quanta. Most counts are 1, and are left out
- * of a distinct count: a byte with, in its upper half, how many leading bytes the key shares with
- *         the one before, and in its lower half the number of coupons less 1; the rest of the key;
- *         the fixed-size coupons
+ * for each report, a packed key, then a varint count of quanta. Most counts are 1, and are left out
  * </pre>
+ *
+ * A distinct count's block has only a summary. Its pairs are in {@link PairPack}s.
  */
 public final class Block {
-  /** The most that half a byte can say. */
-  public static final int NIBBLE = 15;
-
   static final int MASS = 1;
   static final int SLACK = 2;
   static final int DEVIATION = 4;

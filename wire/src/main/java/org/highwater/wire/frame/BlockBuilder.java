@@ -21,12 +21,6 @@ public final class BlockBuilder {
   private int firstOne;
   private int ones;
 
-  /** The last report of a distinct count: where it is, and its key. */
-  private @Nullable ByteSink lastSink;
-
-  private int lastReportAt;
-  private long[] lastKey = {};
-
   /** Adds a count of quanta for an IPv4 key. */
   public void addV4(KeyLayout layout, long addresses, long header, long count) {
     v4Reports++;
@@ -94,43 +88,6 @@ public final class BlockBuilder {
     return count == 1 && layout.bytes(isV6) > 0;
   }
 
-  /**
-   * Starts a pair, to which the caller adds the coupon. It pays to give keys in order.
-   *
-   * @param key packed, from each word's highest byte on, and 0 beyond its length in bytes
-   */
-  public ByteSink startPair(boolean isV6, long[] key, int length) {
-    ByteSink sink = isV6 ? v6 : v4;
-    int shared = sink == lastSink && lastKey.length >= key.length ? shared(key, length) : -1;
-    if (shared == length && (sink.array()[lastReportAt] & Block.NIBBLE) < Block.NIBBLE) {
-      sink.array()[lastReportAt]++;
-      return sink;
-    }
-    shared = Math.max(0, Math.min(Block.NIBBLE, shared));
-    v4Reports += isV6 ? 0 : 1;
-    lastSink = sink;
-    lastReportAt = sink.size();
-    lastKey = lastKey.length < key.length ? new long[key.length] : lastKey;
-    lastKey[0] = key[0];
-    for (int word = 1; 8 * word < length; word++) {
-      lastKey[word] = key[word];
-    }
-    sink.oneByte(shared << 4);
-    for (int at = shared; at < length; at = (at | 7) + 1) {
-      sink.fixed(Long.reverseBytes(key[at >> 3] << (8 * at)), Math.min(length, (at | 7) + 1) - at);
-    }
-    return sink;
-  }
-
-  /** How many leading bytes it has in common with the last key. */
-  private int shared(long[] key, int length) {
-    int word = 0;
-    while (8 * word + 8 < length && key[word] == lastKey[word]) {
-      word++;
-    }
-    return Math.min(length, 8 * word + Long.numberOfLeadingZeros(key[word] ^ lastKey[word]) / 8);
-  }
-
   public int size() {
     return v4.size() + v4Ones.size() + v6Ones.size() + v6.size();
   }
@@ -162,7 +119,6 @@ public final class BlockBuilder {
     v4Reports = 0;
     firstOne = 0;
     ones = 0;
-    lastSink = null;
   }
 
   private static void writeSummary(ByteSink head, int flags, long scale, Summary summary) {

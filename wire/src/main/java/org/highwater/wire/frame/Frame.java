@@ -23,15 +23,13 @@ import org.jspecify.annotations.Nullable;
  * 8 bytes the shards that have a section; then for each, a varint length and its blocks
  * </pre>
  *
- * If the highest bit of the shards is set, a {@link PairPack} follows. Parsing turns it into
- * blocks.
+ * If the highest bit of the shards is set, a {@link PairPack} follows.
  */
 public final class Frame {
   static final long HAS_PACK = 1L << 63;
 
   private final byte[] bytes;
   private final FrameHead head;
-  private final int headEnd;
   private final long present;
 
   /** Where each present section's length begins, and at the end where the last one ends. */
@@ -43,7 +41,6 @@ public final class Frame {
   private Frame(ByteSource source) {
     bytes = source.array();
     head = FrameHead.read(source);
-    headEnd = source.position();
     long shards = source.fixed(8);
     packed = (shards & HAS_PACK) != 0;
     present = shards & ~HAS_PACK;
@@ -59,35 +56,15 @@ public final class Frame {
   }
 
   public static Frame fromSwitch(byte[] message) {
-    ByteSource source = new ByteSource(message);
-    Frame frame = new Frame(source);
-    return frame.packed ? fromSwitch(frame.with(PairUnpacker.unpack(source))) : frame;
+    return new Frame(new ByteSource(message));
   }
 
-  /** A switch's message with its pack turned into blocks. */
-  public static byte[] unpacked(byte[] message) {
-    return fromSwitch(message).bytes;
-  }
-
-  /** This frame's message without its pack, and with these blocks ahead of each shard's own. */
-  private byte[] with(ByteSink[] blocks) {
-    long shards = present;
-    int size = starts[starts.length - 1];
-    for (int shard = 0; shard < blocks.length; shard++) {
-      shards |= blocks[shard].size() > 0 ? 1L << shard : 0;
-      size += blocks[shard].size() + Integer.BYTES;
-    }
-    ByteSink message = new ByteSink();
-    message.reserve(size);
-    message.append(bytes, 0, headEnd).fixed(shards, 8);
-    ByteSource own = new ByteSource(bytes);
-    for (; shards != 0; shards &= shards - 1) {
-      int shard = Long.numberOfTrailingZeros(shards);
-      section(shard, own);
-      message.varint(blocks[shard].size() + own.remaining()).append(blocks[shard]);
-      message.append(bytes, own.position(), own.remaining());
-    }
-    return message.toArray();
+  /** Reads the pack, if there is one. The result is valid until this thread's next call. */
+  public UnpackedPairs pairs() {
+    return packed
+        ? PairUnpacker.unpack(
+            new ByteSource(bytes).reset(bytes, starts[starts.length - 1], bytes.length))
+        : UnpackedPairs.NONE;
   }
 
   public static EpochTrailer readSeal(ByteSource source) {

@@ -8,7 +8,7 @@ import org.highwater.wire.codec.BitSource;
 /**
  * The layout in which a switch sends sampled pairs: those of all measurements in one list, sorted
  * by key. It can be read without the plan. {@link PairPacker} writes it, and {@link PairUnpacker}
- * turns it into the {@link Block}s that coordinators read.
+ * reads it.
  *
  * <p>Each key is written once, as its difference from the key before. One record is often sampled
  * by several measurements with the same key and coupon, so a key's coupons are put into

@@ -2,13 +2,11 @@ package org.highwater.wire.frame;
 
 import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
-import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.BitSource;
-import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
-/** Turns a {@link PairPack} into {@link Block}s, a section for each shard. */
+/** Reads a {@link PairPack}. */
 final class PairUnpacker {
   private static final ThreadLocal<PairUnpacker> OF_THREAD =
       ThreadLocal.withInitial(PairUnpacker::new);
@@ -27,13 +25,8 @@ final class PairUnpacker {
 
   private final int[] ends = new int[STREAMS.length];
   private final int[] placesByRank = new int[PairPack.UNRANKED];
-  private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
-  private final ByteSink scratch = new ByteSink();
-  private final BlockBuilder[] blocks = new BlockBuilder[PairPack.MAX_REPORTS];
-  private final long[] ids = new long[PairPack.MAX_REPORTS];
-  private final int[] levels = new int[PairPack.MAX_REPORTS];
+  private final UnpackedPairs pairs = new UnpackedPairs(PairPack.MAX_REPORTS);
   private final long[] cuts = new long[PairPack.MAX_REPORTS];
-  private final int[] couponBytes = new int[PairPack.MAX_REPORTS];
 
   /** The places of the measurements of the group that is being read. */
   private final int[] group = new int[PairPack.MAX_REPORTS];
@@ -47,22 +40,14 @@ final class PairUnpacker {
   /** Of the last key; -1 before the first. */
   private int kind;
 
-  private PairUnpacker() {
-    Arrays.setAll(sections, shard -> new ByteSink());
+  private PairUnpacker() {}
+
+  /** The result is valid until this thread's next call. */
+  static UnpackedPairs unpack(ByteSource pack) {
+    return OF_THREAD.get().read(pack);
   }
 
-  /** Each shard's blocks, valid until this thread's next call. */
-  static ByteSink[] unpack(ByteSource pack) {
-    try {
-      return OF_THREAD.get().read(pack);
-    } catch (BadFrameException e) {
-      // Its blocks are half built.
-      OF_THREAD.remove();
-      throw e;
-    }
-  }
-
-  private ByteSink[] read(ByteSource pack) {
+  private UnpackedPairs read(ByteSource pack) {
     int bytes = pack.remaining();
     readMeasurements(pack);
     // This bounds the work and the memory that a hostile switch gets for a byte.
@@ -74,24 +59,21 @@ final class PairUnpacker {
       placesByRank[rank] = (int) bits.below(measurements);
     }
     kind = -1;
+    pairs.clear();
     while (reportsLeft > 0) {
       readKey(bits);
+      pairs.addKey(kind, key);
       for (boolean more = true; more; ) {
         more = readGroup(bits);
       }
     }
-    for (ByteSink section : sections) {
-      section.clear();
-    }
-    for (int place = 0; place < measurements; place++) {
-      ByteSink section = sections[(int) (ids[place] % Measurement.SHARDS)];
-      blocks[place].writeTo(section, ids[place], levels[place], null, scratch);
-    }
-    return sections;
+    pairs.sortByPlace();
+    return pairs;
   }
 
   private void readMeasurements(ByteSource pack) {
     measurements = pack.varintUpTo(PairPack.MAX_REPORTS);
+    pairs.measurements = measurements;
     long id = 0;
     for (int place = 0; place < measurements; place++) {
       id += pack.varint();
@@ -100,13 +82,9 @@ final class PairUnpacker {
       }
       int code = pack.varintUpTo(2 * PairSampling.MAX_LEVEL + 1);
       PairSampling sampling = PairSampling.of(code % 2 == 1);
-      ids[place] = id;
-      levels[place] = code / 2;
+      pairs.ids[place] = id;
+      pairs.levels[place] = code / 2;
       cuts[place] = sampling.cut(code / 2);
-      couponBytes[place] = sampling.couponBytes(code / 2);
-      if (blocks[place] == null) {
-        blocks[place] = new BlockBuilder();
-      }
     }
   }
 
@@ -205,13 +183,11 @@ final class PairUnpacker {
     if (reportsLeft < 0) {
       throw new BadFrameException("more reports than stated");
     }
-    boolean v6 = (kind & PairPack.V6) != 0;
     PairSampling sampling = PairSampling.of((kind & PairPack.EXACT) != 0);
     for (; coupons > 0; coupons--) {
       limit = PairPack.readCoupon(bits, sampling, limit, coupons);
       for (int member = 0; member < members; member++) {
-        int place = group[member];
-        blocks[place].startPair(v6, key, kind & PairPack.LENGTH).fixed(limit, couponBytes[place]);
+        pairs.add(group[member], limit);
       }
     }
     return (symbol & PairPack.MORE_GROUPS) != 0;

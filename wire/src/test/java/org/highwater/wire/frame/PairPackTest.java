@@ -14,7 +14,6 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.plan.Measurement;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.wire.codec.BadFrameException;
@@ -69,7 +68,7 @@ class PairPackTest {
       Slots slots = new Slots(1 + random.nextInt(400), arithmetic);
       for (byte[] message : frames(random, slots, sent)) {
         assertThat(message.length).isLessThanOrEqualTo(Messages.MAX_UPSTREAM_BYTES);
-        read(Frame.fromSwitch(message), read);
+        read.addAll(read(message));
       }
       Collections.sort(sent);
       Collections.sort(read);
@@ -129,7 +128,7 @@ class PairPackTest {
   void aPackHasABitForEachReport() {
     byte[] pack = packOfOneKey(new long[PairPacker.CAPACITY], true);
     assertThat(pack).hasSize(PairPacker.CAPACITY / Byte.SIZE).endsWith(0, 0);
-    assertThat(PairUnpacker.unpack(new ByteSource(pack))).anyMatch(blocks -> blocks.size() > 0);
+    assertThat(PairUnpacker.unpack(new ByteSource(pack)).first(1)).isEqualTo(PairPacker.CAPACITY);
     assertThatThrownBy(() -> PairUnpacker.unpack(new ByteSource(Arrays.copyOf(pack, 511))))
         .isInstanceOf(BadFrameException.class);
   }
@@ -152,14 +151,14 @@ class PairPackTest {
   void aDamagedPackIsRefusedOrReadAndSpoilsNoOther(boolean arithmetic) {
     SplittableRandom random = new SplittableRandom(1);
     byte[] honest = frames(random, new Slots(100, arithmetic), new ArrayList<>()).get(0);
-    byte[] unpacked = Frame.unpacked(honest);
+    List<String> unpacked = read(honest);
     for (int trial = 0; trial < 2_000; trial++) {
       byte[] damaged = Arrays.copyOf(honest, honest.length - (trial % 9 == 0 ? trial / 9 : 0));
       damaged[random.nextInt(Math.min(damaged.length, 50 << trial % 8))] = (byte) random.nextInt();
       try {
-        assertThat(Frame.unpacked(damaged)).isNotEmpty();
+        assertThat(read(damaged)).hasSizeLessThanOrEqualTo(PairPacker.CAPACITY);
       } catch (BadFrameException expected) {
-        assertThat(Frame.unpacked(honest)).isEqualTo(unpacked);
+        assertThat(read(honest)).isEqualTo(unpacked);
       }
     }
   }
@@ -210,26 +209,19 @@ class PairPackTest {
     return messages;
   }
 
-  private static void read(Frame frame, List<String> pairs) {
-    Block block = new Block();
-    for (int shard = 0; shard < Measurement.SHARDS; shard++) {
-      for (block.open(frame, shard); block.next(); ) {
-        int slot = (int) (block.measurement() / 7);
-        int couponBytes = new Slots(0).sampling(slot).couponBytes((int) block.scale());
-        ByteSource source = block.reports();
-        byte[] key = {};
-        for (int report = 0; source.remaining() > 0; report++) {
-          int head = source.oneByte();
-          int shared = head >>> 4;
-          key = Arrays.copyOf(key, KEYS.get(slot % KEYS.size()).bytes(report >= block.v4Reports()));
-          int rest = key.length - shared;
-          System.arraycopy(source.array(), source.skip(rest), key, shared, rest);
-          for (int i = 0; i <= (head & Block.NIBBLE); i++) {
-            pairs.add(text(block.measurement(), block.scale(), key, source.fixed(couponBytes)));
-          }
+  private static List<String> read(byte[] message) {
+    List<String> read = new ArrayList<>();
+    UnpackedPairs pairs = Frame.fromSwitch(message).pairs();
+    for (int place = 0; place < pairs.measurements(); place++) {
+      for (int pair = pairs.first(place); pair < pairs.first(place + 1); pair++) {
+        byte[] key = new byte[pairs.keyBytes(pair)];
+        for (int at = 0; at < key.length; at++) {
+          key[at] = (byte) (pairs.keyWord(pair, at / 8) >>> (8 * at));
         }
+        read.add(text(pairs.id(place), pairs.level(place), key, pairs.coupon(pair)));
       }
     }
+    return read;
   }
 
   private static String text(long measurement, long level, byte[] key, long coupon) {
