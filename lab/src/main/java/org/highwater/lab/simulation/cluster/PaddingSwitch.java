@@ -6,11 +6,14 @@ import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.EventCounters;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.SwitchStatus;
@@ -36,7 +39,7 @@ final class PaddingSwitch implements Uplink.Owner {
           / (Epochs.LENGTH_MS / 1_000);
 
   private static final long UNKNOWN_MEASUREMENT = 1_000_000;
-  private static final byte[] PADDING = new byte[FRAME_BYTES];
+  private static final KeyLayout KEY = new KeyLayout(List.of(KeyPart.whole(Field.SRC_IP)));
 
   private final Clock clock;
   private final long incarnation;
@@ -85,7 +88,9 @@ final class PaddingSwitch implements Uplink.Owner {
   }
 
   private void addFrame() {
-    block.startPair(false, new long[1], 4).append(PADDING, 0, FRAME_BYTES);
+    while (block.size() < FRAME_BYTES) {
+      block.addV4(KEY, 0, 0, Long.MAX_VALUE);
+    }
     frames.add(UNKNOWN_MEASUREMENT, block, 0, null);
   }
 
