@@ -1,12 +1,13 @@
 # What a distinct count costs the uplink
 
-**Outcome.** A sampled pair took nearly 10 bytes, and now takes about 35 bits: pairs are sorted, their keys share prefixes, and the item is a 16-bit hash. The duplicate filter loses exactly a quarter of new pairs, which the bound allows for, and needs under half of the counters.
-"Over 2,000 destinations" then fits a full link at an epsilon of 0.25. Distinct counts are still most of a busy uplink. A middle step, on what a full filter should do, is [with the cost model](admission-cost-model.md#a-full-filter-should-stop).
+**Outcome.** A sampled pair took nearly 10 bytes, and now takes 27 to 30 bits on a full uplink: pairs are sorted, keys are sent as gaps, and the item is a 16-bit hash. The duplicate filter loses exactly a quarter of new pairs, which the bound allows for, and needs under half of the counters.
+"Over 2,000 destinations" then fits a full link at an epsilon of 0.25. Distinct counts are still most of a busy uplink, and **the whole mix still does not fit `wide` at twice the traffic.** A middle step, on what a full filter should do, is [with the cost model](admission-cost-model.md#a-full-filter-should-stop).
 
 The parts, in the order of the work:
 
 1. [What a sampled pair costs](#what-a-sampled-pair-costs)
 2. [Cheaper distinct counts](#cheaper-distinct-counts)
+3. [Another seventh](#another-seventh)
 
 ## What a sampled pair costs
 
@@ -128,7 +129,7 @@ uplink whatever the backlog. `PairThrottleTest` has that case, and failed before
 **Result.** "Over 2,000 destinations" is now `ok` at epsilon 0.25 on full links (`dense`), where 0.4 was the best before. It sends about 820 kB an epoch at 1.25 times the
 traffic, of the 1,060 that there are. On `wide` at twice the traffic, the mix's 80 distinct counts send about 1,050 kB where they sent 1,320, and their filter needs 16,000 counters where it needed 34,000.
 **The whole mix still does not fit `wide` or `kestrel` at twice the traffic.** With all 500 installed by force, the busiest switch reached 1,150 kB on both, and thinned some counts.
-**Nor does 0.25 hold beside the mix on six real switches,** where it was [`ok` in only 8 of 18 epochs](packet-path.md#with-the-stricter-admission).
+Nor did 0.25 hold beside the mix on six real switches, where it was [`ok` in only 8 of 18 epochs](packet-path.md#with-the-stricter-admission). The cause was [in the sums](light-keys.md#a-count-min-filter-that-clogged), and is fixed.
 
 | queries of the mix admitted | before | now |
 | --- | --- | --- |
@@ -228,7 +229,7 @@ So it gained 3%, half of what the model promised. My first version gained nothin
 
 ### What would be next
 
-`kestrel` needs about 10% less and `wide` 15%, and admission's estimates of these counts are 18% and 29% above their real bytes. None of these was built:
+`kestrel` needs about 10% less and `wide` 15%, and admission's estimates of these counts are 18% and 29% above their real bytes. None of these was built then; the first and the fourth [have been since](#another-seventh):
 
 | idea | gain | why not |
 | --- | --- | --- |
@@ -238,3 +239,74 @@ So it gained 3%, half of what the model promised. My first version gained nothin
 | a union bound that favours the tail which decides a listing | 2% (arithmetic) | too little for a new proof |
 | send most pairs as keyless cells, and probe them for each candidate | 25% on `wide`, 14% on `kestrel` (simulated) | the only one that would be enough. It needs 0.6 and 5 GB an epoch at the mergers, and about 0.8 core-seconds after the close, against a wait of 0.3 s |
 | thin keys that one switch sees far above the threshold | about 9% on `kestrel` (arithmetic) | a cut for each key, in the merge and in the bound |
+
+## Another seventh
+
+**Result.** At twice the traffic, the mix's 80 distinct counts send 15% less from the busiest switch of `kestrel`, and 14% less on `wide`, **where the aim was 15%.** With all 500 queries that switch of `wide` still sends 1,020 to 1,100 kB of its 1,000, and thins some counts.
+A quarter of the gain on `wide` rests on the lab's IPv6 addresses, [which are too regular](#a-smaller-pack).
+
+| kB an epoch, in three epochs | `f4e1df94` | `60fd860b` | less by |
+| --- | --- | --- | ---: |
+| `wide,seed=8101` | 982, 974, 1,042 | 844, 837, 894 | 14.1% |
+| `wide,seed=8102` | 1,016, 1,001, 1,050 | 878, 862, 904 | 13.8% |
+| `kestrel,seed=8103` | 863, 819, 860 | 730, 696, 728 | 15.3% |
+| `kestrel,seed=8104` | 824, 805, 869 | 699, 687, 734 | 15.1% |
+
+These seeds were not used for tuning; all other figures below are from seed 1. Bytes are counted, not timed. They come from scratch programs that are not in the repository, which ran the real meter in virtual time on a
+32-core AMD EPYC VM. `./highwater lab study capacity --workload wide,seed=1 --epochs 1 --unchecked` runs the same code with admission.
+
+### A smaller pack
+
+We first counted where 1,010 kB of `wide`'s went: 424 for coupons, 228 for IPv6 keys (one key in six), 145 to name measurements, 134 for IPv4 keys, and 79 to say how much a key shares with the one before.
+Then the same recorded pairs were put through each packer.
+
+| kB | `wide` | `kestrel` | `wide`, with random IPv6 interface identifiers | packs of 400 pairs | ns a pair to unpack |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | 1,024 | 796 | 1,024 | 1,404 | 41 to 52 |
+| gaps, masks, groups and sets, Huffman coded | 949 | 719 | 987 | 1,378 | 52 to 69 |
+| **the same, arithmetic coded** | **902** | **688** | **940** | 1,310 | 119 to 131 |
+
+The times are the best of 12 to 30 passes at a load of 17 to 37. What each part saves on `wide`, by ideal code lengths:
+
+- **Long keys send only the bytes that differ from the last key's,** with a mask: 48 kB. Real IPv6 addresses have zero bytes in their prefixes too. But the lab's also repeat two bytes in the interface identifier, and privacy addresses do not, so the third column is the one to expect of them.
+- **Short keys are sent as gaps,** and not as the bits after a shared prefix: 19 kB.
+- **A key's coupons are grouped by measurement,** so that each is named once, and a group is a set in a Golomb code: 14 kB, and 21 on `kestrel`. I expected far more. Half of the coupons are alone on their key in a pack.
+- **Arithmetic coding** takes contexts, and needs no tables: 47 kB. It more than doubles the coordinators' work for a pair, so a switch uses it only above 70% of its uplink.
+
+**It is slower for everyone.** Even with Huffman codes a pair takes 11 to 14 ns more to unpack, and 25 to 35 more to pack. Groups and arithmetic coding would also let a hostile switch state thousands of reports in a few bytes, so a pack must have a bit for each.
+
+### Spending delta on the tail that matters
+
+A key's share of δ was split evenly between its two tails. But only one can carry it across the threshold, and the other only bounds an interval that has room to spare. That one now gets a 32nd, which saves 2.3% of the pairs.
+It was [reviewed](runs/proof-reviews.md) before it was turned on.
+
+### A smaller filter where sums are short of counters
+
+On `kestrel` the busiest switches' sums sent up to 430 kB, since they lacked counters and reported early. With all 500 queries at twice the traffic, in four epochs:
+
+| the part of its need that the lossy filter is sure of | `kestrel`: the busiest uplink, kB | measurements degraded at five switches, added up | `wide`: the same |
+| --- | --- | ---: | --- |
+| 0.85 | 1,070 to 1,089 | 119 | 1,017 to 1,100; 71 |
+| 0.72 | 998 to 1,030 | 9 | 1,019 to 1,094; 48 |
+| 0.6 | 977 to 1,028 | 1 | 1,024 to 1,120; 93 |
+
+It is now 0.75, and admission reserves the resends. Longer flows than the lab's would be [resent more](#a-filter-that-loses-exactly-a-quarter). Resends count towards the next epoch's size, so that should correct itself; it was not run.
+
+### Refused for a sample of four flows
+
+On real processes `wide` refused "over 2,000 destinations" on two of three new seeds. Admission said that it needed 872 and 959 kB, where it sends about 400. Runs in virtual time had never shown that, since they wait for two epochs of statistics.
+A switch sized its sample of flows by the epoch before, so its first had four. Admission packs each busy switch's sample to learn how its keys compress, and four keys do not compress. The new pack's longer header cannot have helped.
+A switch now always keeps 128 flows, and sends as many as this epoch's traffic calls for. After one epoch the estimate is 466 and 483 kB, where it was 895 and 910.
+
+### Not built
+
+| idea | gain | why not |
+| --- | --- | --- |
+| a mantissa of 13 bits; of 12 | 2.7%; 2.9% (run) | at an epsilon of 0.127, a very large key's interval became too wide to be `ok`. Tighter queries would need a more expensive filter. The arithmetic above had said 1% |
+| eight runs to a pack; a slower pass for IPv6 keys | 0.3%; 0.1% (run) | too little |
+| richer contexts, or a longer memory, in the arithmetic coder | none (run) | |
+| a filter that passes a half, with one probe | a quarter of its counters (arithmetic) | half as many pairs again reach the filter, and tight queries would still need today's |
+| drop a key's first report with the chance ½, and count it double | about 12% on `wide` (arithmetic) | the variance grows with the busy switches, so it gives nothing on `kestrel`; and a new proof |
+| two waiting pairs of one key in one counter | about 2% (arithmetic) | an index on the packet path |
+
+What is left is nearly all random bits. Only pairs without keys would make `wide` fit with room to spare.

@@ -83,7 +83,7 @@ lent the other way would together reach about 0.4, not 0.2. None was built. (Tha
   unit. I had rounded at random to avoid that, but every eviction pass paid for it, and the error budget ran out.
 - **A count-min filter that grows stays as full as it was.** When waiting flows were released all at once, the depth was there before the
   traffic: a small count-min filter filled to the brim and was copied. That cost 400 kB of early reports. The depth now waits for the traffic. A
-  filter whose traffic grows a hundredfold late in an epoch should still meet this; that was not tested.
+  filter whose traffic grows a hundredfold late in an epoch should still meet this; that was not tested. [It did.](#a-count-min-filter-that-clogged)
 - **An endless eviction pass.** Degrading never shrank a count-min filter that had no light keys left. Now a degraded measurement can drop
   everything without one.
 - **A switch that has just become busy** went on giving up budget until it next told its progress. It sent 870 kB in a storm's epoch,
@@ -98,3 +98,35 @@ links, in their first epoch: the switch sends 1,008 kB where later epochs take 6
 `service-0`, the first and lowest of the mix's service thresholds. That is how a table that overflows behaves: early reports fill the uplink, and the
 measurement furthest over its claim pays. What made it overflow was not isolated, nor why real runs had it in later epochs too. The present code keeps all 12
 `ok` in each of four epochs, at 363 kB.
+
+## A count-min filter that clogged
+
+**Result.** This was why `lab bench dense-distinct --switches 6` [failed three times of three](packet-path.md#with-the-stricter-admission), and very likely what happened to `service-0` above. It now [passes three times of three](runs/distinct-counts-at-full-size.md).
+
+Two real switches on 8 cores showed it too. In most epochs one sum held 19,000 entries where 2,155 were reserved, and its early reports took 200 to 300 kB. Then it was degraded. On six switches there is less room, so we infer that they also pushed out the distinct count.
+
+A trace of that sum's filter showed cells that were 98% full, all through its growth from 117 cells to 2,032. The filter was sized as light traffic over maximum undercount, which is right only if the two rise together.
+If the undercount comes first, the few cells of that moment fill to the top. Growing copies them, so the only room is what the undercount gains afterwards, and the size took no account of that. There were two ways for it to come first:
+
+1. A twentieth of an absolute threshold's error budget is divided evenly, and is there before any traffic.
+2. A heavy key earns error budget too. The benchmark plants one in each epoch's first millisecond, with about 4% of the bytes. **Runs in virtual time had no planted keys,** which is why they were all `ok`.
+
+| on two real switches, `--seed 614168` | the sums' counters | their early reports, kB | answers `ok` |
+| --- | --- | --- | ---: |
+| before | 27,000 to 28,000: all there were | 100 to 305 | 99.4% |
+| the undercount may not use the even share | 8,700 to 28,500 | 0 to 203 | 100% |
+| **size the filter by the room above its cells** | 9,000 to 9,400 | 0 | not read; see the runs on six |
+
+The second row fixed only the first way, and was taken out again. Now, once cells use 85% of their room, the filter takes their level as its baseline, and is sized by the light traffic and the undercount from there on.
+That covers any reason for the undercount to run ahead. It changes sizes only, so the bound is as it was.
+
+In 60 random bursts (0.3% to 60% of an epoch, at any time, on flat and skewed keys), 19 needed over 20,000 counters before. None now needs over 3,702. `EarlyErrorBudgetTest` has five such cases.
+
+| the filter counts as clogged | result |
+| --- | --- |
+| at 70% | steady traffic sets it off, and a busy switch of `kestrel` sends 4% more |
+| **at 85%** | no change on `wide` or `kestrel` |
+| at 90% | two of the test's cases fail |
+| when the waiting entries would not fit the usual size | the same as 85% in the 60 bursts, and no simpler |
+
+**Wrong guesses.** That a switch which runs behind has less time to send: the failing epochs whose timing we read were sealed 2 ms after the close. And that an error budget shrinks when the coordinators' forecast rises: it never did in the traces.

@@ -306,7 +306,7 @@ highwater lab bench dense-distinct --switches 6 --warm-up 3 --epochs 6
 | 273974 | 111 | 98.2% | 3 of 6, 0.418 | 124, 673 | 927 |
 
 Again every switch contributed and no answer was wrong. But sums such as `volume-1` and `volume-2` were degraded at 80% of their envelope, **which admission promises will not happen.**
-The reasons name a switch's budget, and for the distinct count its uplink. **The cause is not known, and this is not fixed.** A like set of queries was all `ok` in [one epoch of virtual time](distinct-counts.md#cheaper-distinct-counts), and in the first run above only every other epoch or so was bad.
+The reasons name a switch's budget, and for the distinct count its uplink. **The cause was [found later](light-keys.md#a-count-min-filter-that-clogged), and is fixed.** A like set of queries was all `ok` in [one epoch of virtual time](distinct-counts.md#cheaper-distinct-counts), and in the first run above only every other epoch or so was bad.
 A guess is that a switch which runs a little behind has less of the epoch left in which to send.
 
 ### One core

@@ -21,6 +21,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [How cost grows with switches and queries](growth.md)
 - [`kestrel`: 4,000 switches on separate machines](kestrel.md), with storms and faults
 - [All results after the report path was rewritten](results-after-the-rewrite.md)
+- [Distinct counts at full size](distinct-counts-at-full-size.md), on full links and under the spread attacks
 
 ## Reviews
 

@@ -302,3 +302,12 @@ The seeds, faults and invariants of `lab sim` are the same. No second reader has
 | `BacklogTest` lost its case of a full uplink | The rule is gone | The other cases are unchanged |
 | New, and changed after it failed: `NARROW_LINK` has a queue of a second, and not 50 ms | It is meant to be the campaign's `slow-link` | **No.** With 50 ms, 2 of 400 seeds fail, which is [a known gap](../../docs/protocol.md#known-gaps) |
 | New, and changed after it failed: `FullLinksTest` asks five coordinators at 0.7 only to recover, and `SimulationTest` runs seeds 1 to 16 of `FULL_LINKS`, and not 49 to 64 | They miss the deadline by up to 0.4 s, and seed 60 by 65 ms | **No.** Both are listed as known gaps |
+
+## With unequal tails and the smaller pack
+
+No limit, seed or timing was changed.
+
+| test | change |
+| --- | --- |
+| `DistinctBoundTest` | Its two tests of exact tails run as before, and again with a threshold, where each tail is held to its own part of the key's share. The test of interval widths uses the query's threshold, as answers do |
+| `PairPackTest` | The round trip and the damaged packs run with both entropy coders |
