@@ -1,8 +1,8 @@
 # Stolen keys, floods and switches that lie
 
 **Outcome.** Three searches, by fuzzing, by audit and by attack, each found faults that the one before could not see. Every port now limits connections, bytes and waiting time, each switch has a quota, and the hash secret changes every minute and on every revocation.
-A fourth pass tied the claim of sampled input to the certificate, and left out of an answer any switch whose declared error would ruin it.
-**A switch can still lie about its own traffic:** by claiming a flood it can degrade answers, and have expensive queries refused with an offer that leaves it out, until it is revoked.
+A fourth pass tied the claim of sampled input to the certificate. Its rule for leaving out a switch that declares a ruinous error hid real floods, and was removed.
+**A switch can still lie about its own traffic:** it can degrade answers, which name it for a slack or level, and have expensive queries refused with an offer that leaves it out, until it is revoked.
 
 The parts, in the order of the work:
 
@@ -239,7 +239,7 @@ new limit on what is promised logged. That limit never took effect in those two 
 ## What one switch may claim
 
 The attacks above left two ways for one key to harm everyone: a false sampling rate had 38 of 39 queries refused, and a false slack or level degraded every answer.
-Both are closed unless the certificate allows sampling, or the switch also claims most of the traffic. A test of pipelined requests found a third hole, which needed no key or token.
+The first is closed, unless the certificate allows sampling. **The second is still open,** after a fix that failed. A test of pipelined requests found a third hole, which needed no key or token.
 
 ### Who may say that a switch is sampled
 
@@ -259,10 +259,13 @@ These were reasoned, not measured. The lab's certificates allow 1 in 65,536, so 
 | limit a switch's slack to its own mass | true, but it declares the mass too |
 | leave out any switch without which the answer is `ok` | it would hide a flood that enters at one switch, and turn every fault of our own into a missing contributor |
 | decide at the switch's own coordinator | with one switch at each coordinator, it knows neither the total nor the threshold |
-| **leave it out if it more than doubles epsilon, has at most half of the traffic, and the traffic is inside the envelope** | chosen |
+| **leave it out if it more than doubles epsilon, has at most half of the traffic, and the traffic is inside the envelope** | built in `f2421b0`, and removed in `4704cc3` |
+| keep it, and name it in the answer's reason | as before |
 
-Each participant sends, for a switch whose figures stand out among its own, the declaration of that switch and of the rest. So the assembler can try both answers without another round. It costs two more passes over that
-measurement's declarations, and was not timed by itself. A liar that claims more traffic stays in, as before. No rule can tell it from an honest switch under attack.
+**The wrong guess** was that no working switch declares so much inside its envelope. It was tested only with declarations written by hand. [A review](runs/proof-reviews.md#exclusions) ran real meters: a flood of small packets
+adds few bytes and exhausts a switch's counters, so the rule left out the honest switch and gave an `ok` answer without the victim. A liar can copy that declaration, so no rule on declarations can tell the two apart.
+
+The rewritten `StolenKeyIT` then showed that the liar was not even named. Its part of the error was compared with the *busiest* switch's part of the traffic, so nobody was named once any switch had half. It is now compared with its own.
 
 While writing this it turned out that the merge took a switch's sampling rate from each block, and the list of sampled switches from the seal. A liar could have made them differ, and left its mass in the total of an answer that
 did not list it. The seal now decides both, and blocks no longer carry the rate.
@@ -285,4 +288,4 @@ behind a stream is held back by TCP, as it should be.
 | `4d83c57`, with the rate taken out of blocks | `pause-switch,pause-leader` | every promise held |
 | `1178f7c`, with the new rules turned off by hand | the same | `FALSE_CLAIMS` broke in 3 of 3, `BOUND` in 467 of 1,981 and `EXACT_TOTAL` in 549 of 1,428. The last two come from the router that holds flows |
 
-With the rules turned off, the two new tests of `StolenKeyIT` and the two of `AwkwardInputIT` failed too.
+With the rules turned off, the two new tests of `StolenKeyIT` and the two of `AwkwardInputIT` failed too. All these runs still had the rule on declared errors, which the attacker in them does not touch.

@@ -288,7 +288,10 @@ No limit, seed or timing was changed.
 ## With the end of exclusions for declared error
 
 `ExclusionsTest` demanded that a switch with a ruinous slack, variance, threshold or level be `missing`. That rule [hid floods](proof-reviews.md#exclusions) and was removed, so the same declarations
-must now give a degraded answer with every switch. The case of a revision uses a sampled switch, the only kind that is still left out. Nobody but its author has checked this change yet.
+must now give a degraded answer with every switch. The case of a revision uses a sampled switch, the only kind that is still left out. Another reader, who wrote the removed rule and not this change, found that every old declaration is still tried, and that the cases which kept their switch are unchanged.
+
+That change missed `StolenKeyIT`, which still demanded an `ok` answer without the liar. It now demands that both answers are degraded, on time and name the liar, and that the next epoch is `ok`. It then failed because the sum's
+reason named nobody, and the reason was fixed. Nobody but its author has checked that test.
 
 ## The simulation's links and full uplinks
 

@@ -66,10 +66,10 @@ final class DegradedReasons {
 
   /**
    * Some switch is always the coarsest, most often the busiest. It is named only if it has most of
-   * the error, and twice the part that any switch has of the traffic.
+   * the error, and twice its part of the traffic.
    */
   private static String disproportion(ErrorSummary declared) {
-    double trafficPart = (double) declared.busiestMass() / Math.max(1, declared.mass());
+    double trafficPart = declared.coarsestTrafficPart();
     return declared.coarsestDevice() >= 0
             && declared.coarsestPart() > Math.max(0.5, 2 * trafficPart)
         ? format(

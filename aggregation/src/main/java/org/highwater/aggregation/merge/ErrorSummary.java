@@ -21,6 +21,7 @@ public final class ErrorSummary {
   private int level;
   private int coarsestDevice = -1;
   private double coarsest = -1;
+  private long coarsestMass;
 
   /** By {@link Stratum} number; null while no switch with sampled input has declared any. */
   private long @Nullable [] sampledMass;
@@ -36,7 +37,7 @@ public final class ErrorSummary {
     recordThresholdCode = Math.max(recordThresholdCode, summary.recordThresholdCode());
     evictionThresholdCode = Math.max(evictionThresholdCode, summary.evictionThresholdCode());
     startLevel = Math.max(startLevel, summary.startLevel());
-    blame(summary.slack() + Math.sqrt(summary.variance()), device);
+    blame(summary.slack() + Math.sqrt(summary.variance()), device, summary.mass());
   }
 
   void add(ErrorSummary others) {
@@ -51,7 +52,7 @@ public final class ErrorSummary {
     evictionThresholdCode = Math.max(evictionThresholdCode, others.evictionThresholdCode);
     startLevel = Math.max(startLevel, others.startLevel);
     level = Math.max(level, others.level);
-    blame(others.coarsest, others.coarsestDevice);
+    blame(others.coarsest, others.coarsestDevice, others.coarsestMass);
   }
 
   private void addSampledMass(int stratum, long more) {
@@ -69,7 +70,9 @@ public final class ErrorSummary {
     ByteSink sink = new ByteSink().varint(mass).varint(busiestMass);
     sink.fixed(Double.doubleToLongBits(slack), 8).fixed(Double.doubleToLongBits(variance), 8);
     sink.varint(recordThresholdCode).varint(evictionThresholdCode).varint(startLevel).varint(level);
-    sink.varint(coarsestDevice + 1L).fixed(Double.doubleToLongBits(coarsest), 8);
+    sink.varint(coarsestDevice + 1L)
+        .fixed(Double.doubleToLongBits(coarsest), 8)
+        .varint(coarsestMass);
     for (int number = 0; sampledMass != null && number < Stratum.LIMIT; number++) {
       sink.varint(sampledMass[number]);
     }
@@ -89,6 +92,7 @@ public final class ErrorSummary {
     read.level = (int) source.varint();
     read.coarsestDevice = (int) source.varint() - 1;
     read.coarsest = Double.longBitsToDouble(source.fixed(8));
+    read.coarsestMass = source.varint();
     for (int number = 0; source.remaining() > 0; number++) {
       read.addSampledMass(number, source.varint());
     }
@@ -97,13 +101,14 @@ public final class ErrorSummary {
 
   void raiseLevel(int to, int device) {
     level = Math.max(level, to);
-    blame(to, device);
+    blame(to, device, 0);
   }
 
-  private void blame(double coarseness, int device) {
+  private void blame(double coarseness, int device, long itsMass) {
     if (coarseness > coarsest) {
       coarsest = coarseness;
       coarsestDevice = device;
+      coarsestMass = itsMass;
     } else if (coarseness == coarsest && device != coarsestDevice) {
       coarsestDevice = -1;
     }
@@ -139,6 +144,11 @@ public final class ErrorSummary {
   /** The switch that added most to the error; -1 if several added as much. */
   public int coarsestDevice() {
     return coarsestDevice;
+  }
+
+  /** Of a sum's traffic, the part that the coarsest switch has. */
+  double coarsestTrafficPart() {
+    return (double) coarsestMass / Math.max(1, mass);
   }
 
   /** Of a sum's declared error, the part that the coarsest switch has. */

@@ -40,6 +40,16 @@ class DegradedReasonsTest {
   }
 
   @Test
+  void soIsOneBesideASwitchThatHasNearlyAllTheTraffic() {
+    ErrorSummary atAnotherCoordinator = new ErrorSummary();
+    atAnotherCoordinator.add(new Summary(10, 1 << 20, 0, 0, 0), 2, 1);
+    declared.add(new Summary(9_990, 900, 0, 0, 0), 1, 1);
+    declared.add(ErrorSummary.parse(atAnotherCoordinator.toBytes()));
+
+    assertThat(why(Measure.BYTES)).contains("switch 2 declared 100% of the error, with at most 1%");
+  }
+
+  @Test
   void noSwitchIsNamedForFollowingTheFleetsLevel() {
     declared.raiseLevel(PairSampling.MAX_LEVEL - 8, 1);
     declared.raiseLevel(PairSampling.MAX_LEVEL - 8, 2);

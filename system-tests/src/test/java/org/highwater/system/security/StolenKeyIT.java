@@ -159,7 +159,7 @@ class StolenKeyIT extends SwitchPortAttack {
   }
 
   @Test
-  void aSwitchThatDeclaresAnAbsurdErrorIsLeftOutAndNamed() throws Exception {
+  void aSwitchThatDeclaresAnAbsurdErrorIsNamedInTheAnswersThatItDegrades() throws Exception {
     long epoch = distinct.nextEpoch() + 1;
     try (HostileSwitch liar = new HostileSwitch(issueSwitch(3), port)) {
       PlanUpdate plan = liar.wholePlan();
@@ -169,11 +169,13 @@ class StolenKeyIT extends SwitchPortAttack {
       liar.send(frame(epoch, seal, frames -> declareAbsurdErrors(plan, frames)));
       for (Reader reader : List.of(sums, distinct)) {
         Answer answer = reader.answer(epoch);
-        assertThat(answer.status()).as("%s", answer).isEqualTo(Answer.Status.OK);
-        assertThat(answer.contributors()).hasToString("0");
+        assertThat(answer.status()).as("%s", answer).isEqualTo(Answer.Status.DEGRADED);
+        assertThat(answer.contributors()).hasToString("0,3");
+        assertThat(answer.reason()).contains("switch 3");
+        assertThat(answer.late()).isFalse();
       }
     }
-    assertThat(status().at("/switches/implausible/3").asText()).contains("declared an error");
+    assertThat(sums.answer(epoch + 1).status()).isEqualTo(Answer.Status.OK);
   }
 
   private static void declareAbsurdErrors(PlanUpdate plan, FrameBuilder frames) {

@@ -17,6 +17,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.live.IpfixExporter;
 import org.highwater.language.QueryText;
+import org.highwater.system.support.Shell;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,10 @@ class AwkwardInputIT {
     Answer answer = lab.await(small, small.firstEpoch(), DeviceSet.parse("" + PIPE));
     assertThat(answer.status()).as("%s", answer).isEqualTo(Answer.Status.OK);
     assertThat(answer.missing().contains(SAMPLED)).isTrue();
+    Shell.await(
+        "the switch to say why",
+        () ->
+            lab.client.devices().get(SAMPLED).path("problem").asText().contains("sampled nothing"));
     Answer.ListedKey key = key(answer, "203.0.113.20");
     assertThat(20 * GIGABIT).isBetween(key.lower(), key.upper());
   }
