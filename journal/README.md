@@ -55,6 +55,7 @@ Entries describe the code as it was at the commits that they name. Older ones us
 - [Generated traffic, an exact oracle and a fair rival](benchmark-method.md)
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside](fault-tests.md)
+- [Modules, tiers of tests and static checks](code-layout.md)
 - [The field's words, and a recipe that was tried](plain-names.md)
 
 ## Records of runs

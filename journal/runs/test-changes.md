@@ -314,3 +314,14 @@ No limit, seed or timing was changed.
 | --- | --- |
 | `DistinctBoundTest` | Its two tests of exact tails run as before, and again with a threshold, where each tail is held to its own part of the key's share. The test of interval widths uses the query's threshold, as answers do |
 | `PairPackTest` | The round trip and the damaged packs run with both entropy coders |
+
+## With the tiers of tests
+
+No limit, seed, timing or workload was changed, and no test was removed.
+
+| test | change |
+| --- | --- |
+| `CounterAuditTest` | Its list of arrays that are not counters has the classes' new names. One entry, for a field that no longer existed, is gone |
+| `ReportFuzzer` | It runs the empty input once before fuzzing starts. On two cores, instrumenting the classes used up the first input's 5 s |
+| `StolenKeyIT`, `SwitchPortIT` | Their set-up is shared |
+| `DeployIT`, the log's `*IT`s | They take ports below 10,000, since a lab may now take any from there up |
