@@ -34,7 +34,10 @@ final class HelperThreads {
   /** A third of a millisecond of a full link. */
   private static final int SLOTS = 16;
 
-  /** Of those, so many are behind the switch, where helpers may still be counting them. */
+  /**
+   * Of those, so many are behind the switch, where helpers may still be counting them. That is
+   * half.
+   */
   private static final int SLOTS_BEHIND = 8;
 
   /**

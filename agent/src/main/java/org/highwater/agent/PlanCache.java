@@ -11,13 +11,18 @@ import org.highwater.wire.message.SwitchStatus;
 /**
  * The plan that a switch holds, and whether it is fit to begin an epoch with. An epoch cannot be
  * measured twice, so a query that is missing at its start is missing for good. A switch therefore
- * waits a little for a coordinator to vouch for the plan, which is normally done a second ahead.
+ * waits a little for a coordinator to send the plan watermark, which normally comes a second ahead.
  */
 final class PlanCache {
-  /** Time to reconnect after an outage, and still to catch up before the close. */
+  /**
+   * Time to reconnect after an outage, and still to catch up before the close. It is half an epoch.
+   */
   static final int PATIENCE_MS = 2_500;
 
-  /** After a longer gap between polls, what coordinators have said may still be unread. */
+  /**
+   * After a longer gap between polls, what coordinators have said may still be unread. It is three
+   * times the slowest poll.
+   */
   private static final int STALL_MS = 600;
 
   private final PlanCompiler compiler;
@@ -25,7 +30,7 @@ final class PlanCache {
   private final boolean live;
   private final PrefixListCache lists;
   private Plan plan = Plan.NONE;
-  private long wholeThroughEpoch;
+  private long watermarkEpoch;
   private long compiledEpoch;
   private long polledMs;
   private long wokeMs;
@@ -71,8 +76,8 @@ final class PlanCache {
     }
     news.getListsList().forEach(lists::take);
     // A coordinator whose clock is far ahead must not end all waiting.
-    long vouched = Math.min(news.getPlanWatermarkEpoch(), Epochs.at(clock.unixMs()) + 2);
-    wholeThroughEpoch = Math.max(wholeThroughEpoch, vouched);
+    long watermark = Math.min(news.getPlanWatermarkEpoch(), Epochs.at(clock.unixMs()) + 2);
+    watermarkEpoch = Math.max(watermarkEpoch, watermark);
   }
 
   void notePoll() {
@@ -82,7 +87,7 @@ final class PlanCache {
   }
 
   boolean isWholeFor(long epoch) {
-    return epoch <= wholeThroughEpoch;
+    return epoch <= watermarkEpoch;
   }
 
   /** Whether this epoch, which has begun, should be left alone for now. */

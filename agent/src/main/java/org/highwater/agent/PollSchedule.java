@@ -5,7 +5,10 @@ import org.highwater.core.time.Epochs;
 
 /** How often a switch turns to its source: seldom, which is cheaper, but never so as to be late. */
 final class PollSchedule {
+
+  /** This and the other figures here were chosen by judgement, unless they say otherwise. */
   static final int SLOWEST_POLL_MS = 200;
+
   static final int FASTEST_POLL_MS = 10;
   static final int LONGEST_REST_MS = 900;
 
@@ -23,6 +26,7 @@ final class PollSchedule {
    */
   private static final int LATEST_TUNING_MS = 900;
 
+  /** A light switch lets so many gather before it reads (journal/packet-path.md). */
   private static final int RECORDS_A_REST = 3_000;
 
   /** Spreads the fleet's periodic work over time. */

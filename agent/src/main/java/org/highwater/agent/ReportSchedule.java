@@ -4,7 +4,13 @@ import java.util.stream.IntStream;
 
 /** When in an epoch a switch tells its progress, and sends the reports that it has so far. */
 public final class ReportSchedule {
+
+  /**
+   * The times in this class were chosen by judgement. They are closer together early in the epoch,
+   * when the traffic so far grows by the largest factors.
+   */
   private static final int[] PROGRESS_MS = {600, 2_900, 4_300};
+
   private static final int[] BUSY_PROGRESS_MS = {60, 300, 700, 1_300, 2_100, 3_100, 4_300};
 
   /**

@@ -37,12 +37,17 @@ import org.jspecify.annotations.Nullable;
  * fed. It has no thread or socket of its own; whoever owns it calls {@link #poll} from one thread.
  */
 public final class Switch implements Uplink.Owner, AutoCloseable {
+
+  /** How often it looks for the plan or the tuning that it waits for. Chosen by judgement. */
   private static final int WAITING_POLL_MS = 50;
 
   /** A switch that is further behind than this skips ahead: nobody would take its reports. */
   private static final int HOPELESS_MS = Epochs.LATE_REPORT_MS + 2 * Epochs.LENGTH_MS;
 
-  /** The meter hears of the backlog this often, by the records' time. */
+  /**
+   * The meter hears of the backlog this often, by the records' time. The uplink sends about 6 kB
+   * meanwhile.
+   */
   private static final int OBSERVE_MS = 25;
 
   /** A switch that opens an epoch this late will read much of it before any tuning comes. */
@@ -259,7 +264,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void skipTo(long firstEpoch) {
-    meter.abstain(firstEpoch - 1);
+    meter.skip(firstEpoch - 1);
     epoch = firstEpoch;
     cursor.startAt(Epochs.startMs(epoch));
   }

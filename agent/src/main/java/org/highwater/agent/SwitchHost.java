@@ -29,10 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class SwitchHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchHost.class);
 
-  /** Thousands of handshakes at once would only make each other time out. */
+  /** Thousands of handshakes at once would only make each other time out. Chosen by judgement. */
   private static final int START_GAP_MS = 8;
 
-  /** Threads that a switch may start beside its own. */
+  /** Threads that a switch may start beside its own. A full link may take four cores. */
   public static final int MAX_HELPERS = 3;
 
   private final EventLoopGroup threads;

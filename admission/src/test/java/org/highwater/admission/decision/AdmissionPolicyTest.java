@@ -97,6 +97,19 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void onlyASumThatCostsAFastLinkManyUpdatesSamplesCoarsely() {
+    Query strict =
+        query("'key':['dst_ip/8'],'measure':'bytes','threshold':{'share':0.01},'epsilon':0.05");
+    Query loose =
+        query("'key':['dst_ip/8'],'measure':'bytes','threshold':{'share':0.5},'epsilon':0.5");
+    assertThat(new TestNetwork().carry(1_000_000).assess(strict).envelope().samplesCoarsely())
+        .isFalse();
+    network.carry(60_000_000);
+    assertThat(network.assess(strict).envelope().samplesCoarsely()).isTrue();
+    assertThat(network.assess(loose).envelope().samplesCoarsely()).isFalse();
+  }
+
+  @Test
   void aKeyOfLabelsCostsByTheLabelsAndItsLookUpIsPaidForOnce() {
     network.carry(1_000_000);
     network.putList(

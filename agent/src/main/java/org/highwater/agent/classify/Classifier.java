@@ -34,7 +34,10 @@ public final class Classifier {
   /** From here on, each field is one address's label in one prefix list. */
   private static final int FIRST_LABEL = 6;
 
-  /** Classes take counters, so there are at most so many more than five for every four filters. */
+  /**
+   * Classes take counters, so there are at most so many more than five for every four filters. The
+   * standard mix's 331 filters make 428.
+   */
   private static final int SPARE_CLASSES = 192;
 
   /** Receives matches, at most a batch's worth at a time, each as {@code class << 8 | row}. */

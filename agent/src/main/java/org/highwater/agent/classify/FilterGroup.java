@@ -15,9 +15,10 @@ final class FilterGroup {
   /** Bounds a table, and with it the time that a plan takes to compile. */
   private static final int MAX_CELLS = 1 << 16;
 
+  /** Keeps all tables together in proportion to the plan. Chosen by judgement. */
   private static final int CELLS_A_FILTER = 256;
 
-  /** Bounds how often a filter's measurements are listed. */
+  /** Bounds how often a filter's measurements are listed. Chosen by judgement. */
   private static final int MAX_CLASSES = 512;
 
   /**

@@ -8,6 +8,8 @@ import java.util.Arrays;
  * It looks at 62 bits, so that no difference overflows.
  */
 final class V6Search {
+
+  /** The table then takes at most 16 kB. */
   private static final int BUCKET_BITS = 12;
 
   /** Padded with one that is above all addresses. */

@@ -41,11 +41,30 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The packet path: classifies one switch's records, counts them, and writes frames of reports. It
- * has no clock and no I/O, and allocates nothing for a record.
+ * has no clock and no I/O, and allocates nothing for a record. Its state stays within the {@link
+ * CounterBudget}, and each epoch's seal declares all the error that it has added.
+ *
+ * <p>An epoch is {@link #open}, any number of {@link #measure}, {@link #observe} and {@link #tune},
+ * and then {@link #seal}, all from one thread. A batch goes through these steps in turn:
+ *
+ * <ol>
+ *   <li>{@link PreAggregation} keeps its flows back from the sums while sampling thresholds are
+ *       low;
+ *   <li>{@link BatchSampler} classifies its records, and samples them for sums and distinct counts;
+ *   <li>{@link TrafficTotals} adds up each class exactly;
+ *   <li>{@link SumCounter} finds the heavy hitters of bytes and packets;
+ *   <li>{@link PairSampler} reports the sampled pairs that are new.
+ * </ol>
  */
 public final class Meter {
   /** Beyond so many bits a record is nonsense, and sums over a fleet could overflow. */
   private static final int TOTAL_BITS = 50;
+
+  /**
+   * Sampling thresholds are worked out again at each tuning, and when the records have grown by
+   * half and by so many more. Chosen by judgement.
+   */
+  private static final int MIN_RETUNE_RECORDS = 4_096;
 
   private final int device;
   private final FrameBuilder frames;
@@ -219,7 +238,7 @@ public final class Meter {
 
   private void retune() {
     if (samplesRecords && totals.records >= retuneAtRecords) {
-      retuneAtRecords = totals.records * 3 / 2 + 4_096;
+      retuneAtRecords = totals.records * 3 / 2 + MIN_RETUNE_RECORDS;
       rules = rules.with(sums.raise(rules.thresholds), rules.cached);
     }
   }
@@ -347,8 +366,8 @@ public final class Meter {
                 secret.version()));
   }
 
-  /** Declines an epoch that was never opened. */
-  public void abstain(long skippedEpoch) {
+  /** Seals an epoch that was never opened, as one that it did not see whole. */
+  public void skip(long skippedEpoch) {
     frames.open(skippedEpoch);
     frames.seal(EpochTrailer.PARTIAL);
   }

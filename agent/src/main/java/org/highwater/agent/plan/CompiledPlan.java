@@ -61,14 +61,14 @@ public final class CompiledPlan {
   public final int[][] unfilteredSums;
 
   /**
-   * The <em>plain</em> sums: those with no filter, and a key that is not wide. They are counted
+   * The sums with no filter, whose key has only addresses, ports and the protocol. They are counted
    * apart from the rest. The strictest, whose sampling threshold will be the lowest, comes first.
    */
   public final int[] unfilteredHeaderSums;
 
   /**
-   * For class {@code c}: the slots that count its bytes at {@code 2c}, its packets at 2c + 1. Plain
-   * sums are left out.
+   * For class {@code c}: the slots that count its bytes at {@code 2c}, its packets at 2c + 1. The
+   * {@link #unfilteredHeaderSums} are left out.
    */
   public final int[][] sumsOfClass;
 

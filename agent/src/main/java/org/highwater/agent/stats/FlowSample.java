@@ -19,10 +19,15 @@ public final class FlowSample {
 
   private static final int SKETCH_COUNTERS = (1 << PRECISION) / Long.BYTES;
 
-  /** The sketches see only some of the pairs: at least so many, if the traffic stays as it was. */
+  /**
+   * The sketches see only some of the pairs: at least so many, if the traffic stays as it was.
+   * Thinning then adds an error of 1.3%.
+   */
   private static final int ENOUGH_PAIRS = 6_000;
 
+  /** Keeps the sample useful if traffic falls steeply. Chosen by judgement. */
   private static final int MAX_THINNING = 32;
+
   private static final int WORDS = TrafficStatsCodec.FLOW_WORDS;
 
   private final SplittableRandom random;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * epoch, but it is enough for a {@link TrafficForecast}.
  */
 public final class StartupSample {
-  /** Plenty for a forecast, and a full link is not read for nothing. */
+  /** Plenty for a forecast, and a full link is not read for nothing. Chosen by judgement. */
   private static final int MAX_RECORDS_A_READ = 131_072;
 
   private final RecordSource source;

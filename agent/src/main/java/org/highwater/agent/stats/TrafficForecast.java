@@ -12,12 +12,19 @@ import org.jspecify.annotations.Nullable;
  * epoch has closed. That epoch's traffic is what the next query's envelope must cover.
  */
 public final class TrafficForecast {
-  /** The first look is not told. It shows the next one how fast new flows still arrive. */
+  /**
+   * The first look is not told. It shows the next one how fast new flows still arrive. Chosen by
+   * judgement.
+   */
   private static final int FIRST_LOOK_MS = 100;
 
+  /** Each look covers so many times the last, which makes three forecasts in an epoch. */
   private static final int TIMES_LONGER = 3;
 
-  /** Flows that all began at once would otherwise pass for all that there will be. */
+  /**
+   * Flows that all began at once would otherwise pass for all that there will be. Chosen by
+   * judgement.
+   */
   private static final double MIN_EXPONENT = 0.5;
 
   /** Halfway through the epoch, which leaves coordinators 2.5 s to cost the plan again. */

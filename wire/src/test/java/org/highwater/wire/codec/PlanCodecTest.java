@@ -119,6 +119,7 @@ class PlanCodecTest {
             random.nextBoolean()),
         new Envelope(random.nextDouble(1e15), random.nextDouble(1e12))
             .withSpread(random.nextDouble(1, 4_000))
+            .withCoarseSampling(random.nextBoolean())
             .withEpsilonPart(random.nextBoolean() ? 1 : random.nextDouble(0.1, 1))
             .withReservation(
                 random.nextInt(64_000), random.nextInt(1_000_000), random.nextBoolean()),

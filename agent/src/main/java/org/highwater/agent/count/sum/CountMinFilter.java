@@ -19,18 +19,26 @@ import org.highwater.core.flow.Hashing;
 final class CountMinFilter extends CacheLinePadding {
   /**
    * Cells for each maximum undercount's worth of light traffic. With fewer, light keys find theirs
-   * full.
+   * full. Counters were flat from 1.6 to 2.2 (journal/light-keys.md).
    */
   private static final double SPARSENESS = 1.9;
 
-  /** A change of size blurs neighbouring cells, so it should be rare. */
+  /** A change of size blurs neighbouring cells, so it should be rare. Chosen by judgement. */
   private static final double GROWTH = 1.3;
 
-  /** The unit is fine enough for a cell to take so many counts, however large they usually are. */
+  /**
+   * The unit is fine enough for a cell to take so many counts, however large they usually are.
+   * Chosen by judgement.
+   */
   private static final int MIN_COUNTS = 16;
 
+  /** The usual count is a moving mean over about so many. Chosen by judgement. */
   private static final int MEAN_OVER = 128;
+
+  /** A cell must fit one read of an int, wherever in a byte it begins. */
   private static final int MAX_BITS = 16;
+
+  /** At 8 bits each, these are about all of a switch's counters. */
   private static final int MAX_CELLS = 1 << 19;
 
   /**

@@ -13,7 +13,10 @@ import org.highwater.core.time.Epochs;
  * nothing.
  */
 final class EarlyFlush {
-  /** Each switch picks a time in between, which spreads the fleet's work. */
+  /**
+   * Each switch picks a time in between, which spreads the fleet's work. See
+   * journal/early-flush.md.
+   */
   private static final int EARLIEST_MS = 3_850;
 
   private static final int LATEST_MS = 4_550;
@@ -27,7 +30,7 @@ final class EarlyFlush {
   /** Coordinators take in about this much in a tenth of a second. A smaller burst does no harm. */
   private static final long HARMLESS_BYTES = 50_000_000;
 
-  /** A second block would cost more than it spares the close. */
+  /** A second block would cost more than it spares the close. Chosen by judgement. */
   private static final int MIN_ENTRIES = 32;
 
   private final ErrorBudget errorBudget;

@@ -24,7 +24,10 @@ final class ErrorBudget {
   /** Enough to make any error budget the largest there is. */
   private static final int MAX_DOUBLINGS = 100;
 
-  /** Early reports leave the rest of the error budget for rounding at the close. */
+  /**
+   * Early reports leave the rest of the error budget for rounding at the close. It is just above
+   * the part that eviction passes may spend.
+   */
   private static final double EARLY_PART = 0.96;
 
   private final TrafficTotals totals;

@@ -15,22 +15,27 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
  * bias, and is then held like any other.
  */
 final class Evictor {
-  /** Error budget is not wasted on a measurement that holds this few counters. */
+  /**
+   * Error budget is not wasted on a measurement that holds this few counters. Chosen by judgement.
+   */
   private static final int FEW_ENTRIES = 8;
 
   /**
    * Every run of sampling is paid for, so one begins only at an eviction threshold well past
-   * breaking even.
+   * breaking even. This is 1.5 times that point, by judgement.
    */
   private static final double SAMPLE_FROM_UNDERCOUNTS = 3;
 
   /**
    * A higher eviction threshold frees few counters, and a coarse rounding at the close saves more
-   * bytes.
+   * bytes. Chosen by judgement.
    */
   private static final int ENOUGH_UNDERCOUNTS = 5;
 
-  /** The maximum undercount is at most one part in so many of the matching traffic. */
+  /**
+   * The maximum undercount is at most one part in so many of the matching traffic. Chosen by
+   * judgement.
+   */
   private static final int MIN_UNDERCOUNTS = 24;
 
   private final SumTables tables;
@@ -105,8 +110,8 @@ final class Evictor {
   /**
    * Does to a new key at once what an eviction pass would do to it later, so that light keys never
    * take an entry. That takes no more error budget: the eviction threshold and the count-min filter
-   * stay as the last eviction pass left them. Threads may use doors side by side, for different
-   * slots and with coins of their own.
+   * stay as the last eviction pass left them. Threads may use such policies side by side, for
+   * different slots and with coins of their own.
    */
   SumTable.InsertPolicy insertPolicy(SplittableRandom coins) {
     return (slot, keyHash, weight) -> admit(slot, keyHash, weight, coins);

@@ -26,6 +26,7 @@ final class FlowCache {
 
   /**
    * A pass over all flows is made once the sampling thresholds have risen so much since the last.
+   * That is two steps of a threshold.
    */
   private static final double RISE_TO_THIN = 1.4;
 

@@ -17,30 +17,40 @@ import org.jspecify.annotations.Nullable;
  * have told it. It tells them its own in return. This decides cost only, never truth.
  */
 public final class NetworkVolumeEstimate {
-  /** Headroom on the coordinators' guess at a whole epoch's matching traffic. */
+  /**
+   * Headroom on the coordinators' guess at a whole epoch's matching traffic. Chosen by judgement.
+   */
   private static final double GUESS_HEADROOM = 1.3;
 
-  /** The guess is rounded up, and may be this much too high. */
+  /**
+   * The guess is rounded up, and may be this much too high. That is one step of {@link LogScale}.
+   */
   private static final double GUESS_ERROR = 1.2;
 
-  /** Progress has gone round the coordinators and come back within this. */
+  /**
+   * Progress has gone round the coordinators and come back within this. It is the interval of their
+   * messages to a switch.
+   */
   private static final int ROUND_TRIP_MS = 250;
 
-  /** The part of the last epoch's traffic that a switch in a hurry counts on. */
+  /**
+   * The part of the last epoch's traffic that a switch which is behind counts on. The lab's {@code
+   * storm-down} leaves a fifth.
+   */
   private static final int PRESUMED_ONE_IN = 5;
 
   /**
    * With more records an epoch, a switch needs the sampling thresholds that the others' traffic
-   * allows.
+   * allows. Chosen by judgement.
    */
   private static final int FAST_RECORDS = 2_000_000;
 
-  /** A few large records can make a pace this much too high. */
+  /** A few large records can make a pace this much too high. Chosen by judgement. */
   private static final double PACE_ERROR = 1.15;
 
   /**
    * Of a query that was admitted without room for this switch's sampled input, it spends this part
-   * of its error budget. The router's sampling may need the rest.
+   * of its error budget. The router's sampling may need the rest. Chosen by judgement.
    */
   private static final double SAMPLED_INPUT_PART = 0.1;
 
@@ -66,9 +76,7 @@ public final class NetworkVolumeEstimate {
   private long packetsAtLeast;
   private byte[] atLeastCodes = {};
 
-  /**
-   * What it knew at the end of the last epoch. While it stays in a hurry, the most that it knew.
-   */
+  /** What it knew at the end of the last epoch. While it stays behind, the most that it knew. */
   private long bytesBefore;
 
   private long packetsBefore;

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * scheduled while it holds no lock. Only {@link #help} may be called from another thread.
  */
 public final class ParallelCounting {
+
+  /** One for each batch that {@code HelperThreads} has in flight. */
   private static final int JOBS = 16;
 
   /** Longer than a helper takes to select from a batch and come back. */

@@ -24,10 +24,13 @@ import org.highwater.core.flow.RecordBatch;
  * wait on for those.
  */
 public final class PreAggregation {
-  /** With fewer unfiltered sums to stand in for, it would save no work. */
+  /** With fewer unfiltered sums to stand in for, it would save no work. Chosen by judgement. */
   private static final int MIN_SUMS = 4;
 
-  /** Of the counters. The rest is for the flows to be counted into. */
+  /**
+   * Of the counters. The rest is for the flows to be counted into. With two fifths it often filled
+   * just before the thresholds rose (journal/packet-path.md).
+   */
   private static final double MAX_PART = 0.5;
 
   private final CounterBudget budget;

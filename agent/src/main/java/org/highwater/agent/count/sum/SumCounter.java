@@ -16,7 +16,9 @@ import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts bytes and packets by key, for all sum measurements, within one limit on their counters.
+ * Counts bytes and packets by key, for all sum measurements, within one limit on their counters. It
+ * combines threshold sampling (Duffield, Lund and Thorup 2005) with a table of exact counts, as in
+ * sample and hold (Estan and Varghese 2002). docs/accuracy.md proves its error.
  *
  * <p>A record passes a random sampling threshold and is then counted exactly. When the table is
  * full, an eviction pass spends each measurement's error budget on clearing out its light keys
@@ -29,33 +31,41 @@ import org.jspecify.annotations.Nullable;
  * the first partition happens between {@link #stop} and {@link #resume}.
  */
 public final class SumCounter {
-  /** The counters in use fall about as this power of the error budget. */
+  /** The counters in use fall about as this power of the error budget. Chosen by judgement. */
   private static final double COUNTERS_BY_ERROR_BUDGET = 0.9;
 
-  /** Entries leave one counter in so many free, for the count-min filter to grow into. */
+  /**
+   * Entries leave one counter in so many free, for the count-min filter to grow into. Chosen by
+   * judgement.
+   */
   private static final int KEPT_FREE = 64;
 
   /**
    * Between eviction passes, entries grow mostly by keys that find their cells full. A count-min
    * filter that waits for the whole table to fill that way stays clogged, and takes a tenth more
-   * counters.
+   * counters. So a pass comes when this part of the room is left (journal/packet-path.md).
    */
   private static final double LEFT_AT_NEXT_PASS = 0.4;
 
   /**
    * But an eviction pass is not worth its time for fewer new entries than this part of the table.
+   * It is what a pass frees at least.
    */
   private static final double MIN_GROWTH = 0.06;
 
   /**
-   * Fewer free counters for each helper are not worth dealing out again before an eviction pass.
+   * Fewer free counters for each helper are not worth dealing out again before an eviction pass. It
+   * is half a batch.
    */
   private static final int MIN_SHARE = 128;
 
-  /** Entries are evicted once they take this part of what the flow cache leaves them. */
+  /**
+   * Entries are evicted once they take this part of what the flow cache leaves them. Chosen by
+   * judgement.
+   */
   private static final double EVICT_FOR_CACHE_AT = 0.75;
 
-  /** The flow cache may stay if evicting brings them down to this part. */
+  /** The flow cache may stay if evicting brings them down to this part. Chosen by judgement. */
   private static final double KEEP_CACHE_BELOW = 0.6;
 
   private final CounterBudget budget;
@@ -175,7 +185,7 @@ public final class SumCounter {
   }
 
   /**
-   * Counts rows {@code [from, to)} for the {@linkplain CompiledPlan#unfilteredHeaderSums plain
+   * Counts rows {@code [from, to)} for the {@linkplain CompiledPlan#unfilteredHeaderSums unfiltered
    * sums}.
    *
    * @param lasting whether the batch stays as it is until {@link ParallelCounting#finish}

@@ -27,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class SumPartition extends CacheLinePadding {
   private static final int ROWS = RecordBatch.CAPACITY;
 
-  /** SplitMix's step. */
-  private static final long NEXT_DRAW = 0x9e3779b97f4a7c15L;
-
   /**
    * While any sum has a wide key, the IPv6 table holds those of both families, and has these extra
    * words. The first has its top bit set for IPv6.
@@ -211,10 +208,9 @@ final class SumPartition extends CacheLinePadding {
     from = first;
     to = end;
     thresholds = nextThresholds;
-    long state = random.nextLong();
+    long seed = random.nextLong();
     for (int row = first; row < end; row++) {
-      state += NEXT_DRAW;
-      draws[row] = Hashing.scramble(state) >>> 1;
+      draws[row] = Hashing.draw(seed, row) >>> 1;
     }
     unit = 0;
     place = -1;

@@ -25,15 +25,15 @@ final class SumReports {
   /**
    * A measurement with so few keys is the likeliest to leave its envelope, or to lose most of its
    * traffic with one switch. In a fleet this small, sending them exactly costs coordinators
-   * nothing.
+   * nothing. Chosen by judgement.
    */
   private static final int FEW_ENTRIES = 40;
 
-  /** One entry in so many tells whether the reports come anywhere near the uplink's room. */
+  /**
+   * One entry in so many tells whether the reports come anywhere near the uplink's room. That is
+   * about 1,000 entries of a full table.
+   */
   private static final int ESTIMATE_STRIDE = 32;
-
-  /** SplitMix's step. */
-  private static final long NEXT_COIN = 0x9e3779b97f4a7c15L;
 
   private final SumTables tables;
   private final ErrorBudget errorBudget;
@@ -213,15 +213,14 @@ final class SumReports {
   /** Turns counts into quanta, and chains those above 0. Returns each slot's first, plus 1. */
   private char[] round(SumTable table, long[] quanta, long[] lost) {
     char[] first = new char[slots.length];
-    long coin = random.nextLong();
+    long seed = random.nextLong();
     for (int entry = 0; entry < table.size(); entry++) {
       int slot = table.slot(entry);
       long quantum = quanta[slot];
       long count = table.count(entry);
       if (quantum < 0) {
         quantum = -quantum;
-        coin += NEXT_COIN;
-        count += Math.multiplyHigh(Hashing.scramble(coin) >>> 1, 2 * quantum);
+        count += Math.multiplyHigh(Hashing.draw(seed, entry) >>> 1, 2 * quantum);
       } else if (quantum > 0) {
         lost[slot] = Math.max(lost[slot], count < quantum ? count : count % quantum);
       }

@@ -17,7 +17,10 @@ import org.highwater.core.plan.Reservation;
  * </ol>
  */
 final class TableFullPolicy {
-  /** Keeps measurements with a handful of entries from being reported early for no gain. */
+  /**
+   * Keeps measurements with a handful of entries from being reported early for no gain. Chosen by
+   * judgement.
+   */
   private static final int PRIOR_REMOVED = 200;
 
   private final SumTables tables;

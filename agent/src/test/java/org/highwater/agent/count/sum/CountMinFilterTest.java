@@ -14,7 +14,7 @@ class CountMinFilterTest {
       SplittableRandom random = new SplittableRandom(seed);
       CountMinFilter countMin = new CountMinFilter();
       long[] lost = new long[1 + random.nextInt(300)];
-      for (int runEvictionPass = 0; runEvictionPass < 60; runEvictionPass++) {
+      for (int pass = 0; pass < 60; pass++) {
         long allowed =
             countMin.maxUndercount()
                 + 1
@@ -41,8 +41,8 @@ class CountMinFilterTest {
   void tinyCountsDoNotFillIt() {
     CountMinFilter countMin = new CountMinFilter();
     int refused = 0;
-    for (int runEvictionPass = 1, key = 0; runEvictionPass <= 100; runEvictionPass++) {
-      countMin.raiseMaxUndercount(100L * runEvictionPass, 10_000, 10_000, 1_000);
+    for (int pass = 1, key = 0; pass <= 100; pass++) {
+      countMin.raiseMaxUndercount(100L * pass, 10_000, 10_000, 1_000);
       for (int entry = 0; entry < 10_000; entry++) {
         refused += (int) countMin.absorb(Hashing.scramble(key++), 1);
       }
