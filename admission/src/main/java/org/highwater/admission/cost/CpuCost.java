@@ -18,8 +18,8 @@ import org.highwater.core.query.Query;
  * of every answer, so this only has to catch links that are near that. The costs are in nanoseconds
  * on a busy 32-core AMD EPYC VM; journal/packet-path.md holds them against a switch.
  *
- * <p>A switch's threads share the selecting, and the counting of <em>plain</em> sums, which have no
- * filter. The rest is <em>serial</em>: only the switch's own thread can do it.
+ * <p>A switch's threads share the selecting, and the counting of sums that have no filter. The rest
+ * is <em>serial</em>: only the switch's own thread can do it.
  */
 public final class CpuCost {
   /** Selecting: reading a record, and looking up all of its fields. */
@@ -34,10 +34,10 @@ public final class CpuCost {
 
   private static final double HASH_WIDE_PAIR = 12;
 
-  /** A plain sum: its part of a record's draw, and one update. */
+  /** A sum without a filter: its part of a record's draw, and one update. */
   private static final double SAMPLE_RECORD = 0.2;
 
-  private static final double UPDATE_PLAIN = 19;
+  private static final double UPDATE_UNFILTERED = 19;
 
   /** Serial: a record's totals and samples. */
   private static final double TAKE_RECORD = 12;
@@ -48,10 +48,11 @@ public final class CpuCost {
 
   /**
    * With helpers all work takes so much longer: records move between the cores' caches, and the
-   * threads slow each other down. It is 1.45 where the machine's other cores are idle and 2.1 where
-   * they are busy, and that was too little on a VM whose host was busy too.
+   * threads slow each other down. It was 1.45 where the machine's other cores were idle and 2.1
+   * where they were busy. Six switches on 32 cores kept up with plans that this factor would refuse
+   * (journal/packet-path.md). It leaves little for a VM whose host withholds its cores.
    */
-  private static final double SHARING = 2.6;
+  private static final double SHARING = 2.2;
 
   /** The same for serial work, which waits for no other thread. */
   private static final double SERIAL_SHARING = 2.1;
@@ -161,7 +162,8 @@ public final class CpuCost {
     TrafficSnapshot snapshot = matching.snapshot;
     boolean distinct = query.measure().isDistinct();
     boolean filtered = !query.effectiveFilter().onAnyDevice().equals(Filter.ALL);
-    boolean plain = !distinct && !filtered && query.key().stream().allMatch(KeyPart::isInHeader);
+    boolean unfiltered =
+        !distinct && !filtered && query.key().stream().allMatch(KeyPart::isInHeader);
     double hashing = distinct ? ofHashing(query) : 0;
     double recordThreshold = distinct ? 1 : finalRecordThreshold(query, envelope, matching);
     for (int at : load.costed) {
@@ -178,8 +180,8 @@ public final class CpuCost {
         continue;
       }
       double updates = updates(query, matching, at, recordThreshold);
-      if (plain) {
-        charge(load, at, helpers, SAMPLE_RECORD * records + UPDATE_PLAIN * updates, 0);
+      if (unfiltered) {
+        charge(load, at, helpers, SAMPLE_RECORD * records + UPDATE_UNFILTERED * updates, 0);
       } else {
         charge(load, at, helpers, selecting + OFFER_RECORD * records, UPDATE_TABLE * updates);
       }

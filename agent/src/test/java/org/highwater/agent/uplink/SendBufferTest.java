@@ -1,0 +1,176 @@
+package org.highwater.agent.uplink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.highwater.core.plan.Budgets;
+import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.HeldFrames;
+
+/** Holds the buffer to a plain list of frames, through sending, overflow and changes of home. */
+class SendBufferTest {
+  private static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000;
+  private static final long FIRST_EPOCH = 100;
+
+  /** The buffer never looks inside a frame, so a few arrays serve for all. */
+  private static final byte[][] PAYLOADS = {new byte[40], new byte[9_000], new byte[60_000]};
+
+  private static final class Frame {
+    final long epoch;
+    final int sequence;
+    final byte[] bytes;
+    boolean sent;
+    boolean acknowledged;
+    boolean discarded;
+
+    Frame(long epoch, int sequence, byte[] bytes) {
+      this.epoch = epoch;
+      this.sequence = sequence;
+      this.bytes = bytes;
+    }
+  }
+
+  /** One history. */
+  private static final class Run {
+    final SplittableRandom random;
+    final EventCounters events = new EventCounters();
+    final SendBuffer buffer = new SendBuffer(events);
+
+    /** In the order in which they were made. */
+    final List<Frame> model = new ArrayList<>();
+
+    long openEpoch = FIRST_EPOCH;
+    int nextSequence;
+    boolean openEpochDropped;
+    long epochsLost;
+
+    Run(long seed) {
+      random = new SplittableRandom(seed);
+    }
+
+    void add(boolean seals) {
+      Frame frame = new Frame(openEpoch, nextSequence++, PAYLOADS[random.nextInt(3)]);
+      buffer.add(frame.epoch, frame.bytes, seals);
+      while (bytes(model.stream().filter(each -> !each.discarded)) + frame.bytes.length
+          > CAPACITY) {
+        model.stream()
+            .filter(each -> each.acknowledged && !each.discarded)
+            .findFirst()
+            .ifPresentOrElse(each -> each.discarded = true, this::dropOldestEpoch);
+      }
+      if (!openEpochDropped) {
+        model.add(frame);
+      }
+      if (seals) {
+        openEpoch++;
+        nextSequence = 0;
+        openEpochDropped = false;
+      }
+    }
+
+    void dropOldestEpoch() {
+      long oldest = model.get(0).epoch;
+      epochsLost +=
+          model.stream().anyMatch(each -> each.epoch == oldest && !each.acknowledged) ? 1 : 0;
+      model.removeIf(each -> each.epoch == oldest);
+      openEpochDropped |= oldest == openEpoch;
+    }
+
+    /** Timely epochs go first, and otherwise the oldest frame does. */
+    void send() {
+      long firstTimely = openEpoch - random.nextInt(2);
+      boolean timelyOnly = random.nextBoolean();
+      Optional<Frame> expected =
+          model.stream()
+              .filter(each -> !each.sent && (!timelyOnly || each.epoch >= firstTimely))
+              .min(Comparator.comparing(each -> each.epoch < firstTimely));
+      SendBuffer.Held held = buffer.next(firstTimely, timelyOnly);
+      assertThat(held != null).isEqualTo(expected.isPresent());
+      if (held != null) {
+        Frame frame = expected.orElseThrow();
+        assertThat(held.epoch).isEqualTo(frame.epoch);
+        assertThat(held.nextUnsent()).isEqualTo(frame.sequence);
+        assertThat(held.frames.get(frame.sequence) == frame.bytes).isTrue();
+        frame.sent = true;
+        frame.acknowledged = random.nextBoolean();
+        held.sent.set(frame.sequence);
+        held.acknowledged.set(frame.sequence, frame.acknowledged);
+      }
+    }
+
+    /** An epoch that is still open stays, whatever a coordinator says. */
+    Downstream.Builder finalizeSome() {
+      long windowStart = Math.max(1, openEpoch - random.nextInt(40));
+      long bits = random.longs(3).reduce(-1, (a, b) -> a & b);
+      model.removeIf(
+          each ->
+              each.epoch < openEpoch
+                  && (each.epoch < windowStart || (bits >>> (each.epoch - windowStart) & 1) != 0));
+      return Downstream.newBuilder().setWindowStart(windowStart).setFinalized(bits);
+    }
+
+    void changeHome() {
+      Downstream.Builder probeAnswer = finalizeSome();
+      boolean holdsAllSent = true;
+      int lackedOneIn = 1 << random.nextInt(10);
+      for (long epoch : model.stream().mapToLong(each -> each.epoch).distinct().toArray()) {
+        BitSet sequences = new BitSet();
+        for (Frame frame : model.stream().filter(each -> each.epoch == epoch).toList()) {
+          boolean holds = frame.sent && random.nextInt(lackedOneIn) > 0;
+          sequences.set(frame.sequence, holds);
+          holdsAllSent &= holds || !frame.sent || frame.discarded;
+          frame.sent = holds || frame.discarded;
+          frame.acknowledged = frame.sent;
+        }
+        probeAnswer.addHeld(
+            HeldFrames.newBuilder()
+                .setEpoch(epoch)
+                .setSequences(ByteString.copyFrom(sequences.toByteArray())));
+      }
+      assertThat(buffer.isAllHeldBy(probeAnswer.build())).isEqualTo(holdsAllSent);
+      buffer.restart(probeAnswer.build());
+    }
+
+    void check() {
+      for (long first : new long[] {0, openEpoch - 1}) {
+        assertThat(buffer.unsentBytes(first))
+            .isEqualTo(bytes(model.stream().filter(each -> !each.sent && each.epoch >= first)));
+      }
+      assertThat(events.snapshot().getOrDefault("epochs_dropped_from_send_buffer", 0L))
+          .isEqualTo(epochsLost);
+    }
+
+    static long bytes(Stream<Frame> frames) {
+      return frames.mapToLong(each -> each.bytes.length).sum();
+    }
+  }
+
+  @Property(tries = 60)
+  void itSendsKeepsAndDropsWhatAListWould(@ForAll long seed) {
+    Run run = new Run(seed);
+    int framesAnEpoch = 1 << run.random.nextInt(1, 9);
+    int sendsInAHundred = run.random.nextInt(60);
+    for (int step = 0; step < 600; step++) {
+      int choice = run.random.nextInt(100);
+      if (choice < sendsInAHundred) {
+        run.send();
+      } else if (choice == 98) {
+        run.changeHome();
+      } else if (choice == 99) {
+        run.buffer.dropFinalized(run.finalizeSome().build());
+      } else {
+        run.add(run.random.nextInt(framesAnEpoch) == 0);
+      }
+      run.check();
+    }
+  }
+}
