@@ -1,12 +1,20 @@
 package org.highwater.core.bound;
 
 /**
- * The coupons below a cut, seen as cells that a key's items fall into. Each octave of cells is half
- * as wide as the one above. This bounds how many cells a given number of items fills, collisions
- * included; docs/accuracy.md has the proof.
+ * Bounds how many different coupons a key with a given number of distinct items can show, when
+ * items may collide on one coupon.
+ *
+ * <p>This is the occupancy problem of balls in bins. Each coupon below the sampling cut is a bin,
+ * or <em>cell</em>, whose <em>width</em> is the chance that an item falls into it. A coupon is a
+ * hash rounded like a floating-point number, so the cells with one exponent form an
+ * <em>octave</em>, and are half as wide as those of the octave above. The tail bound makes the
+ * number of items Poisson, so that cells fill independently, and then applies a Chernoff bound by
+ * exponential tilting. "Counting collisions" in docs/accuracy.md has the proof.
  */
 final class CouponCells {
-  /** Cells that expect fewer items than this are added up as one class. */
+  /**
+   * Cells that expect fewer items than this are added up as one class, which errs by 0.1% at most.
+   */
   static final double SPARSE = 0.002;
 
   /**
@@ -15,7 +23,9 @@ final class CouponCells {
    */
   private static final double PEAK = 0.4689;
 
+  /** Any tilt gives a valid bound, so this limit only keeps its exponential in range. */
   private static final double STEEPEST_TILT = 30;
+
   private static final int NEWTON_STEPS = 60;
 
   /** With a Poisson number of items: the cells filled, and the derivative by that number's mean. */
@@ -25,11 +35,15 @@ final class CouponCells {
   private final double topWidth;
   private final double octaveCells;
   private final int octaves;
+
+  /** The chance that an item falls into any cell. */
   private final double mass;
+
   private final double counted;
 
   /**
-   * @param kept the chance that an item is not held back
+   * @param level the sampling level, which sets the cut
+   * @param kept the chance that an item is not held back by a switch's duplicate filter
    * @param counted the chance that a cell with any items counts as filled
    */
   CouponCells(PairSampling sampling, int level, double kept, double counted) {
@@ -84,22 +98,29 @@ final class CouponCells {
   }
 
   /**
-   * The exponent of the chance that exactly so many items fill this many cells, or any number
-   * further to the given side: 1 for more, -1 for fewer. It is 0 where this view tells nothing.
+   * Returns an x such that exp(-x) bounds the chance that exactly {@code items} items fill at least
+   * {@code cells} cells, if {@code side} is 1, or at most so many, if it is -1. It returns 0 where
+   * this method gives no bound.
    */
   double exponent(long cells, double items, int side) {
     Filled exactly = filledBy(items);
     // Any mean is valid. This one is the likeliest, given both the items and the cells.
-    double poisson = items - (cells - exactly.mean) / (1 - exactly.slope);
-    if (!(items >= 1 && poisson > 0 && poisson < 0x1p64 && side * (cells - exactly.mean) > 0)) {
+    double poissonMean = items - (cells - exactly.mean) / (1 - exactly.slope);
+    if (!(items >= 1
+        && poissonMean > 0
+        && poissonMean < 0x1p64
+        && side * (cells - exactly.mean) > 0)) {
       return 0;
     }
-    double shift = (poisson - items) / items;
-    double unlikely =
+    // Undo the Poisson step: P(tail | M = items) <= P(tail) * max P(U = k) / P(M = items), where M
+    // counts all items and U the unsampled ones. Stirling's formula bounds both Poisson terms.
+    double shift = (poissonMean - items) / items;
+    double exactCountExponent =
         items * (shift - Math.log1p(shift)) + Math.log(2 * Math.PI * items) / 2 + 1 / (12 * items);
-    double unsampled = Math.floor(poisson * (1 - mass));
-    double smoothed = unsampled >= 1 ? Math.log(2 * Math.PI * unsampled) / 2 : 0;
-    return Math.max(0, poissonExponent(cells, poisson, side) + smoothed - unlikely);
+    double unsampled = Math.floor(poissonMean * (1 - mass));
+    double unsampledPeakExponent = unsampled >= 1 ? Math.log(2 * Math.PI * unsampled) / 2 : 0;
+    return Math.max(
+        0, poissonExponent(cells, poissonMean, side) + unsampledPeakExponent - exactCountExponent);
   }
 
   /** The same for a Poisson number of items, under which cells fill independently. */

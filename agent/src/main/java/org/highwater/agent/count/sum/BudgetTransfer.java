@@ -7,7 +7,15 @@ import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
 
 /**
- * This switch's side of {@link TransferRates}: whether it lends or borrows, and how much so far.
+ * Gives the factor by which this switch's error budget for sums is multiplied, as switches with
+ * little traffic lend error budget to busy ones. {@link TransferRates} says why, and sets the
+ * rates.
+ *
+ * <p>A switch is in one of three states. A <em>light</em> one has few records and lends: it is a
+ * donor. A busy one that has been <em>short</em> of counters, in this epoch or the last, borrows:
+ * it is a recipient. Any other has the factor 1. Each switch sends the coordinators its state and a
+ * forecast of its bytes ({@link #tell}), and gets back the forecasts of all switches, added up by
+ * state ({@link #hear}). A wrong forecast can widen an answer's bound, but not make it false.
  */
 final class BudgetTransfer {
   /**
@@ -18,11 +26,14 @@ final class BudgetTransfer {
 
   private final TrafficTotals own;
   private TransferRates rates = TransferRates.NONE;
+
+  /** The forecast bytes of all borrowers together. */
   private long shortBytes;
+
   private boolean light;
   private boolean hasEvicted;
-  private boolean wasShort;
-  private boolean isShort;
+  private boolean shortLastEpoch;
+  private boolean shortThisEpoch;
   private long forecastBytes;
 
   /** Its bytes up to {@link #accruedBytes}, each times the factor that held when it came. */
@@ -37,15 +48,15 @@ final class BudgetTransfer {
   /** Call before the totals are reset. */
   void open() {
     light = own.records < TransferRates.LIGHT_RECORDS;
-    wasShort = isShort;
-    isShort = false;
+    shortLastEpoch = shortThisEpoch;
+    shortThisEpoch = false;
     hasEvicted = false;
     forecastBytes = 0;
     weightedBytes = 0;
     accruedBytes = 0;
   }
 
-  /** A switch that was light until now may not be able to wait until it next tells. */
+  /** Stops lending at once if the switch has become busy, without waiting for {@link #tell}. */
   void noteEvictionPass(int elapsedMs) {
     accrue();
     light &=
@@ -56,9 +67,10 @@ final class BudgetTransfer {
 
   void noteShortOfCounters() {
     accrue();
-    isShort = true;
+    shortThisEpoch = true;
   }
 
+  /** Takes new rates from the coordinators' totals. */
   void hear(Tuning tuning) {
     accrue();
     // Coordinators that have restarted know only part of what was told. This switch knows its own.
@@ -77,8 +89,9 @@ final class BudgetTransfer {
   }
 
   /**
-   * What its error budget is multiplied by. Once it has spent some on an eviction pass, that is the
-   * mean over its traffic so far, since error budget that fell back would stall the eviction
+   * Returns what the error budget is multiplied by. For a lender that has evicted nothing, that is
+   * the present rate. Otherwise it is the mean of the rates over the bytes so far, so that a
+   * falling rate does not take back budget that is already spent, which would stall the eviction
    * passes.
    */
   double factor() {
@@ -95,16 +108,16 @@ final class BudgetTransfer {
    * shared that out by their whole traffic, which adds up to one wherever the matching traffic
    * enters.
    *
-   * @param part of the error budget, that this switch has earned before any transfer
+   * @param part this switch's fraction of the query's whole error budget, before any transfer
    */
   double factorFor(double part) {
     double keeps = rates.donorKeeps();
-    double dealt = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
-    return part > 0 ? Math.min(factor(), Math.max(1, keeps + dealt / part)) : 1;
+    double partBorrowed = (1 - keeps) * own.bytes / Math.max(1, Math.max(own.bytes, shortBytes));
+    return part > 0 ? Math.min(factor(), Math.max(1, keeps + partBorrowed / part)) : 1;
   }
 
   boolean borrows() {
-    return !light && (isShort || wasShort);
+    return !light && (shortThisEpoch || shortLastEpoch);
   }
 
   private void accrue() {

@@ -8,11 +8,20 @@ import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 
 /**
- * Clears the sum tables of light keys, as far as each measurement's error budget allows, in
- * whichever of two ways that error budget buys more of. A switch with much of the traffic absorbs
- * them into the {@link CountMinFilter}, for slack. One with little samples them, for variance: a
- * count below the <em>eviction threshold</em> is lifted to it or dropped, at random and without
- * bias, and is then held like any other.
+ * Frees counters by removing keys with small counts (<em>light</em> keys) from the sum tables, as
+ * far as each measurement's error budget allows. For each measurement, known by its <em>slot</em>,
+ * it picks whichever of two ways frees more for that budget.
+ *
+ * <ul>
+ *   <li>A switch with much of the traffic drops them, as Misra-Gries does. A {@link CountMinFilter}
+ *       keeps any key from losing more than the <em>maximum undercount</em>, which is declared as
+ *       slack.
+ *   <li>One with little uses threshold sampling (Duffield, Lund and Thorup 2005): a count below the
+ *       <em>eviction threshold</em> is lifted to it or dropped, at random and without bias, and is
+ *       then held like any other. That is declared as variance.
+ * </ul>
+ *
+ * <p>"Sums" in docs/accuracy.md has the proof, and journal/light-keys.md compares the two ways.
  */
 final class Evictor {
   /**
@@ -21,14 +30,15 @@ final class Evictor {
   private static final int FEW_ENTRIES = 8;
 
   /**
-   * Every run of sampling is paid for, so one begins only at an eviction threshold well past
-   * breaking even. This is 1.5 times that point, by judgement.
+   * Sampling begins only if its threshold can be this many times the maximum undercount. That is
+   * well past {@link ErrorBudgetAllocator#BREAK_EVEN_UNDERCOUNTS}, where it ends, since each new
+   * start adds variance. This is 1.5 times that point, by judgement.
    */
   private static final double SAMPLE_FROM_UNDERCOUNTS = 3;
 
   /**
-   * A higher eviction threshold frees few counters, and a coarse rounding at the close saves more
-   * bytes. Chosen by judgement.
+   * The eviction threshold usually stops at this many times the maximum undercount. A higher one
+   * frees few counters, and a coarse rounding at the close saves more bytes. Chosen by judgement.
    */
   private static final int ENOUGH_UNDERCOUNTS = 5;
 
@@ -36,7 +46,7 @@ final class Evictor {
    * The maximum undercount is at most one part in so many of the matching traffic. Chosen by
    * judgement.
    */
-  private static final int MIN_UNDERCOUNTS = 24;
+  private static final int MIN_TRAFFIC_PER_UNDERCOUNT = 24;
 
   private final SumTables tables;
   private final ErrorBudget errorBudget;
@@ -47,7 +57,9 @@ final class Evictor {
   @SuppressWarnings("NullAway.Init")
   private SumSlot[] slots;
 
+  /** The filter number of the sums that have no filter. */
   private int unfiltered;
+
   private double filteredPart;
   private double unfilteredPart;
 
@@ -111,7 +123,7 @@ final class Evictor {
    * Does to a new key at once what an eviction pass would do to it later, so that light keys never
    * take an entry. That takes no more error budget: the eviction threshold and the count-min filter
    * stay as the last eviction pass left them. Threads may use such policies side by side, for
-   * different slots and with coins of their own.
+   * different slots and each with its own random numbers.
    */
   SumTable.InsertPolicy insertPolicy(SplittableRandom coins) {
     return (slot, keyHash, weight) -> admit(slot, keyHash, weight, coins);
@@ -120,6 +132,7 @@ final class Evictor {
   private long admit(int slot, long keyHash, long weight, SplittableRandom coins) {
     long evictionThreshold = errorBudget.evictionThreshold(slot);
     if (weight < evictionThreshold) {
+      // Without a branch: the threshold with probability weight / threshold, and otherwise 0.
       return evictionThreshold
           & (Math.multiplyHigh(coins.nextLong() >>> 1, 2 * evictionThreshold) - weight) >> 63;
     }
@@ -133,14 +146,15 @@ final class Evictor {
     clearOut();
   }
 
+  /** Picks sampling or dropping for a slot, and returns the largest count that may go. */
   private long choose(int slot, boolean hard) {
     double maxUndercount = errorBudget.affordableUndercount(slot);
-    double worth =
+    double worthSamplingAbove =
         maxUndercount
             * (errorBudget.evictionThreshold(slot) > 0
                 ? ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS
                 : SAMPLE_FROM_UNDERCOUNTS);
-    if (errorBudget.affordableEvictionThreshold(slot) <= Math.max(2, worth)) {
+    if (errorBudget.affordableEvictionThreshold(slot) <= Math.max(2, worthSamplingAbove)) {
       errorBudget.endSampling(slot);
       return undercountAllowed(slot);
     }
@@ -167,12 +181,13 @@ final class Evictor {
     if (errorBudget.isDegraded(slot)) {
       return allowed;
     }
-    // Cells that fill while the count-min filter is small stay full when it grows, so maximum
-    // undercount waits for traffic.
+    // Cells that fill while the count-min filter is small stay full when it grows, so the
+    // maximum undercount rises only with the traffic that has been counted.
     double counted = slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
     return Math.max(
         maxUndercount,
-        (long) (counted * Math.min(allowed, errorBudget.matched(slot) / MIN_UNDERCOUNTS)));
+        (long)
+            (counted * Math.min(allowed, errorBudget.matched(slot) / MIN_TRAFFIC_PER_UNDERCOUNT)));
   }
 
   private void clearOut() {
