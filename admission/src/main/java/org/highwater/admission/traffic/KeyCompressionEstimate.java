@@ -18,36 +18,43 @@ import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.PairPacker;
 
 /**
- * What packing saves on the keys of sampled pairs, found by packing the busiest switches' own
- * sampled flows. Keys repeat more, and lie closer, within a switch than across the network.
+ * Predicts how well the keys of a distinct count will compress on a switch's uplink. It runs the
+ * real {@link PairPacker} on the busiest switches' own sampled flows, or <em>rows</em>, and
+ * extrapolates from so few keys to a full pack. Keys repeat more, and lie closer, within a switch
+ * than across the network.
  */
 public final class KeyCompressionEstimate {
-  /** One switch's few rows can put a pair's cost a tenth out. */
-  private static final int SWITCHES = 12;
+  /** The estimate is a mean over this many switches, since one switch's few rows can be 10% off. */
+  private static final int AVERAGED_SWITCHES = 12;
 
   /** So many of the busiest switches are also looked at alone, if they have enough rows. */
   private static final int MAX_ON_THEIR_OWN = 48;
 
   private static final int ENOUGH_ROWS = 200;
 
-  /** Well beyond what chance does to one switch's rows. */
+  /**
+   * A switch gets an estimate of its own if its keys take this many times the usual size, which is
+   * well beyond the 10% of chance.
+   */
   private static final double CLEARLY_WORSE = 1.25;
 
-  /** Beside its mantissa, on average. */
+  /** The bits that a coupon's exponent takes on average, beside its mantissa. */
   public static final int EXPONENT_BITS = 2;
 
+  /** A floor for the extrapolation, which could otherwise go below 0. */
   private static final double MIN_KEY_BITS = 3;
+
   private static final PairSampling SAMPLING = PairSampling.COMPACT;
 
   private final TrafficSample flowSample;
   private final List<int[]> busiestRows;
   private final Map<Integer, KeyCompressionEstimate> byPlace;
-  private final Map<List<KeyPart>, Double> known = new ConcurrentHashMap<>();
+  private final Map<List<KeyPart>, Double> keptPartByKey = new ConcurrentHashMap<>();
   private final Map<List<KeyPart>, List<DistinctKeyCurve>> keyCurves = new ConcurrentHashMap<>();
 
   /**
    * @param bySwitch each switch's recent statistics messages
-   * @param placeOf by switch
+   * @param placeOf each switch's place, which is its group in {@link SwitchGroups}
    */
   KeyCompressionEstimate(List<List<TrafficStats>> bySwitch, int[] placeOf) {
     this(
@@ -88,7 +95,7 @@ public final class KeyCompressionEstimate {
     return wellSampled.stream()
         .filter(all -> 2 * mostFlows(all) >= most)
         .sorted(Comparator.comparingLong(KeyCompressionEstimate::mostFlows).reversed())
-        .limit(SWITCHES)
+        .limit(AVERAGED_SWITCHES)
         .toList();
   }
 
@@ -113,9 +120,11 @@ public final class KeyCompressionEstimate {
     return recentStats.stream().mapToLong(TrafficStats::flows).max().orElse(0);
   }
 
-  /** The part of its key's bytes that a pair takes in a full pack. */
+  /**
+   * Returns a key's compressed size in a full pack, for each pair, as a fraction of its plain size.
+   */
   public double keptPart(List<KeyPart> key) {
-    return known.computeIfAbsent(
+    return keptPartByKey.computeIfAbsent(
         key,
         unused ->
             IntStream.range(0, busiestRows.size())

@@ -15,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which epochs still take reports, and which switches may forget each of them. It drops an epoch
  * from the store once all its answers have every switch, or it is too old to revise.
+ *
+ * <p>{@link #windowStart} is a low watermark with allowed lateness: a report for an earlier epoch
+ * is of no use, and a late one for a later epoch can go into a revision. Switches keep their frames
+ * for resending, and {@link #describe} is the acknowledgement that lets them stop. "Revisions" in
+ * docs/protocol.md has the rules.
  */
 public final class EpochWatermark {
   /** A switch is told about this many epochs, in the bits of one word. */
@@ -34,7 +39,7 @@ public final class EpochWatermark {
   private long outageRevisableUntil = Long.MIN_VALUE;
 
   /** For each closed epoch of the window, who may forget it; null while it lacks an answer. */
-  private BitSet[] finalized = {};
+  private BitSet[] mayForget = {};
 
   public EpochWatermark(AnswerLog log, ReportStore store) {
     this.log = log;
@@ -59,9 +64,9 @@ public final class EpochWatermark {
     firstOpenEpoch = first;
     windowStart = Math.min(first, firstRevisable(currentEpoch));
     store.setFirstEpoch(windowStart);
-    finalized = new BitSet[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
-    for (int offset = 0; offset < finalized.length; offset++) {
-      finalized[offset] = switchesThatMayForget(catalog, windowStart + offset, isReplicated);
+    mayForget = new BitSet[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
+    for (int offset = 0; offset < mayForget.length; offset++) {
+      mayForget[offset] = switchesThatMayForget(catalog, windowStart + offset, isReplicated);
     }
   }
 
@@ -86,10 +91,14 @@ public final class EpochWatermark {
         : Math.min(usual, Math.max(outageStart, oldest));
   }
 
+  /**
+   * Returns null while the epoch lacks an answer. Closes the epoch in the store if no switch is
+   * missing from any answer.
+   */
   private @Nullable BitSet switchesThatMayForget(
       Catalog catalog, long epoch, Predicate<EpochReports> isReplicated) {
     BitSet inSomeAnswer = new BitSet();
-    boolean allInAll = true;
+    boolean noSwitchMissing = true;
     DeviceSet last = null;
     for (PlannedQuery query : catalog.plan().queries()) {
       if (query.isActiveIn(epoch)) {
@@ -99,7 +108,7 @@ public final class EpochWatermark {
         } else if (latest != null && !latest.contributors().equals(last)) {
           last = latest.contributors();
           inSomeAnswer.or(last.toBitSet());
-          allInAll &= last.containsAll(catalog.enrolled());
+          noSwitchMissing &= last.containsAll(catalog.enrolled());
         }
       }
     }
@@ -107,7 +116,7 @@ public final class EpochWatermark {
       // No query wants the epoch, unless this node's log is behind.
       return log.inTouch() ? catalog.enrolled().toBitSet() : inSomeAnswer;
     }
-    if (allInAll) {
+    if (noSwitchMissing) {
       store.close(epoch);
       return inSomeAnswer;
     }
@@ -132,14 +141,14 @@ public final class EpochWatermark {
     long lastClosed = Epochs.at(clusterTimeMs) - 1;
     long offset = lastClosed - windowStart;
     return clusterTimeMs - Epochs.closeMs(lastClosed) < Epochs.DEADLINE_MS
-        && (offset >= finalized.length || (offset >= 0 && finalized[(int) offset] == null));
+        && (offset >= mayForget.length || (offset >= 0 && mayForget[(int) offset] == null));
   }
 
   /** Tells a switch which epochs it may forget. */
   public void describe(int device, Downstream.Builder downstream) {
     long bits = 0;
-    for (int offset = 0; offset < finalized.length; offset++) {
-      bits |= finalized[offset] != null && finalized[offset].get(device) ? 1L << offset : 0;
+    for (int offset = 0; offset < mayForget.length; offset++) {
+      bits |= mayForget[offset] != null && mayForget[offset].get(device) ? 1L << offset : 0;
     }
     downstream.setWindowStart(windowStart).setFinalized(bits);
   }

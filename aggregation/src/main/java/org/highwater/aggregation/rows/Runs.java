@@ -6,17 +6,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A cursor over the runs of one partition of a measurement in a {@link RowBatch}. It owns their
- * layout.
+ * layout. Rows are the switches' reports, decoded and hash partitioned by key, so that each
+ * partition can be merged on its own.
  *
- * <p>A run is a header word and then rows of one shape from one contribution, so leaving a switch
- * out of an answer is skipping its runs. A row is a key and a value: the amount of a sum, or the
- * coupon of a distinct count.
+ * <p>A run is a header word and then rows of one shape from one contribution (one switch's reports
+ * for the epoch), so leaving a switch out of an answer is skipping its runs. A row is a key and a
+ * value: the amount of a sum, or the coupon of a distinct count.
  *
  * <pre>
  * header       24 bits contribution, 8 bits shape, 16 bits sampling level, 16 bits words that follow
  * NARROW row   one word: an IPv4 key of up to 4 bytes in its upper half, the value in its lower
  * V4, V6 row   the packed key, eight bytes to a word, and then a word for the value
- * DECLARATION  no rows, but a block's sampling level, and its summary if it has one
+ * DECLARATION  no rows, but a block's sampling level, and its declared error ({@link Summary}) if any
  * </pre>
  */
 public final class Runs {

@@ -15,7 +15,10 @@ import java.util.stream.Collectors;
  * recovery (Liskov and Cowling, 2012), a starting node gets that memory back from the others.
  * Either enough of them never lost theirs, and it follows without voting until it has caught up. Or
  * every voter is accounted for, by a reply or a {@link CrashRecord}, and it votes only for a log as
- * new as any of theirs. docs/recovery.md has the argument.
+ * new as any of theirs. These are rules 1 and 2 of docs/recovery.md, which has the argument.
+ *
+ * <p>A <em>history</em> numbers one life of the cluster: forming, forcing or restoring it begins a
+ * new one. Terms and entries of different histories cannot be compared.
  */
 public final class RejoinPolicy {
   private static final String HOW_TO_OVERRIDE =
@@ -45,6 +48,7 @@ public final class RejoinPolicy {
         : new RejoinPolicy(poll).rejoin(self, configuredVoters);
   }
 
+  /** For when nobody who answered has a log. The first by name of those told to form it does so. */
   private static StartDecision form(String self, Set<String> voters, StatusPoll poll) {
     List<String> absent = poll.absentAmong(voters);
     Optional<String> first =
@@ -79,6 +83,7 @@ public final class RejoinPolicy {
       voters.addAll(configuredVoters);
     }
     StartDecision byAllVoters = accountForAllVoters(voters, members);
+    // Rule 1 is the fallback, since it admits the node without a vote.
     if (byAllVoters instanceof StartDecision.Wait
         && members.voterSets().stream()
             .allMatch(voterSet -> meetsEveryMajority(poll.recoveredAmong(voterSet), voterSet))) {
@@ -88,6 +93,7 @@ public final class RejoinPolicy {
     return byAllVoters;
   }
 
+  /** Rule 2: every voter has answered, or was seen to crash and still refuses connections. */
   private StartDecision accountForAllVoters(Set<String> voters, RaftMembers members) {
     List<String> missing = new ArrayList<>();
     List<CrashRecord> reliedOn = new ArrayList<>();
@@ -155,6 +161,7 @@ public final class RejoinPolicy {
     return term;
   }
 
+  /** Whether any {@code count} of the voters overlap every majority of them: 2 of 3, or 3 of 5. */
   private static boolean meetsEveryMajority(long count, Set<String> voterSet) {
     return count + (voterSet.size() / 2 + 1) > voterSet.size();
   }

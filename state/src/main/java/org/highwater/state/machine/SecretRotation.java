@@ -7,9 +7,11 @@ import org.highwater.state.message.SavedQueries;
 import org.highwater.state.message.SavedSecret;
 
 /**
- * Decides when the hash secret changes. The next secret is announced a minute ahead, as soon as the
- * last has taken effect, so every switch has it in good time. When a node that knows the schedule
- * is revoked or removed, a new secret takes effect with the notice of a new query instead.
+ * Decides when the secret changes by which all switches sample pairs for distinct counts. Whoever
+ * knows it can choose traffic that is never sampled (docs/security.md). The next secret is
+ * announced a minute ahead, as soon as the last has taken effect, so every switch has it in good
+ * time. When a node that knows the schedule is revoked or removed, which is an <em>exposure</em>, a
+ * new secret takes effect at the first epoch that every switch can hear of, as a new query does.
  *
  * <p>That secret comes in a command of its own, after the revocation: a revoked coordinator still
  * receives the entry that revokes it. Any thread may call {@link #isDue} and {@link #exposures}.

@@ -5,7 +5,8 @@ import org.highwater.traffic.ipfix.Template;
 
 /**
  * Works out when a flow ended, and how long it lasted, from whichever of the many time elements its
- * exporter uses.
+ * exporter uses: absolute times, offsets from the export, or the router's uptime (the information
+ * elements of IPFIX, RFC 7012, and NetFlow v9, RFC 3954).
  */
 final class FlowClock {
   private static final long NTP_TO_UNIX_SECONDS = 2_208_988_800L;
@@ -31,12 +32,14 @@ final class FlowClock {
     bootMs = Math.max(earliestMs, Math.min(bootMs, earliestMs + HEADER_STEP_MS - 1));
   }
 
+  /** Notes the router's boot time, if this record states it. */
   void learn(Template options, byte[] bytes, int at) {
     if (options.has(Element.BOOT_MS)) {
       bootMs = options.value(Element.BOOT_MS, bytes, at);
     }
   }
 
+  /** Returns Unix time, or {@link ExportSink#NO_TIME} if the record does not say. */
   long endMs(Template template, byte[] bytes, int at) {
     long absoluteMs = absoluteEndMs(template, bytes, at);
     if (absoluteMs != ExportSink.NO_TIME) {

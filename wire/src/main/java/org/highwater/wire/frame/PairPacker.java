@@ -8,7 +8,9 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
 /**
- * Collects sampled pairs, and writes them as {@link PairPack}s.
+ * Collects a switch's sampled pairs, and compresses them into {@link PairPack}s by sorting them and
+ * writing each key as its difference from the last. Call {@link #add} until it {@link #isFull},
+ * then {@link #writeRun} to make room, and {@link #writeTo} to take a pack.
  *
  * <p>The more pairs are sorted together, the fewer bits their keys take. So when it is full it
  * writes only a run of neighbouring keys, and sweeps on through the keys with each run, as
@@ -34,13 +36,21 @@ public final class PairPacker {
 
   private static final int RUN = CAPACITY / RUNS;
 
-  /** A run is of IPv6 keys once more than this part of the pairs that wait have one. */
+  /**
+   * A run is of IPv6 keys once more than this part of the pairs that wait have one. "Packing in
+   * runs" in journal/distinct-counts.md has the gain, but no comparison with other values.
+   */
   private static final double V6_PART = 0.42;
 
+  /** In {@link #slotOf}, marks a pair that has been encoded. */
   private static final char WRITTEN = Character.MAX_VALUE;
 
+  /** Enough to number {@link #CAPACITY} pairs. */
   private static final int INDEX_BITS = 12;
+
+  /** As many bytes of a string as fit in one word beside a pair's index. */
   private static final int DIGIT_BYTES = 6;
+
   private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
 
   /** The distinct counts that pairs belong to, by slot. Ids rise with the slot. */
@@ -65,9 +75,15 @@ public final class PairPacker {
 
   private final PairPackWriter pack = new PairPackWriter();
   private final RadixSort sorter = new RadixSort();
+
+  /** By waiting pair: where it begins in {@link #strings}, and its measurement's slot. */
   private char[] starts = {};
+
   private char[] slotOf = {};
+
+  /** The waiting pairs as they are sorted: a digit of the string, above the pair's index. */
   private long[] order = {};
+
   private int size;
 
   /** The pairs that are being encoded, in order. */
