@@ -1,6 +1,7 @@
 # Reviews of the structure, by people who wrote none of it
 
-There have been three. Each uses the names and sizes of its time; [the third](#the-third-review) has the present ones.
+There have been three. Each uses the names and sizes of its time; [the third](#the-third-review) has the latest.
+They were followed by [a stranger's trial](#a-strangers-trial).
 
 The review began at `8f043f1`: 594 Java source files and 52,400 lines, without tests. It followed one
 packet and one query through the code, read the opening comment of every class in `agent`, `coordinator`
@@ -157,3 +158,59 @@ Their output was the same byte for byte, apart from the line of timings. In the 
 - **`LoneSwitch` has its own moments** for progress and tuning, not `Timetable`'s. Changing them would move the figures of the packet path.
 - **`admit`, `api` and `log` have about 30 classes each,** and twenty class names occur twice, none twice in one module of the product.
 - **Hand-written on purpose:** `RadixSort` sorts by a range of bits, and reuses its spare array.
+
+# A stranger's trial
+
+At `f167ded3`, an engineer who knows streaming systems and had not seen the project tried three things, before reading the journal or the glossary.
+The same engineer then fixed what had been in the way, so **the fixes have not been tried on a second stranger.**
+
+## 1. Reading the README and the design
+
+**Passed.** The problem, both algorithms, the merge and the promises could be restated from those two pages, and the worked example's arithmetic holds.
+
+| in the way | now |
+| --- | --- |
+| the README used *key*, *counter*, `@customers`, *replayed*, *full link* and *timeouts* without saying what they are, and gave `WITHIN 25%` no numbers | defined or linked |
+| "six collapse" (six what?), and "a few large shares of all traffic" | reworded |
+| the design used *count-min filter*, *cut* and *coupon* undefined, and *tuning* in another sense than the glossary's. It never named *slack*, which the code uses throughout | defined or reworded |
+| "add half of the possible loss back", and the origin of 0.69 and 9.31 | explained or linked |
+| "only one run of nine passed" stands beside "no wrong or late answer", and what a run must do to pass is not said. *Busy switch* has no number | left |
+
+## 2. Ten classes
+
+They were chosen by name and size from a list of files, in eight modules, and each was read alone. **Seven of ten passed:** *yes* means that both the purpose and the technique could be given.
+
+| class | what the reader could say | passed | what was in the way |
+| --- | --- | --- | --- |
+| `RejoinPolicy` (`consensus`) | decides when a node that distrusts its disk may join Raft; Viewstamped Replication's recovery | yes | *history*; which method is which rule |
+| `PairPacker` (`wire`) | sorts sampled pairs to compress them; replacement selection, radix sort | yes | no order of calls; bare arrays; 0.42, 12 and 6 |
+| `EpochWatermark` (`aggregation`) | says which epochs still take reports; a low watermark with allowed lateness | yes | the technique is only in its name; `allInAll` |
+| `Runs` (`aggregation`) | a cursor over hash-partitioned rows, packed in words | yes | *contribution*, *declaration*, *summary* |
+| `FlowClock` (`traffic`) | turns IPFIX and NetFlow times into Unix time; wrap-around arithmetic | yes | `learn` has no contract |
+| `SecretRotation` (`state`) | schedules key rotation, at once after a revocation | yes | what the secret is for; *exposure*; "the notice of a new query" |
+| `KeyCompressionEstimate` (`admission`) | estimates compression by compressing a sample | yes | *place*, *rows*, "kept part"; comments that are fragments |
+| `Evictor` (`agent`) | evicts small counts, by dropping or by threshold sampling; known only from the design page | **no** | *slack*, *slot*, *maximum undercount*, *doors* (a name that no longer exists); no paper; four constants without a source |
+| `CouponCells` (`core`) | some tail bound for balls in bins; not what `exponent` returns, nor why | **no** | *octave*, *width*, "this view", `unlikely`, `smoothed`; the sign of the exponent |
+| `BudgetTransfer` (`agent`) | lends or borrows something; not what, nor why | **no** | its contract was a link; *light*, *short*, *tell*, *hear*, `dealt` |
+
+All ten have new comments, and five have new private names. No statement changed. The three failures had good explanations elsewhere, in `TransferRates` and [the proof](../../docs/accuracy.md), but not in their own words.
+
+## 3. Adding a field
+
+**Passed.** The field was `ecn`, of two bits, in a commit that was thrown away: 12 files and 41 added lines. It was decoded in `IpParser` and `NetflowV5Stream`, but not for IPFIX or sFlow's decoded records, and no decoder's test was added. Step 8 was skipped.
+Step 7's command passed the existing tests at the first try, in 31 s on three cores. In a new case, `SELECT ecn HAVING SUM(bytes) > 50% WITHIN 10%` listed exactly the right key. No real process was run.
+
+| [the page](../../CONTRIBUTING.md#add-a-field) was | about | now |
+| --- | --- | --- |
+| wrong | its example query, which lacked `WITHIN`. A query of that form does not parse, and that was the trial's only failure | fixed |
+| misleading | "real switches and coordinators": step 7 runs their counting and merging in one process, and no decoder | reworded |
+| silent | what to change in `ModelRecord`, and that step 7 passes without trying the field if the random cases leave it out | added |
+| silent | which two places of `SumTable`, when `agent` has a second `SLOT_SHIFT`; and how to try a query of one's own | added |
+| silent | the console's *Follow up*, which needs a filter for each part of a key; and Flowspec rules, which ignore a part that they do not know, and so drop more than the key. Both were found by reading, not run | added |
+
+## Left
+
+- **Three of ten classes failed, and only these ten were fixed.** Their neighbours have the same kind of words: `ErrorBudget` and `NetworkVolumeEstimate` have *earned*, *price*, *guess* and *stands alone*.
+- **The glossary lacks** *slack*, *slot*, *level*, *contribution*, *history* and *place*. *Light* is said of both keys and switches, and `keptPart` means both a sampling rate and a compression ratio.
+- **`Evictor`'s four constants rest on judgement,** and no comparison was found for `PairPacker.V6_PART`. Their comments now say so.
+- **The design's figures for distinct counts** (28%, 700, 560 and 420) were not checked against the filter that loses a quarter of the pairs.
