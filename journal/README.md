@@ -20,6 +20,8 @@ Entries describe the code as it was at the commits that they name. Older ones us
 
 - [What admission reserves, and how much of the mix fits](admission-cost-model.md)
 - [Admission decides on fresh statistics, and quickly](admission-decisions.md)
+- [Why first envelopes were too low](envelope-coverage.md)
+- [What admission got wrong in a storm, and what it costs to run](admission-in-a-storm.md)
 
 ## Merging and publishing
 

@@ -3,6 +3,8 @@
 **Outcome.** Admission reserves, switch by switch, for the most expensive traffic inside a query's envelope, and keeps a reserve for cheap queries in a storm. Over three rounds of work, the queries admitted on `wide` rose from 175 of 500 to about 490, and `kestrel` took 494.
 Nearly every wrong estimate was found by printing modelled and real bytes side by side. **The target of 500 was missed in these rounds,** and sums are still costed by a fitted formula.
 
+[Later work](admission-in-a-storm.md) replaced the cap on distinct counts and the reserve that are described here.
+
 The parts, in the order of the work:
 
 1. [How much of the standard mix fits, and whether admission knows](#how-much-of-the-standard-mix-fits-and-whether-admission-knows)

@@ -79,7 +79,7 @@ for progress and statistics messages, which are largest on the busiest switches.
 
 And they had reached it because of a new feature. Four epochs into the storm, admission raised about a hundred envelopes of shares, which the cost model said was free. But a sum that is inside its envelope
 may no longer be degraded. Upstream rose from 900 to 1,300 MB, and `ok` fell from 99.8% to 79%. Envelopes that have had their headroom now grow only while every uplink has room for the headroom.
-Our first limit, 75% of an uplink, only put the same failure off for twelve epochs (run 7). The price is that on a nearly full network such envelopes do not grow at all.
+Our first limit, 75% of an uplink, only put the same failure off for twelve epochs (run 7). The price is that on a nearly full network such envelopes do not grow at all. ([The real cause](admission-in-a-storm.md#a-shared-measurements-envelope) was probably another, and this rule is gone.)
 
 Run 8 had both fixes and the next two, so we cannot say how much each one gave.
 

@@ -325,3 +325,7 @@ No limit, seed, timing or workload was changed, and no test was removed.
 | `ReportFuzzer` | It runs the empty input once before fuzzing starts. On two cores, instrumenting the classes used up the first input's 5 s |
 | `StolenKeyIT`, `SwitchPortIT` | Their set-up is shared |
 | `DeployIT`, the log's `*IT`s | They take ports below 10,000, since a lab may now take any from there up |
+## With the costing of shared measurements
+
+`AdmissionPolicyTest.noEnvelopeGrowsWhileAnUplinkIsFull` tested a special case that [was deleted](../admission-in-a-storm.md#a-shared-measurements-envelope). `aLooseQueryCannotWidenTheEnvelopeOfAStrictOnesMeasurement`
+replaces it, and tests the fault that the special case had hidden. No fault test changed.

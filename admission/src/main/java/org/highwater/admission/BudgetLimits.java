@@ -15,8 +15,8 @@ public record BudgetLimits(
   private static final double RESERVE_PART = 0.04;
 
   /**
-   * A query is cheap if it needs no more than this part of any budget. Of 150 arrivals in a storm
-   * on {@code wide}, 1% refused 31 and 2% refused 12.
+   * A query is cheap if it needs no more than this part of any budget. Of 16 rules that were tried
+   * on ten seeds, this one had the best worst case (journal/admission-in-a-storm.md).
    */
   public static final double CHEAP_PART = 0.02;
 
@@ -34,7 +34,7 @@ public record BudgetLimits(
    * The most of an uplink that a distinct count may take once such counts hold half of it. Of 15
    * rules that were tried on seven seeds, this simplest one admitted as many of the mix as any.
    */
-  private static final double LATE_DISTINCT_PART = 0.04;
+  private static final double LATE_DISTINCT_PART = 0.03;
 
   /** Every listed key goes through the log, to every disk and to every stream. */
   private static final int ANSWER_KEYS = 200_000;
