@@ -98,7 +98,10 @@ final class OutageChecks {
   }
 
   private boolean wasSavedAsTheMajorityFell(AcknowledgedQuery query) {
-    long savedMs = query.acknowledgedMs();
+    return didTheMajorityFallAt(query.savedMs()) || didTheMajorityFallAt(query.acknowledgedMs());
+  }
+
+  private boolean didTheMajorityFallAt(long savedMs) {
     long sentMs =
         savedMs + PLAN_SENT_WITHIN_MS + history.run.enrolled().size() / SWITCHES_TOLD_A_MS;
     return conditions.majority(sentMs, sentMs).isEmpty()

@@ -23,6 +23,8 @@ import org.highwater.lab.history.Run;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A faultless record of an idle network is spoiled in one way at a time. */
 class CheckerTest {
@@ -201,6 +203,25 @@ class CheckerTest {
     publish(2, ANSWER.replace("q-1", "q-0"), 2_000, 2_000, 2_000);
     publish(3, PARTIAL, 2_000, 2_000, 2_000);
     assertThat(check().broken()).containsKey(Promise.NEW_QUERY).doesNotContainKey(Promise.OVERDUE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"6000, false", "6100, true"})
+  void aQueryWhoseReplyWasLostIsExcusedOnlyIfItWasSavedAsTheMajorityFell(
+      long savedBeforeCloseMs, boolean broken) throws IOException {
+    entries.removeIf(entry -> entry instanceof Call call && call.ask() == Ask.SUBMIT);
+    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    String stated = "{'submitted_at_ms': " + (CLOSE_MS - savedBeforeCloseMs) + ", ";
+    call(Ask.SUBMIT, "a", "n", CLOSE_MS - 6_200, 503, "{}");
+    call(Ask.SUBMIT, "a", "n", CLOSE_MS + 1_500, 201, stated + SAVED.substring(1));
+    String older = SAVED.replace("q-1", "q-0").replace("1000", "999");
+    call(Ask.SUBMIT, "a", "older", CLOSE_MS - 13_000, 201, older);
+    call(Ask.CANCEL, "a", "q-0", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
+    publish(1, ANSWER.replace("q-1", "q-0").replace("': 1000", "': 999"), 2_000, 2_000, 2_000);
+    publish(2, ANSWER.replace("q-1", "q-0"), 2_000, 2_000, 2_000);
+    publish(3, PARTIAL, 2_000, 2_000, 2_000);
+
+    assertThat(check().broken().containsKey(Promise.NEW_QUERY)).isEqualTo(broken);
   }
 
   @Test
