@@ -81,6 +81,30 @@ These figures were taken while the model and the cutoff were still changing, and
 Spare copies do yield. But when the reports themselves do not fit, every switch is equally late, where the relay filled the link with whole switches. Two epochs after the links widen, every switch is back.
 With faults on top of narrow outbound links, seeds 60 and 81 of the first 200 miss the deadline. In 81, a full link makes a third coordinator late while two others are faulty, and one answer takes 22 s. **Neither is fixed.**
 
+### On real links that drop packets
+
+The simulation's links drop nothing, and that hides the worst case. `lab/overload DIR 0-3 4-7` had not been run since the report path was rewritten. It has 200 switches, five coordinators on links of 40 Mbit/s,
+a threefold storm and a lost leader. We ran it once on each of three builds, on a VM of 8 cores. **All three collapse, and this is not fixed.**
+
+| code | storm epochs with no answer read | failovers | exclusions from the view | upstream at most, where about 35 MB are due |
+| --- | ---: | ---: | ---: | ---: |
+| `773209c7` | 8 of 10 | 11,530 | 219 | 127 MB |
+| with this page's fixes | 8 of 10 | 9,743 | 199 | 134 MB |
+| the same, with no spare copies while the network is congested (not kept) | 7 of 11 | 7,496 | 154 | 97 MB |
+
+No answer was wrong. Healthy coordinators find each other silent for 750 ms, presumably because heartbeats are dropped and TCP backs off, and silence counts even in a congestion. Each new view moves switches, which send their epochs again.
+[The relay](relay-overload.md#on-one-machine) kept the deadline in this test, with a third to a half of the switches. The next thing to try is that a congested view moves no switch. That would also slow a real failover on a busy machine, so it needs the campaign beside it.
+
+## The campaign's seeds
+
+Each run is one cluster of `lab/campaign DIR 9 101 9`, with its 39 faults. Three ran at once on a VM of 8 cores, which is fewer cores for each than the campaign has. The author of the fixes made them, so they are not the independent check.
+
+| code | seeds | result | the longest wait |
+| --- | --- | --- | ---: |
+| `773209c7` (two at once) | 103, 107 | **both failed:** `CONTRIBUTORS` and `ENVELOPE_COVERS`; `ENVELOPE` | not noted |
+| with the six fixes, before admission's | 102, 106, 107 | 102 passed. **The others failed `ENVELOPE_COVERS`,** and nothing else | 2,537 ms |
+| about `bf262d4d` | 101, 103, 104, 105, 106, 107 | all passed | 2,473 ms |
+
 ## A tenfold storm
 
 `lab bench storm-tenfold --seed 31 --epochs 10 --warm-up 6`, with three coordinators and 25 switches on one VM of 8 cores. No process ended, and no answer was wrong or missing.

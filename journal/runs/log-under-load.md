@@ -28,4 +28,4 @@ The query was sent 4 ms before `empty-disk-while-away` killed the first of the t
 A retry got the 201 after the outage, 18.5 s later. No switch had heard of the query, so the answer for its first epoch, which began in the outage, had no contributors.
 
 That is [the window that remains](../plan-delivery.md) for a query saved at the last moment, which the guarantees state. The check excuses that window, but it dates a query by its 201, and here that was the retry's.
-We think that it should use `submitted_at_ms`. Neither the system nor the check was changed for this run, and the failure stands.
+We think that it should use `submitted_at_ms`. Neither the system nor the check was changed for this run, and the failure stands. [The check was changed afterwards](test-changes.md#the-simulations-links-and-full-uplinks).
