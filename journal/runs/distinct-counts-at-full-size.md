@@ -18,6 +18,9 @@ At `6de6f095`, after [the count-min filter was fixed](../light-keys.md#a-count-m
 
 All three passed. The largest switch process took 101, 94 and 84 MB, where the target is 96.
 
+The three seeds that had failed were also run in virtual time, with planted keys, for two epochs and then three at the envelope's 1.25 times the traffic. All answers were `ok`, with 119 to 124 queries beside the examples.
+The busiest switch sent at most 733 kB, and needed at most 54,447 counters. That was a scratch variant of `lab study dense`, without the oracle.
+
 ## `wide`, with the three spread attacks
 
 ```
@@ -29,5 +32,9 @@ All three passed. The largest switch process took 101, 94 and 84 MB, where the t
 | `60fd860b` | 256687 | 486 | 100% | all three | 396, 2,037 | 375 |
 | `60fd860b` | 174312 | 497 | 100% | **two: the scan's query was refused** | 269, 353 | 375 |
 | `60fd860b` | 818653 | 497 | 100% | **two: the scan's query was refused** | 266, 446 | 495 |
+| `30c6a228` | 174312 again | 495 | 100% | all three | 289, 439 | 375 |
+| `30c6a228` | 818653 again | 487 | 100% | all three | 251, 321 | 375 |
+| `30c6a228` | 660241 | 495 | 100% | all three | 257, 431 | 375 |
 
-In the first run the VM waited 231 s for its host's cores, and in the others under 10. The refusals had [one cause](../distinct-counts.md#refused-for-a-sample-of-four-flows).
+In the first run the VM waited 231 s for its host's cores, and in the others under 17. The two refusals had [one cause](../distinct-counts.md#refused-for-a-sample-of-four-flows), which `30c6a228` has fixed.
+**No run admitted all 500.** Most of those refused were distinct counts, for a busy switch's uplink.
