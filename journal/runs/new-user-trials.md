@@ -40,3 +40,39 @@ Also seen, and not changed:
 - An exporter that restarted on another source port left its switch `missing` for 12 epochs, so an attack that began then got its route after 71 s. The log blamed `trust_silence`.
 - The offer that leaves switch 0 out is written `device IN (1-1048575)`, where `device != 0` would be plainer.
 - A follow-up whose attack has ended is `degraded`, for too few samples, and makes `status` exit with 7 until it is cancelled.
+
+## Again, with real exporters and the stricter rules
+
+**At cd093040, all five jobs were done from the docs alone, and a real GoBGP peer received the route.** Grafana itself was still not tried. The deployment guide left an sFlow switch out of
+every answer, and the softflowd example failed on a link with only short flows. Both said why, and both guides are mended.
+
+This followed the changes that a sampled switch needs a certificate that allows it, and that an exporter's timeout must be stated or seen. The tester wrote none of the code, and opened it only to mend what follows, but had read the account above.
+The set-up was [the rehearsal](../../docs/how-to/deploy.md) from the release archive, with TLS and without systemd, on four cores of a 32-core AMD EPYC VM at a load of about 13. Real UDP traffic on loopback went to three switches:
+pmacct's sFlow at 1 in 16, softflowd's IPFIX, and tcpdump. Each had the docs' settings, and a capture filter that gave it its own sources. The softflowd flood was 13.44 Gbit/s in packets of 60,000 bytes,
+and the sFlow flood 448 Mbit/s. Every figure is from one run.
+
+| job | result |
+| --- | --- |
+| Who is attacked, how and where; drop it | The console listed both victims, at 13.4 Gbps and 448 Mbps, and one click gave each one's protocol, ports, source and switch. A rule at 200 Mbps had the route at the peer after 5.7 s for sFlow, and 18.7 s for IPFIX. The guide's rule at 10 Gbps fired for the next epoch. The sFlow victim's route was withdrawn 44 s after its flood ended, with a hold-down of 20 s |
+| Top talkers, ASNs and customers | Listed, with `> 20 Mbps WITHIN 50%` and `--top 10`, and by a list of ASNs. The guide's 0.5% was refused beside samples, as it warns |
+| 03:00 last night | `query history --from`, and the guide's four expressions on a real Prometheus, a minute later |
+| Over 10 Gbit/s to any of 5,000 customers | One query, which named "Acme, Inc." at 13.9 Gbps. With pmacct at 1 in 1,024, `query explain` said that it still fitted |
+| A Grafana panel | Each of the dashboard's expressions ran on Prometheus, and those for bytes returned data |
+
+softflowd's `-v 5`, `-v 9` and `-v 10` each read 5.6 Mbps where tcpdump read 5.6, and learned the timeout from a long flow.
+
+| where it stuck | what changed |
+| --- | --- |
+| The certificates of the deployment guide allow no sampling, so the sFlow switch was `missing`. The command in its message lacked the rate and two required arguments | The guide says so where certificates are issued. The message gives the rate that was seen, the whole command, and the restart |
+| With only one-packet flows, softflowd's switch stayed at `exporter_timeout_unknown`. With `active_timeout_ms: 10000` it contributed | The example gives that setting |
+| During the flood of 13.9 Gbps, `query watch` printed "0 keys" and "MISSING switches: 1" for 20 s, until the first revision. The 1 was an id, and read as a count | The line names the switch, and says that flow exports come in a revision. The guides say how long to watch |
+| pmacct's traffic entered at "interface 1073741823", which is sFlow's value for no interface | It is 0, as the docs said |
+| pmacct's switch was `missing` on an idle link | The guide says so |
+
+Also seen, and not changed:
+
+- `query watch --epochs N` ends before the revisions of its last epochs, so a short watch shows nothing of flow exports.
+- The firing list showed the flood of 13.4 Gbps as 201 Mbps under the lower rule, half a minute after it fired, since that was its first epoch's figure. The guide now warns of this.
+- The query for "over 10 Gbps" was told an envelope of 189 Mbps, so any flood that it finds is outside its promise. Its answers stayed `ok`.
+- Healthy sampled switches and flow exporters are listed by `devices --problems`.
+- `query explain` prints an envelope and a cost before it says that the query would be refused.

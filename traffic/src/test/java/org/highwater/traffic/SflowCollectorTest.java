@@ -52,7 +52,8 @@ class SflowCollectorTest extends DrivenCollector {
     send(10_000, Sflow.datagram(3));
     assertThat(collector.isComplete(1)).isFalse();
     assertThat(collector.sampling(1).isSampled()).isFalse();
-    assertThat(collector.problem(1)).contains("--max-sampling-rate");
+    assertThat(collector.problem(1))
+        .contains("cert rotate --dir DIR --max-sampling-rate 100 ", "restart");
   }
 
   @Test
@@ -65,6 +66,19 @@ class SflowCollectorTest extends DrivenCollector {
             Sflow.sample(9, 513, 100, 0, RAW_TCP_V4),
             Sflow.expandedSample(1 << 30, 100, RAW_TCP_V4)));
     assertThat(givenInterfaces).endsWith(513, 1 << 30);
+  }
+
+  /** pmacct sends this value unless it is given an index. */
+  @Test
+  void theValueForNoInputInterfaceIsNotAnIndex() {
+    startSflow();
+    send(
+        6_000,
+        Sflow.datagram(
+            2,
+            Sflow.sample(9, 513, 100, 0, RAW_TCP_V4),
+            Sflow.sample(9, 0x3FFF_FFFF, 100, 0, RAW_TCP_V4)));
+    assertThat(givenInterfaces).endsWith(513, 0);
   }
 
   private static byte[] packetOf(int bytes) {

@@ -172,7 +172,11 @@ final class AnswerPrinter {
     String missing = answer.missing().toString();
     if (!missing.isEmpty()) {
       int cut = missing.indexOf(',', MISSING_CHARS);
-      warnings.add("MISSING switches: " + (cut < 0 ? missing : missing.substring(0, cut) + ",..."));
+      warnings.add(
+          "MISSING "
+              + (answer.missing().size() == 1 ? "switch " : "switches ")
+              + (cut < 0 ? missing : missing.substring(0, cut) + ",...")
+              + ": not counted here; flow exports and late reports come in a revision");
     }
     return warnings;
   }

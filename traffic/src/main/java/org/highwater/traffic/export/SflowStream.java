@@ -21,6 +21,9 @@ final class SflowStream implements ExportStream {
   private static final int SAMPLED_IPV4 = 3;
   private static final int SAMPLED_IPV6 = 4;
 
+  /** sFlow's value for a packet that entered by no interface. pmacct gives it to every packet. */
+  private static final long NO_INTERFACE = 0x3FFF_FFFF;
+
   /** Chosen, not measured: more ports than one sub-agent has. */
   private static final int MAX_SAMPLERS = 1024;
 
@@ -122,7 +125,7 @@ final class SflowStream implements ExportStream {
     } else {
       Outcome outcome = readPacket(xdr);
       // Other formats than 0 are not an interface index.
-      one.inIf[0] = input >>> 32 == 0 ? (int) input : 0;
+      one.inIf[0] = input >>> 32 == 0 && input != NO_INTERFACE ? (int) input : 0;
       pass(
           outcome,
           one,

@@ -293,6 +293,9 @@ public final class Collector {
     int rate = statedRate == ExportSink.UNSTATED_RATE ? settings.samplingRate() : statedRate;
     Counter fault = fault(one, endMs, rate);
     if (fault != null) {
+      if (fault == Counter.RECORDS_SAMPLING_NOT_ALLOWED) {
+        log.noteSamplingNotAllowed(sender, rate, nowMs);
+      }
       lose(fault);
       if (fault == Counter.RECORDS_EARLY && endMs - nowMs < Exporters.GONE_AFTER_MS) {
         losses.markIncomplete(Epochs.at(endMs), Epochs.at(endMs), fault);

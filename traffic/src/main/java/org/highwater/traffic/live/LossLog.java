@@ -32,6 +32,20 @@ public final class LossLog {
     }
   }
 
+  /** Notes samples that the certificate does not allow, with the command that would allow them. */
+  void noteSamplingNotAllowed(@Nullable Object about, int rate, long nowMs) {
+    note(
+        Counter.RECORDS_SAMPLING_NOT_ALLOWED,
+        nowMs,
+        () ->
+            about
+                + ": this switch's certificate does not allow samples of 1 in "
+                + rate
+                + ". Run 'highwater cert rotate --dir DIR --max-sampling-rate "
+                + rate
+                + " SWITCH.pem', copy the new certificate and key to the switch, and restart it");
+  }
+
   /** The last line that was logged about this cause. */
   public String line(Counter why) {
     return lines.getOrDefault(why, why.label() + ": " + advice(why));
@@ -48,9 +62,6 @@ public final class LossLog {
           "no sampling rate of the form 1 in n is known; export it, or set sampling_rate"
               + " (1 if unsampled)";
       case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
-      case RECORDS_SAMPLING_NOT_ALLOWED ->
-          "the exporter samples more coarsely than this switch's certificate allows; renew that"
-              + " with 'highwater cert rotate --max-sampling-rate N'";
       case RECORDS_OVERSIZED -> "a sampled packet is longer than max_packet_bytes; raise that";
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
