@@ -14,8 +14,26 @@ import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Summary;
 
 /**
- * Each sum measurement's account of error in this epoch: the slack and variance that it has spent,
- * and what the rest of its error budget would buy. What is spent here is what its summary declares.
+ * Keeps, for each sum measurement at this switch, an account of the error that it may add in this
+ * epoch and the error that it has added. Whatever evicts or rounds a count must be recorded here,
+ * because {@link #summary} declares these figures and the answer's bound rests on them.
+ *
+ * <p>The budget is in the sum's own unit, bytes or packets. It grows with the switch's traffic
+ * ({@link NetworkVolumeEstimate#earnedErrorBudget}), and is spent in two ways:
+ *
+ * <ul>
+ *   <li><em>Slack</em> is the most that any one key has lost by dropping or rounding down, as in
+ *       Misra-Gries. A slack of d costs d / 2, since coordinators take the middle of the range.
+ *   <li><em>Variance</em> comes from threshold sampling (Duffield, Lund and Thorup 2005) and from
+ *       random rounding. Each unit costs {@link NetworkVolumeEstimate#variancePrice}.
+ * </ul>
+ *
+ * <p>So {@code unspent = budget - slack / 2 - variance * price}. The methods turn that into the
+ * largest threshold or rounding step that it pays for. Spending too much widens the answer's bound,
+ * but does not make it false. "Sums" in docs/accuracy.md has the proof.
+ *
+ * <p>A {@code slot} is a measurement's index in the epoch's plan, and every array here is indexed
+ * by it. A {@code part} is the fraction of the whole budget that may have been spent afterwards.
  */
 final class ErrorBudget {
   /** More than any count can be. A slack that wrapped around would be reported as none. */
@@ -35,62 +53,79 @@ final class ErrorBudget {
 
   private SumSlot[] slots = {};
 
+  /** The most that any one key has lost so far. */
   @SuppressWarnings("NullAway.Init")
   private long[] slack;
 
+  /** The most variance that eviction sampling and random rounding have added to any one key. */
   @SuppressWarnings("NullAway.Init")
   private double[] variance;
 
-  /** While its light keys are being sampled, the count that they are lifted to; or else 0. */
+  /**
+   * While small counts are being sampled, the threshold τ: a count y below it becomes τ with
+   * probability y / τ, and otherwise 0. It is 0 when they are not being sampled.
+   */
   @SuppressWarnings("NullAway.Init")
   private long[] evictionThresholds;
 
-  /** A {@link LogScale} code that no eviction threshold of this epoch was above. */
+  /** The epoch's highest eviction threshold, rounded up to a {@link LogScale} code. */
   @SuppressWarnings("NullAway.Init")
-  private byte[] evictionThresholdCodes;
+  private byte[] highestThresholdCodes;
 
-  /** How often the measurement's error budget was doubled to keep a budget. */
-  private byte[] degraded = {};
+  /** How many times {@link #degrade} has doubled the error budget in this epoch. */
+  private byte[] doublings = {};
 
   ErrorBudget(TrafficTotals totals, NetworkVolumeEstimate network) {
     this.totals = totals;
     this.network = network;
   }
 
+  /** Starts an epoch with nothing spent. Call it before any other method. */
   void open(SumSlot[] next) {
     slots = next;
     slack = new long[slots.length];
     variance = new double[slots.length];
     evictionThresholds = new long[slots.length];
-    evictionThresholdCodes = new byte[slots.length];
-    degraded = new byte[slots.length];
+    highestThresholdCodes = new byte[slots.length];
+    doublings = new byte[slots.length];
   }
 
+  /**
+   * Doubles the error budget for the rest of the epoch, so that the measurement needs fewer
+   * counters and reports. Its answers may then be less accurate than was asked.
+   */
   void degrade(int slot) {
-    degraded[slot] = (byte) Math.min(MAX_DOUBLINGS, degraded[slot] + 1);
+    doublings[slot] = (byte) Math.min(MAX_DOUBLINGS, doublings[slot] + 1);
   }
 
   boolean isDegraded(int slot) {
-    return degraded[slot] > 0;
+    return doublings[slot] > 0;
   }
 
   /**
-   * Sets the amounts of those inside their envelope to 0, and returns how much the others can give
-   * up of theirs.
+   * Protects the measurements that are inside their envelope from {@link #nextToDegrade}, by
+   * setting their amounts to 0.
+   *
+   * @param amounts the counters or uplink bytes that each slot takes; changed in place
+   * @param budget the switch's limit on that resource, not an error budget
+   * @return how much the other measurements can give up and still keep {@link
+   *     LoadShedding#MIN_PART} of that limit; 0 or less if they can give nothing
    */
   long spareThoseInside(int[] amounts, long budget) {
-    long beyond = 0;
+    long heldBeyondEnvelope = 0;
     for (int slot = 0; slot < amounts.length; slot++) {
       amounts[slot] = network.envelopePart(slot) > 1 ? amounts[slot] : 0;
-      beyond += amounts[slot];
+      heldBeyondEnvelope += amounts[slot];
     }
-    return beyond - (long) (LoadShedding.MIN_PART * budget);
+    return heldBeyondEnvelope - (long) (LoadShedding.MIN_PART * budget);
   }
 
   /**
-   * The slot to degrade next: the one furthest over its reservation, or else the largest.
+   * Returns the slot to degrade next: the one furthest over what admission reserved for it, or else
+   * the largest.
    *
-   * @param amounts by slot, of which one must be above 0
+   * @param amounts the counters or uplink bytes that each slot takes, of which one must be above 0
+   * @param reserved picks the same resource from a reservation
    */
   int nextToDegrade(int[] amounts, ToLongFunction<Reservation> reserved) {
     IntToDoubleFunction overrun =
@@ -102,21 +137,25 @@ final class ErrorBudget {
         : LoadShedding.next(amounts.length, some -> amounts[some], this::isDegraded);
   }
 
-  /** The local threshold that this part of the error budget buys. */
+  /** Returns how much more may be dropped from every key. It spends nothing. */
   long threshold(int slot, double part) {
     return (long) ErrorBudgetAllocator.slackFor(unspent(slot, part));
   }
 
-  /** The local threshold that all of the error budget would buy, had none been spent. */
+  /**
+   * Returns how much could be dropped from every key with the whole budget, had none been spent.
+   */
   double affordableUndercount(int slot) {
-    return ErrorBudgetAllocator.slackFor(earned(slot));
+    return ErrorBudgetAllocator.slackFor(totalBudget(slot));
   }
 
-  /** The same for an eviction threshold. */
+  /** Returns the eviction threshold that the whole budget would pay for, had none been spent. */
   double affordableEvictionThreshold(int slot) {
-    return ErrorBudgetAllocator.evictionThresholdFor(earned(slot), network.variancePrice(slot));
+    return ErrorBudgetAllocator.evictionThresholdFor(
+        totalBudget(slot), network.variancePrice(slot));
   }
 
+  /** Returns this switch's traffic so far that passed the measurement's filter. */
   long matched(int slot) {
     return totals.matched(slots[slot]);
   }
@@ -126,42 +165,49 @@ final class ErrorBudget {
   }
 
   /**
-   * Only the highest eviction threshold is paid for, however many eviction passes use it and lower
-   * ones.
+   * Raises the eviction threshold as far as the budget allows, and charges its variance. It never
+   * lowers it. Until {@link #endSampling}, only the highest threshold is charged, however many
+   * eviction passes use it and lower ones.
+   *
+   * @param enough the highest threshold that the caller wants
    */
   void raiseEvictionThreshold(int slot, double part, double enough) {
     double price = network.variancePrice(slot);
-    double paid = SumBound.varianceOfEviction(evictionThresholds[slot]);
+    double paidVariance = SumBound.varianceOfEviction(evictionThresholds[slot]);
     double affordable =
-        ErrorBudgetAllocator.evictionThresholdFor(unspent(slot, part) + paid * price, price);
+        ErrorBudgetAllocator.evictionThresholdFor(
+            unspent(slot, part) + paidVariance * price, price);
     long highest =
         LogScale.value(LogScale.floor((long) ErrorBudgetAllocator.highestEvictionThreshold(price)));
+    // Whole numbers up to 2^52 are exact in a double.
     long evictionThreshold =
         Math.min(highest, (long) Math.min(Math.min(affordable, enough), 0x1p52));
     if (evictionThreshold > Math.max(1, evictionThresholds[slot])) {
       evictionThresholds[slot] = evictionThreshold;
-      variance[slot] += SumBound.varianceOfEviction(evictionThreshold) - paid;
-      evictionThresholdCodes[slot] =
+      variance[slot] += SumBound.varianceOfEviction(evictionThreshold) - paidVariance;
+      highestThresholdCodes[slot] =
           (byte)
               Math.max(
-                  evictionThresholdCodes[slot] & 0xff, LogScale.floor(evictionThreshold - 1) + 1);
+                  highestThresholdCodes[slot] & 0xff, LogScale.floor(evictionThreshold - 1) + 1);
     }
   }
 
   /**
-   * Due before anything else lowers its counts. Any later eviction threshold is paid for in full.
+   * Ends a run of eviction sampling. The proof requires this before anything else lowers the
+   * measurement's counts. A later run is charged in full.
    */
   void endSampling(int slot) {
     evictionThresholds[slot] = 0;
   }
 
-  private double earned(int slot) {
+  /** The error budget so far, spent or not, with any doublings. */
+  private double totalBudget(int slot) {
     double errorBudget = network.earnedErrorBudget(slot);
-    if (degraded[slot] > 0) {
-      // This least error budget lets even an absurdly strict query get down to nothing in a few
-      // doublings.
+    if (doublings[slot] > 0) {
+      // Doubling a tiny budget would free nothing for a long time. So start from at least the
+      // traffic for each counter.
       errorBudget = Math.max(errorBudget, totals.matched(slots[slot]) / (double) Budgets.COUNTERS);
-      errorBudget = Math.scalb(errorBudget, degraded[slot]);
+      errorBudget = Math.scalb(errorBudget, doublings[slot]);
     }
     return errorBudget;
   }
@@ -171,30 +217,41 @@ final class ErrorBudget {
     if (variance[slot] > 0) {
       spent += variance[slot] * network.variancePrice(slot);
     }
-    return Math.max(0, Math.min(0x1p56, part * earned(slot) - spent));
+    // The limit keeps the thresholds that are derived from this within a long.
+    return Math.max(0, Math.min(0x1p56, part * totalBudget(slot) - spent));
   }
 
-  /** The coarser of the two roundings that the error budget buys; negative for the random one. */
+  /**
+   * Returns the step to whose multiples counts are rounded when they are reported. It spends
+   * nothing; {@link #spendOnRounding} does.
+   *
+   * @return q to round down to a multiple of q, which costs slack; or -q to round up or down at
+   *     random and without bias, which costs variance
+   */
   long quantum(int slot, double part) {
     double errorBudget = unspent(slot, part);
-    long down = 1 + (long) ErrorBudgetAllocator.slackFor(errorBudget);
-    long either =
+    long downwardStep = 1 + (long) ErrorBudgetAllocator.slackFor(errorBudget);
+    long randomStep =
         (long) ErrorBudgetAllocator.randomQuantum(errorBudget, network.variancePrice(slot));
     // Rounding down reports nothing below the quantum, so it is worth more at the same size.
-    return either > 1.5 * down ? -Math.min(either, 1L << 52) : down;
+    // No measurement is recorded for the factor. SumCost, in admission, assumes the same one.
+    return randomStep > 1.5 * downwardStep ? -Math.min(randomStep, 1L << 52) : downwardStep;
   }
 
-  /** The same, for reports before the close. */
+  /** Returns the {@link #quantum} for reports before the close. */
   long earlyQuantum(int slot) {
     return quantum(slot, EARLY_PART);
   }
 
+  /** Records that every key may have lost up to {@code threshold} more. */
   void spendOnEviction(int slot, long threshold) {
     slack[slot] = Math.min(MAX_SLACK, slack[slot] + threshold);
   }
 
   /**
-   * @param quantum as {@link #quantum} gave it
+   * Records one rounding of all the measurement's counts.
+   *
+   * @param quantum as {@link #quantum} gave it, or 0 if nothing was rounded
    * @param lost the most that rounding down took from one count
    */
   void spendOnRounding(int slot, long quantum, long lost) {
@@ -205,8 +262,13 @@ final class ErrorBudget {
     variance[slot] += quantum < 0 ? Block.roundedOnce(-quantum) : 0;
   }
 
+  /**
+   * Returns what the switch declares to the coordinators about this measurement.
+   *
+   * @param thresholdCode the {@link LogScale} code of the highest threshold for sampling records
+   */
   Summary summary(int slot, long mass, int thresholdCode) {
     return new Summary(
-        mass, slack[slot], variance[slot], thresholdCode, evictionThresholdCodes[slot] & 0xff, 0);
+        mass, slack[slot], variance[slot], thresholdCode, highestThresholdCodes[slot] & 0xff, 0);
   }
 }

@@ -13,19 +13,38 @@ import org.highwater.wire.message.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a switch knows of the whole network's traffic in this epoch: its own, and what coordinators
- * have told it. It tells them its own in return. This decides cost only, never truth.
+ * Estimates the whole network's traffic in this epoch, as one switch can know it, and derives from
+ * that the three figures that steer each sum: {@link #earnedErrorBudget}, {@link #variancePrice}
+ * and {@link #samplingThreshold}. A wrong estimate can make an answer costly or its bound wide, but
+ * never false, since the switch declares the error that it really added.
+ *
+ * <p>This is the feedback loop of distributed counting (Cormode, Muthukrishnan and Yi 2008). The
+ * switch sends increments of its own traffic ({@link #tell}). The coordinators add up those of all
+ * switches, and send back a tuning ({@link #hear}) with two kinds of figure:
+ *
+ * <ul>
+ *   <li>A <em>lower bound</em> on the traffic so far, in the fields named {@code atLeast}. A
+ *       threshold such as "1% of bytes" can only end up higher than it implies, so sampling by it
+ *       is safe.
+ *   <li>A <em>forecast</em> of the whole epoch's matching traffic. If it exceeds the envelope, a
+ *       switch's part of an absolute threshold's error budget is its own traffic over this.
+ * </ul>
+ *
+ * <p>In each epoch, call {@link #open} first, and then {@link #observe}, {@link #tell} and {@link
+ * #hear} in any order. A {@code slot} is a measurement's index in the plan, and indexes every
+ * array. <em>Matching</em> traffic is what passes its filter. A {@code code} is an amount in one
+ * byte, by {@link LogScale}. "Why admitted queries stay within their epsilon" in docs/accuracy.md
+ * has the reasoning.
  */
 public final class NetworkVolumeEstimate {
-  /**
-   * Headroom on the coordinators' guess at a whole epoch's matching traffic. Chosen by judgement.
-   */
-  private static final double GUESS_HEADROOM = 1.3;
+  /** The coordinators' forecast is multiplied by this, in case it is low. Chosen by judgement. */
+  private static final double FORECAST_HEADROOM = 1.3;
 
   /**
-   * The guess is rounded up, and may be this much too high. That is one step of {@link LogScale}.
+   * The forecast is rounded up, and may be this many times too high. That is one step of {@link
+   * LogScale}.
    */
-  private static final double GUESS_ERROR = 1.2;
+  private static final double FORECAST_ERROR = 1.2;
 
   /**
    * Progress has gone round the coordinators and come back within this. It is the interval of their
@@ -34,8 +53,8 @@ public final class NetworkVolumeEstimate {
   private static final int ROUND_TRIP_MS = 250;
 
   /**
-   * The part of the last epoch's traffic that a switch which is behind counts on. The lab's {@code
-   * storm-down} leaves a fifth.
+   * A switch that is behind assumes at least the last epoch's traffic divided by this. The lab's
+   * {@code storm-down} leaves a fifth.
    */
   private static final int PRESUMED_ONE_IN = 5;
 
@@ -45,20 +64,25 @@ public final class NetworkVolumeEstimate {
    */
   private static final int FAST_RECORDS = 2_000_000;
 
-  /** A few large records can make a pace this much too high. Chosen by judgement. */
+  /**
+   * A few large records can make an extrapolated rate this many times too high. Chosen by
+   * judgement.
+   */
   private static final double PACE_ERROR = 1.15;
 
   /**
-   * Of a query that was admitted without room for this switch's sampled input, it spends this part
-   * of its error budget. The router's sampling may need the rest. Chosen by judgement.
+   * If this switch's input is sampled, and a query was admitted without allowing for that, the
+   * switch uses only this part of its error budget. The router's sampling may need the rest. Chosen
+   * by judgement.
    */
   private static final double SAMPLED_INPUT_PART = 0.1;
 
   /**
-   * The guess has only part of a flood that enters at one switch, and the others then take up to 1
-   * / (2 × {@link #GUESS_HEADROOM}) of the error budget. This much is left for the flooded switch.
+   * The most of an error budget that a switch takes when a flood enters at it alone. The forecast
+   * has only part of such a flood, so the others may take up to 1 / (2 × {@link
+   * #FORECAST_HEADROOM}).
    */
-  private static final double FLOODED_PART = 1 - 1 / (2 * GUESS_HEADROOM);
+  private static final double FLOODED_PART = 1 - 1 / (2 * FORECAST_HEADROOM);
 
   final BudgetTransfer transfer;
   final EnvelopeMonitor envelopes;
@@ -70,36 +94,53 @@ public final class NetworkVolumeEstimate {
 
   private long epoch;
   private int switches;
-  private long recordsBefore;
+  private long ownLastEpochRecords;
 
+  /** Lower bounds on the network's traffic so far: all bytes, all packets, and what matches. */
   private long bytesAtLeast;
+
   private long packetsAtLeast;
   private byte[] atLeastCodes = {};
 
-  /** What it knew at the end of the last epoch. While it stays behind, the most that it knew. */
-  private long bytesBefore;
+  /**
+   * The lower bounds at the end of the last epoch. While the switch stays behind, the highest since
+   * it fell behind.
+   */
+  private long lastEpochBytesAtLeast;
 
-  private long packetsBefore;
+  private long lastEpochPacketsAtLeast;
 
   /** The network's bytes in the last epoch for which coordinators answered, however long ago. */
-  private long lastHeardBytes;
+  private long lastKnownNetworkBytes;
 
-  private byte[] codesBefore = {};
+  private byte[] lastEpochAtLeastCodes = {};
+
+  /** Whether {@link #presumeLastEpoch} was called in this epoch. */
   private boolean presuming;
 
-  private byte[] guessCodes = {};
-  private byte[] lastEpochCodes = {};
+  /**
+   * The network's matching traffic for the whole epoch. The last epoch's holds until a tuning
+   * comes.
+   */
+  private byte[] forecastCodes = {};
 
-  private long toldBytes;
-  private long toldPackets;
-  private long[] told = {};
+  /** This switch's matching traffic in the last epoch. */
+  private byte[] ownLastEpochCodes = {};
+
+  /** How much of its own traffic the switch has sent as progress in this epoch. */
+  private long sentBytes;
+
+  private long sentPackets;
+  private long[] sentMatched = {};
   private int elapsedMs;
-  private int firstToldMs;
+  private int firstProgressMs;
 
   /** How far the epoch had come by the last tuning. */
-  private int heardMs;
+  private int lastTuningMs;
 
-  private boolean heardBack;
+  /** Whether a tuning has come late enough to reflect this switch's first progress of the epoch. */
+  private boolean tuningIncludesUs;
+
   private int inputRate = 1;
 
   public NetworkVolumeEstimate(TrafficTotals own) {
@@ -110,56 +151,64 @@ public final class NetworkVolumeEstimate {
             this::envelopeUsed, slot -> own.matched(compiled.sums[slot]), PACE_ERROR);
   }
 
-  /** Call before the totals are reset, as it keeps their size from the last epoch. */
+  /**
+   * Starts an epoch. Call it before the totals are reset, as it keeps their size from the last one.
+   *
+   * @param previousSlot for each slot, the measurement's slot in the last epoch, or -1 if it is new
+   * @param enrolled the number of switches in the network
+   */
   public void open(long newEpoch, CompiledPlan next, int[] previousSlot, int enrolled) {
     int slots = next.sums.length;
-    byte[] guesses = new byte[slots];
-    lastEpochCodes = new byte[slots];
+    byte[] forecasts = new byte[slots];
+    ownLastEpochCodes = new byte[slots];
     byte[] known = new byte[slots];
     for (int slot = 0; slot < slots; slot++) {
       int before = previousSlot[slot];
       if (before >= 0) {
-        guesses[slot] = guessCodes[before];
-        int earlier = presuming ? codesBefore[before] & 0xff : 0;
+        forecasts[slot] = forecastCodes[before];
+        int earlier = presuming ? lastEpochAtLeastCodes[before] & 0xff : 0;
         known[slot] = (byte) Math.max(earlier, atLeastCodes[before] & 0xff);
-        lastEpochCodes[slot] = (byte) LogScale.floor(own.matched(compiled.sums[before]));
+        ownLastEpochCodes[slot] = (byte) LogScale.floor(own.matched(compiled.sums[before]));
       }
     }
-    codesBefore = known;
-    bytesBefore = Math.max(presuming ? bytesBefore : 0, bytesAtLeast);
-    packetsBefore = Math.max(presuming ? packetsBefore : 0, packetsAtLeast);
-    lastHeardBytes = heardBack ? bytesAtLeast : Math.max(lastHeardBytes, bytesAtLeast);
-    recordsBefore = own.records;
+    lastEpochAtLeastCodes = known;
+    lastEpochBytesAtLeast = Math.max(presuming ? lastEpochBytesAtLeast : 0, bytesAtLeast);
+    lastEpochPacketsAtLeast = Math.max(presuming ? lastEpochPacketsAtLeast : 0, packetsAtLeast);
+    lastKnownNetworkBytes =
+        tuningIncludesUs ? bytesAtLeast : Math.max(lastKnownNetworkBytes, bytesAtLeast);
+    ownLastEpochRecords = own.records;
     presuming = false;
     transfer.open();
     envelopes.open(previousSlot);
-    guessCodes = guesses;
+    forecastCodes = forecasts;
     atLeastCodes = new byte[slots];
-    told = new long[slots];
+    sentMatched = new long[slots];
     compiled = next;
     epoch = newEpoch;
     switches = enrolled;
     bytesAtLeast = 0;
     packetsAtLeast = 0;
-    toldBytes = 0;
-    toldPackets = 0;
+    sentBytes = 0;
+    sentPackets = 0;
     elapsedMs = 0;
-    firstToldMs = Epochs.LENGTH_MS;
-    heardBack = false;
-    heardMs = Epochs.LENGTH_MS;
+    firstProgressMs = Epochs.LENGTH_MS;
+    tuningIncludesUs = false;
+    lastTuningMs = Epochs.LENGTH_MS;
   }
 
   /**
-   * Left with open sampling thresholds, a switch that is behind does several times the work, and
-   * falls further behind. If the traffic has fallen to less than is presumed, answers are degraded,
-   * and say so.
+   * Takes a part of the last epoch's traffic as the lower bounds, without waiting for a tuning. It
+   * is for a switch that opens an epoch late: with bounds of 0 it would count every record, do
+   * several times the work, and fall further behind. If the traffic has really fallen below that
+   * part, answers may be degraded, and say so.
    */
   public void presumeLastEpoch() {
     presuming = true;
-    bytesAtLeast = bytesBefore / PRESUMED_ONE_IN;
-    packetsAtLeast = packetsBefore / PRESUMED_ONE_IN;
+    bytesAtLeast = lastEpochBytesAtLeast / PRESUMED_ONE_IN;
+    packetsAtLeast = lastEpochPacketsAtLeast / PRESUMED_ONE_IN;
     for (int slot = 0; slot < atLeastCodes.length; slot++) {
-      atLeastCodes[slot] = (byte) LogScale.floor(value(codesBefore[slot]) / PRESUMED_ONE_IN);
+      atLeastCodes[slot] =
+          (byte) LogScale.floor(value(lastEpochAtLeastCodes[slot]) / PRESUMED_ONE_IN);
     }
   }
 
@@ -177,71 +226,88 @@ public final class NetworkVolumeEstimate {
    * sampling thresholds by its own traffic, and expects none.
    */
   public boolean expectsFirstTuning() {
-    return !heardBack && switches > ErrorBudgetAllocator.SMALL_FLEET;
+    return !tuningIncludesUs && switches > ErrorBudgetAllocator.SMALL_FLEET;
   }
 
   /** Whether it has sent any progress in this epoch. */
   public boolean hasTold() {
-    return firstToldMs < Epochs.LENGTH_MS;
+    return firstProgressMs < Epochs.LENGTH_MS;
   }
 
+  /** Notes how much of the epoch has passed. */
   public void observe(int nowElapsedMs) {
     elapsedMs = nowElapsedMs;
   }
 
+  /**
+   * Takes in a tuning, which must be for the open epoch. Lower bounds only rise; forecasts are
+   * replaced.
+   */
   public void hear(Tuning tuning) {
     transfer.hear(tuning);
-    heardBack |= tuning.getElapsedMs() >= firstToldMs + ROUND_TRIP_MS;
-    heardMs = tuning.getElapsedMs();
+    tuningIncludesUs |= tuning.getElapsedMs() >= firstProgressMs + ROUND_TRIP_MS;
+    lastTuningMs = tuning.getElapsedMs();
     bytesAtLeast = Math.max(bytesAtLeast, tuning.getBytesAtLeast());
     packetsAtLeast = Math.max(packetsAtLeast, tuning.getPacketsAtLeast());
     VolumeList.read(
         tuning.getMeasurements(),
-        (id, atLeast, guess) -> {
+        (id, atLeast, forecast) -> {
           int slot = compiled.sumSlotOf(id);
           if (slot >= 0) {
             atLeastCodes[slot] = (byte) Math.max(atLeast, atLeastCodes[slot] & 0xff);
-            guessCodes[slot] = (byte) guess;
+            forecastCodes[slot] = (byte) forecast;
           }
         });
   }
 
-  /** The traffic not yet told, where it would make a difference. Null if there is none. */
+  /**
+   * Returns a progress message with the traffic since the last one, and counts it as sent. Returns
+   * null if there was no traffic.
+   */
   public Progress.@Nullable Builder tell(int elapsedMs) {
-    if (own.packets == toldPackets && own.bytes == toldBytes) {
+    if (own.packets == sentPackets && own.bytes == sentBytes) {
       return null;
     }
     VolumeList list = new VolumeList();
-    for (int slot = 0; slot < told.length; slot++) {
+    for (int slot = 0; slot < sentMatched.length; slot++) {
       SumSlot sum = compiled.sums[slot];
       long matched = sum.followsMatched() ? own.matched(sum) : 0;
-      long news = matched - told[slot];
+      long unsent = matched - sentMatched[slot];
+      // An increment waits until it is over an eighth of this switch's traffic, and of the mean
+      // switch's. So what is held back is a small part of the total, and messages stay short.
       long negligible = Math.max(matched / 8, value(atLeastCodes[slot]) / (8L * switches + 8));
-      if (news > negligible) {
-        int code = LogScale.floor(news);
-        told[slot] += LogScale.value(code);
+      if (unsent > negligible) {
+        int code = LogScale.floor(unsent);
+        sentMatched[slot] += LogScale.value(code);
         list.add(sum.id(), code, 0);
       }
     }
     Progress.Builder progress =
         Progress.newBuilder()
             .setEpoch(epoch)
-            .setBytes(own.bytes - toldBytes)
-            .setPackets(own.packets - toldPackets)
+            .setBytes(own.bytes - sentBytes)
+            .setPackets(own.packets - sentPackets)
             .setMeasurements(list.build());
     transfer.tell(elapsedMs, progress);
-    toldBytes = own.bytes;
-    toldPackets = own.packets;
-    firstToldMs = Math.min(firstToldMs, elapsedMs);
+    sentBytes = own.bytes;
+    sentPackets = own.packets;
+    firstProgressMs = Math.min(firstProgressMs, elapsedMs);
     return progress;
   }
 
-  /** See {@link EnvelopeMonitor#part}. */
+  /**
+   * Returns the fraction of its envelope that the measurement uses, at this switch or in the
+   * network, whichever is more. Above 1 it is beyond its envelope, and is among the first to be
+   * degraded.
+   */
   double envelopePart(int slot) {
     return Math.max(envelopes.part(slot, elapsedMs), networkEnvelopePart(slot));
   }
 
-  /** The same rule for the network's traffic: it is beyond by now, or was and has not eased. */
+  /**
+   * The rule of {@link EnvelopeMonitor}, for the network's traffic: it takes the traffic so far, or
+   * else the last epoch's as far as the present rate bears that out.
+   */
   private double networkEnvelopePart(int slot) {
     SumSlot sum = compiled.sums[slot];
     double widest = 1;
@@ -249,16 +315,19 @@ public final class NetworkVolumeEstimate {
       widest = Math.max(widest, allocator.envelope().total());
     }
     long soFar = value(atLeastCodes[slot]);
-    long before = value(codesBefore[slot]);
+    long before = value(lastEpochAtLeastCodes[slot]);
     if (sum.filter() == compiled.unfiltered) {
       soFar = sum.countsBytes() ? bytesAtLeast : packetsAtLeast;
-      before = sum.countsBytes() ? bytesBefore : packetsBefore;
+      before = sum.countsBytes() ? lastEpochBytesAtLeast : lastEpochPacketsAtLeast;
     }
-    double pace = soFar * Epochs.forecastFactor(heardMs);
+    double pace = soFar * Epochs.forecastFactor(lastTuningMs);
     return Math.max(soFar, presuming ? 0 : Math.min(before, pace)) / widest;
   }
 
-  /** Of the widest envelope among its queries, since all share its fate. */
+  /**
+   * The fraction of the envelope for one switch that is used so far. It takes the widest envelope
+   * among the measurement's queries, since degrading it degrades them all.
+   */
   private double envelopeUsed(int slot) {
     double widest = 1;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
@@ -267,25 +336,36 @@ public final class NetworkVolumeEstimate {
     return own.matched(compiled.sums[slot]) / widest;
   }
 
-  /** The error that this switch may add to the measurement, for its strictest query. */
+  /**
+   * Returns the error that this switch may add to the measurement, in bytes or packets, for its
+   * strictest query. It is the switch's part of εT, in proportion to its traffic so far.
+   *
+   * <p>If T is a share, that needs only the switch's own traffic. If T is absolute, the part is its
+   * own matching traffic over the network's, which is not known yet. Most of this method finds a
+   * high estimate of that, {@code expected}, since a low one would have all switches overspend.
+   */
   double earnedErrorBudget(int slot) {
     SumSlot sum = compiled.sums[slot];
     double matched = own.matched(sum);
-    // Traffic that coordinators cannot have reckoned with may be arriving at every switch at once.
-    double forecastCovers = 2.0 * Math.max(heardBack ? told[slot] : 0, value(lastEpochCodes[slot]));
+    // The forecast is taken to cover twice what the coordinators know of this switch. Any more may
+    // be a surge that is arriving at every switch at once.
+    double forecastCovers =
+        2.0 * Math.max(tuningIncludesUs ? sentMatched[slot] : 0, value(ownLastEpochCodes[slot]));
     double beyondForecast = (matched - forecastCovers) * switches;
-    if (!heardBack && lastHeardBytes > 0) {
+    if (!tuningIncludesUs && lastKnownNetworkBytes > 0) {
       // Until coordinators answer, which in an outage is never, the network is taken to have this
       // switch's mix of traffic. With less, a switch that has just become busy would overrun its
       // reservations, and degrade queries that are inside their envelopes.
-      beyondForecast = Math.min(beyondForecast, matched * lastHeardBytes / Math.max(1, own.bytes));
+      beyondForecast =
+          Math.min(beyondForecast, matched * lastKnownNetworkBytes / Math.max(1, own.bytes));
     }
-    double guess = value(guessCodes[slot]);
+    double forecast = value(forecastCodes[slot]);
     double least = Double.POSITIVE_INFINITY;
     for (ErrorBudgetAllocator allocator : sum.allowances()) {
-      // Caution about traffic beyond the envelope is a luxury for a switch that is short.
-      boolean inside = transfer.borrows() && guess <= GUESS_ERROR * allocator.envelope().total();
-      double expected = Math.max(inside ? guess : GUESS_HEADROOM * guess, beyondForecast);
+      // A switch that is short of counters adds no headroom to a forecast inside the envelope.
+      boolean inside =
+          transfer.borrows() && forecast <= FORECAST_ERROR * allocator.envelope().total();
+      double expected = Math.max(inside ? forecast : FORECAST_HEADROOM * forecast, beyondForecast);
       if (matched > allocator.envelope().total()) {
         expected = Math.max(expected, matched / FLOODED_PART);
       }
@@ -302,6 +382,10 @@ public final class NetworkVolumeEstimate {
     return least;
   }
 
+  /**
+   * Returns the error budget that one unit of variance costs, for the strictest query. It falls as
+   * the lower bound on the query's threshold rises, and is infinite while that bound is 0.
+   */
   double variancePrice(int slot) {
     double most = 0;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
@@ -311,8 +395,12 @@ public final class NetworkVolumeEstimate {
     return most;
   }
 
+  /**
+   * Returns the weight below which records are sampled before they are counted, for the strictest
+   * query.
+   */
   double samplingThreshold(int slot) {
-    boolean isFast = Math.max(recordsBefore, own.records) > FAST_RECORDS;
+    boolean isFast = Math.max(ownLastEpochRecords, own.records) > FAST_RECORDS;
     double least = Double.POSITIVE_INFINITY;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
       least = Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, isFast)));
@@ -320,9 +408,15 @@ public final class NetworkVolumeEstimate {
     return least;
   }
 
-  private double thresholdAtLeast(int slot, ErrorBudgetAllocator allocator, boolean needsOthers) {
+  /**
+   * A lower bound on the query's threshold T in this epoch. Where {@link
+   * ErrorBudgetAllocator#standsAlone} holds, it uses the switch's own traffic alone, unless {@code
+   * usesNetworkTraffic} is set.
+   */
+  private double thresholdAtLeast(
+      int slot, ErrorBudgetAllocator allocator, boolean usesNetworkTraffic) {
     SumSlot sum = compiled.sums[slot];
-    if (allocator.standsAlone(switches) && !needsOthers) {
+    if (allocator.standsAlone(switches) && !usesNetworkTraffic) {
       return allocator.thresholdAtLeast(own.matched(sum), own.whole(sum));
     }
     return allocator.thresholdAtLeast(
