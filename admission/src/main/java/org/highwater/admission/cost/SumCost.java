@@ -14,6 +14,10 @@ import org.highwater.core.bound.TransferRates;
  * the local threshold, eviction threshold and rounding step that its error budget buys there, and
  * the snapshot says how many keys those leave.
  *
+ * <p>The snapshot ({@code TrafficSnapshot}) is a pooled sample of recent records, each called a
+ * row. {@code at} is the index of one switch, or of a group of like ones ({@code SwitchGroups}),
+ * and {@code mass} is its matching bytes or packets in an epoch.
+ *
  * <p>This is a fitted formula: running the real counting code would take some ten thousand records
  * of each switch. Unless a constant says otherwise, it was fitted to the tables of the busiest
  * switches of the {@code wide} and {@code kestrel} workloads under the standard mix
@@ -80,9 +84,14 @@ final class SumCost {
   private final double wholeGrowth;
   private final boolean orLess;
   private final double total;
+
+  /** The error budget that one unit of variance costs. */
   private final double price;
+
   private final double recordThreshold;
   private final double localPart;
+
+  /** From 1 to 2: what counters are multiplied by in a small fleet. See {@link #LARGE_FLEET}. */
   private final double margin;
 
   /** 1 for a query that matches all the traffic. */
@@ -115,15 +124,19 @@ final class SumCost {
     double sampleShortfall = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - SMALL_SAMPLE_BIAS * sampleShortfall);
     double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.snapshot.switches()));
-    double small = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
+    double fleetSmallness = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
     breadth = Math.min(1, Math.sqrt(matching.total / Math.max(1, matching.wholeTotal)));
-    margin = 1 + small * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
+    margin = 1 + fleetSmallness * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
     transferRates =
         allocator.takesTransfers()
             ? matching.snapshot.transferRates(wholeGrowth)
             : TransferRates.NONE;
   }
 
+  /**
+   * Writes the query's counters and uplink bytes at each switch into the load, and adds the reports
+   * that coordinators must merge.
+   */
   void addTo(SwitchLoads load, int enrolled) {
     for (int at : load.costed) {
       if (matching.mass[at] > 0) {
@@ -140,38 +153,42 @@ final class SumCost {
     double whole = Math.max(mass, requireNonNull(matching.whole)[at] * wholeGrowth);
     double errorBudget = allocator.errorBudget(mass, whole, total, enrolled);
     errorBudget *= light ? transferRates.donorKeeps() : transferRates.recipientGets();
-    double present = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
+    double keysSeen = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
     double localThreshold =
         ErrorBudgetAllocator.slackFor(ErrorBudgetAllocator.EVICTION_PART * errorBudget);
     double evictionThreshold =
         ErrorBudgetAllocator.evictionThresholdFor(
             ErrorBudgetAllocator.EVICTION_PART * errorBudget, price);
 
+    // Counters: the choice that Evictor makes, between sampling and a count-min filter.
     double entries;
     double cells = 0;
     if (evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold) {
-      entries = Math.min(present, keysAt(mass, evictionThreshold));
+      entries = Math.min(keysSeen, keysAt(mass, evictionThreshold));
     } else {
-      double heavy = Math.min(present, matching.keys.keysAbove(localThreshold / mass));
-      double others = Math.min(present, keysAt(mass, localThreshold));
-      entries = Math.min(present, HEAVY_PART * heavy + COLLIDING_PART * others);
-      double usual = Math.max(recordThreshold, mass / records);
-      int bits = Math.min(16, Math.max(4, Math.getExponent(localThreshold / usual)) + FINE_BITS);
-      cells = CELLS_EACH * others * bits / Long.SIZE;
+      double heavy = Math.min(keysSeen, matching.keys.keysAbove(localThreshold / mass));
+      double sampledKeys = Math.min(keysSeen, keysAt(mass, localThreshold));
+      entries = Math.min(keysSeen, HEAVY_PART * heavy + COLLIDING_PART * sampledKeys);
+      double usualRecordWeight = Math.max(recordThreshold, mass / records);
+      int bits =
+          Math.min(
+              16, Math.max(4, Math.getExponent(localThreshold / usualRecordWeight)) + FINE_BITS);
+      cells = CELLS_EACH * sampledKeys * bits / Long.SIZE;
     }
-    entries = Math.min(present, margin * entries);
+    entries = Math.min(keysSeen, margin * entries);
     double overflowing = Math.min(1, switchRecords / OVERFLOW_FREELY_RECORDS);
     double unevictable =
-        Math.min(present, unevictableKeys(at, mass, localThreshold, evictionThreshold));
+        Math.min(keysSeen, unevictableKeys(at, mass, localThreshold, evictionThreshold));
     load.counters[at] =
         Math.max(
-            Math.min(present, (entries + margin * cells) / MAX_FILL_AFTER_EVICTION)
+            Math.min(keysSeen, (entries + margin * cells) / MAX_FILL_AFTER_EVICTION)
                 * Math.max(overflowing, Math.min(1, BROAD_PART * breadth / margin)),
             unevictable * Math.max(overflowing, breadth));
 
-    // A light switch has most of its error budget left for one coarse rounding at the close.
+    // Uplink: a switch with few records has most of its error budget left for one coarse rounding
+    // at the close. The factor 1.5 is that by which ErrorBudget.quantum prefers rounding down.
     double quantum = ErrorBudgetAllocator.randomQuantum(errorBudget, price);
-    double rounded = Math.min(present, keysAt(mass, quantum));
+    double rounded = Math.min(keysSeen, keysAt(mass, quantum));
     double reports =
         quantum > 1.5 * localThreshold ? rounded + overflowing * (entries - rounded) : entries;
     reports =

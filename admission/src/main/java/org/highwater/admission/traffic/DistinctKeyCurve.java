@@ -15,15 +15,26 @@ import java.util.Arrays;
  * Zipf's law, and too high, never too low, once a fixed set of keys runs out.
  */
 public final class DistinctKeyCurve {
-  /** More rows than this say little more, and hashing them would be most of an assessment. */
+  /**
+   * More rows than this say little more, and hashing them would be most of the time that costing a
+   * query takes.
+   */
   private static final int MAX_DRAWS = 8192;
 
   /** The curve is kept at each power of two. */
   private static final int OCTAVES = 64;
 
+  /** At index i, the keys that are expected at least once in 2^i draws. */
   private final double[] keys = new double[OCTAVES];
+
+  /** At index i, those that are expected at least twice. */
   private final double[] repeated = new double[OCTAVES];
 
+  /**
+   * @param rows the indexes of the sample's records that count as draws
+   * @param shape the fields that make up a key
+   * @param v6Share the fraction of the traffic that is IPv6
+   */
   public DistinctKeyCurve(TrafficSample sample, int[] rows, KeyFields shape, double v6Share) {
     int draws = Math.min(rows.length, MAX_DRAWS);
     long[] drawn = new long[draws];
@@ -46,6 +57,7 @@ public final class DistinctKeyCurve {
     }
   }
 
+  /** Returns about how many different keys so many draws contain. */
   public double keysIn(double draws) {
     return at(keys, draws);
   }

@@ -12,6 +12,9 @@ import java.util.List;
  * buckets that reach the cutoff need to be counted. This is the pruning round of TPUT (Cao and
  * Wang, 2004), with buckets in place of keys.
  *
+ * <p>The <em>cutoff</em> here is an amount, not a time: the least reported count that gets a key
+ * listed. A <em>partition</em> is the part of a measurement's keys that one task merges.
+ *
  * <p>Buckets are kept as fractions of the cutoff, always rounded up and saturating at it: 16 bits
  * here, and 8 between coordinators. The sketch's size and its rounding decide how many light keys
  * are counted along with the heavy ones, and never an answer.

@@ -32,7 +32,13 @@ public final class VotePolicy {
   private final String self;
   private final Clock clock;
   private final ElectionBackoff backoff = new ElectionBackoff();
+
+  /**
+   * The minimum log: until it has caught up, a node votes for no log that is older than this, not
+   * even its own.
+   */
   private LogPosition minLog;
+
   private long resignedTerm = -1;
   private long asideUntilMs;
   private long electionTerm;
@@ -50,7 +56,10 @@ public final class VotePolicy {
     this.asideUntilMs = clock.monotonicMs();
   }
 
-  /** Until it has caught up, a node votes for no log that is older than this, not even its own. */
+  /**
+   * Lowers the minimum log to this position, and never raises it. {@link LogPosition#NONE} lifts
+   * the rule.
+   */
   public synchronized void lowerMinLog(LogPosition lower) {
     if (minLog.reaches(lower)) {
       minLog = lower;

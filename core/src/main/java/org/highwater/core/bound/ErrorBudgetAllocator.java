@@ -8,12 +8,14 @@ import org.highwater.core.query.Threshold;
  * {@link SumBound} run backwards: how much error one switch may add for one query, so that the sum
  * over all switches stays within the query's epsilon.
  *
- * <p>At the central tilt the bound is linear in slack and variance, so the allowed error is a
- * budget that can be divided. A switch earns its error budget in proportion to its own traffic,
- * which adds up to the whole wherever the traffic enters. It spends that on slack or on random
- * rounding, whichever buys more. Only the price of rounding and the threshold for sampling records
- * depend on the network's traffic, and only through a lower bound on this epoch's threshold, so no
- * forecast can be wrong. journal/error-as-a-budget.md compares this with the alternatives.
+ * <p>A <em>tilt</em> is the free parameter θ of a Chernoff bound. {@link SumBound} tries a grid of
+ * them, and switches plan for the one at its centre. At that tilt the bound is linear in slack and
+ * variance, so the allowed error is a budget that can be divided. A switch earns its error budget
+ * in proportion to its own traffic, which adds up to the whole wherever the traffic enters. It
+ * spends that on slack or on random rounding, whichever buys more. Only the price of rounding and
+ * the threshold for sampling records depend on the network's traffic, and only through a lower
+ * bound on this epoch's threshold, so no forecast can be wrong. journal/error-as-a-budget.md
+ * compares this with the alternatives.
  *
  * <p>Not final, so that the lab can run switches on other ways of dealing out the error.
  */
@@ -76,9 +78,16 @@ public class ErrorBudgetAllocator {
   private final Threshold threshold;
   private final double epsilon;
   private final Envelope envelope;
+
+  /** L in the proof: ln(1 / δ), plus the logarithm of the number of events in the union bound. */
   private final double logUnion;
+
+  /** Of the allowed error εT, the part for the Chernoff bound's term L / θ. */
   private final double tailPart;
+
   private final double samplingPart;
+
+  /** Of the allowed error, the part that is divided among the switches. It is usually 0.69. */
   private final double budgetPart;
 
   public ErrorBudgetAllocator(Query query, Envelope envelope) {

@@ -16,8 +16,12 @@ import org.highwater.state.message.SavedAnswers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rule that makes answers final, and what it needs to remember: the newest revision of every
- * answer in the epochs that are not yet finalized. A finalized epoch takes nothing more.
+ * Decides which offered answers are published, so that a published one never changes. It is a
+ * compare-and-set on the revision number: the first offer of revision 0 wins, and revision n + 1 is
+ * taken only after n, and only if it has all of n's contributors and at least one more.
+ *
+ * <p>For that it remembers the newest revision of every answer in the epochs that are not yet
+ * finalized. A finalized epoch takes nothing more.
  */
 final class Revisions {
   private final ConcurrentNavigableMap<Long, Map<Long, Published>> byEpoch =
@@ -64,7 +68,9 @@ final class Revisions {
     return finalizedBelowEpoch;
   }
 
-  /** Records the answer as the newest, if the rule allows it. */
+  /**
+   * Records the answer as the newest and returns true, if it is the next revision as defined above.
+   */
   boolean accept(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
     if (head.getEpoch() < finalizedBelowEpoch || !query.isActiveIn(head.getEpoch())) {
       return false;

@@ -5,10 +5,11 @@ import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
 /**
- * Adaptive binary arithmetic coding (Witten, Neal and Cleary 1987) of a pack's symbols. It codes a
- * symbol bit by bit, and learns each bit's probability from the bits above it and from the
- * {@linkplain SymbolStream#context context}. Every pack starts from nothing, so packs can be read
- * in any order. Any bytes decode to some symbols.
+ * Adaptive binary arithmetic coding (Witten, Neal and Cleary 1987) of the symbols of a {@link
+ * PairPack}, which is a compressed batch of sampled pairs. It codes a symbol bit by bit, and learns
+ * each bit's probability from the bits above it and from the {@linkplain SymbolStream#context
+ * context}. Every pack starts from nothing, so packs can be read in any order. Any bytes decode to
+ * some symbols.
  */
 final class ArithmeticCoder {
   private static final int PROBABILITY_BITS = 16;
