@@ -1,7 +1,7 @@
 # Reviews of the structure, by people who wrote none of it
 
 There have been three. Each uses the names and sizes of its time; [the third](#the-third-review) has the latest.
-They were followed by [a stranger's trial](#a-strangers-trial).
+They were followed by [a stranger's trial](#a-strangers-trial), and [a second](#a-second-strangers-trial).
 
 The review began at `8f043f1`: 594 Java source files and 52,400 lines, without tests. It followed one
 packet and one query through the code, read the opening comment of every class in `agent`, `coordinator`
@@ -214,3 +214,62 @@ Step 7's command passed the existing tests at the first try, in 31 s on three co
 - **The glossary lacks** *slack*, *slot*, *level*, *contribution*, *history* and *place*. *Light* is said of both keys and switches, and `keptPart` means both a sampling rate and a compression ratio.
 - **`Evictor`'s four constants rest on judgement,** and no comparison was found for `PairPacker.V6_PART`. Their comments now say so.
 - **The design's figures for distinct counts** (28%, 700, 560 and 420) were not checked against the filter that loses a quarter of the pairs.
+
+# A second stranger's trial
+
+At `866741f3`, another engineer who had not seen the project tried the same three things, before reading the journal. The glossary, `ErrorBudget` and `NetworkVolumeEstimate` were read before the second.
+The same engineer made the fixes, so **they have not been tried on a third stranger.**
+
+## 1. Reading the README and the design
+
+**Passed.** Every number of the worked example holds, given its 0.69.
+
+| in the way | now |
+| --- | --- |
+| "no forecast is needed" is true only of shares, and nothing explained the diagram's arrow for "the network's traffic so far" | both explained |
+| 700 and 420 are not "each some six" standard deviations from 560, but 6.2 and 8.0 | corrected |
+| "runs the bound backwards" | reworded |
+| the 28% has no derivation on the page | left |
+| in the README's figures and limits: *busy switch* has no number, what a fault run must do to *pass* is not said, and 22,500 answers are more than 494 queries give in 13 + 30 epochs | left |
+
+## 2. Ten classes
+
+They were chosen by name and size, in seven modules. **Nine of ten passed,** but three of those are the ones that the first trial had rewritten, which the reader did not know. Of the other seven, six passed.
+
+| class | what the reader could say | passed | what was in the way |
+| --- | --- | --- | --- |
+| `Evictor` (`agent`) | frees counters, by Misra–Gries dropping behind a count-min filter or by threshold sampling | yes | the arithmetic that avoids branches is slow to read |
+| `BudgetTransfer` (`agent`) | moves error budget from idle switches to those short of counters; proportional reallocation of slack | yes | `factorFor` had to be taken on trust |
+| `SumCost` (`admission`) | predicts a sum's counters and bytes by a fitted model; but not how `addAt` or `unevictableKeys` get there | **no** | *snapshot*, *rows*, `at`, *mass*, `present`, `others`, `price`; a bare 1.5 and a fourth power |
+| `DistinctKeyCurve` (`admission`) | the keys in n draws; rarefaction, then Heaps' law with a Good–Turing exponent | yes | `repeated`, `rows`, *assessment* |
+| `OutlierLimit` (`admission`) | limits one switch's claims; winsorising | yes | 4, and the limits of 1 and 2 million, have no source |
+| `CouponCells` (`core`) | a tail bound for balls in bins; Poissonisation and exponential tilting | yes | the last lines of `poissonExponent` need the proof |
+| `Sketch` (`aggregation`) | prunes the merge; one count-min row, as in TPUT | yes | *cutoff* is an amount here and a time in the glossary; *partition* |
+| `VotePolicy` (`consensus`) | refuses or delays Raft's votes; pre-vote, and a minimum log after a restart | yes | `lowerMinLog` had its field's comment |
+| `ArithmeticCoder` (`wire`) | adaptive binary arithmetic coding | yes | *pack* |
+| `Revisions` (`state`) | keeps answers final; compare-and-set on the revision | yes | it spoke of "the rule" and never stated it |
+
+`ErrorBudget` and `NetworkVolumeEstimate` stopped this reader too. Neither gave its units, its formula or its order of calls, and the second had four sets of fields for "before", with no sign of whose traffic each held.
+Both now open with their contract and technique, and have new private names. `SumCost` has new local names, and it, `DistinctKeyCurve`, `Sketch`, `VotePolicy`, `ArithmeticCoder`, `Revisions` and `ErrorBudgetAllocator` have new comments.
+With comments removed, each file has the same tokens as before, apart from those names.
+
+## 3. Adding a measure, or else a field
+
+**A measure was not tried:** the page calls a third sum a large change, and offers no small one that needs code. **A field passed.** It was `ecn` again, by chance, in a commit that was thrown away: 11 files and 42 added lines.
+It was decoded in `IpParser` alone, no test tried that decoding, and step 8 was skipped. Step 7's command passed at the first try, in 30 s on three cores, with a new case in which `SELECT ecn HAVING SUM(bytes) > 50% WITHIN 10%` listed exactly the right key.
+The first tier's unit tests of `traffic`, `agent`, `admission` and `language` passed too. No real process was run.
+
+| [the page](../../CONTRIBUTING.md#add-a-field) was | about | now |
+| --- | --- | --- |
+| wrong | "the compiler points to none of these": `Projection`, `NaiveCount` and `ModelRecord` have exhaustive `switch` expressions | corrected |
+| silent | `ModelRecord`'s new component, `number` and `bytes`; and that the range in `RandomCase.parts` stops at `PROTO` | added |
+| silent | that `dscp` and `ecn` together do not fit in the seven free bits, and that the lab's generator leaves a new field 0 | added |
+| unclear | "step 6 above", said in a step 6 | linked |
+
+## Left
+
+- **`SumCost.addAt` is still one long formula,** and the fourth power in `unevictableKeys` has no source. Dividing the method is a change of code.
+- **The factor 1.5 that chooses between the two roundings** is written in `ErrorBudget` and twice in `SumCost`, with no constant and no measurement. `OutlierLimit`'s constants have no source either.
+- **`ErrorBudget.quantum` returns the kind of rounding in its sign,** and `NetworkVolumeEstimate.earnedErrorBudget` has five special cases. Both are now explained, not simpler.
+- ***Cutoff* has two meanings,** which the glossary now gives. The methods `tell` and `hear` keep their names.
+- **Nobody has tried the steps for a third sum.**
