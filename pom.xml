@@ -39,7 +39,7 @@
     <unit.tags>!slow</unit.tags>
     <integration.tags>smoke</integration.tags>
     <!-- Short tests end before the optimizing compiler has repaid the processor time it takes. -->
-    <unit.jvm.options>-XX:TieredStopAtLevel=1</unit.jvm.options>
+    <unit.jvm.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</unit.jvm.options>
   </properties>
 
   <dependencyManagement>
