@@ -1,7 +1,7 @@
 # What admission got wrong in a storm, and what it costs to run
 
 **Outcome.** The fall to 88% `ok` late in a `kestrel` storm came from a loose query that widened the envelope of a measurement which it shared with "over 2,000 destinations". That is now costed, and the special case that had hidden it is deleted.
-Cheap queries have a reserve that no estimate can close. Admission's work no longer grows with the fleet. **The target of 500 admitted is still missed:** `kestrel` and `wide` take about 495, because the whole mix does not fit an uplink at twice the traffic.
+Cheap queries have a reserve that no estimate can close. Admission's work no longer grows with the fleet. **The target of 500 admitted is still missed:** `kestrel` takes 494 to 497 and `wide` 488 to 496, because the whole mix does not fit an uplink at twice the traffic.
 
 All figures are in virtual time, on 8-core AMD EPYC VMs, one run for each seed, unless they say otherwise. Those with no command are from scratch harnesses around the classes of `highwater lab study capacity`.
 
@@ -66,6 +66,17 @@ Those runs had three epochs of full samples. `highwater lab study capacity --wor
 | `wide,seed=8102` | 492 | 494 | all | 478 | none |
 | `wide,seed=8103` | 493 | 494 | all | 479 | **one** distinct count, in the storm: it kept 53% of its pairs, not 58% |
 | `kestrel,seed=8101` | 494 | 496 | all | 490 | none |
+
+With the final rules, at 866741f3:
+
+| W | admitted | after churn | `ok` at twice the traffic | fewest in the storm | degraded inside an envelope |
+| --- | ---: | ---: | --- | ---: | --- |
+| `wide,seed=8101` | 488 | 494 | all | 481 | none |
+| `wide,seed=8102` | 495 | 493 | all | 478 | none |
+| `wide,seed=8103` | 494 | 493 | all | 482 | none |
+| `kestrel,seed=8102` | 496 | 495 | all | 489 | not known: it was stopped after the storm |
+
+So `wide` also misses the 495 after churn. On seed 8101 the study admits 6 fewer than the harness did, and we did not find out why.
 
 On `wide` the storm's first epoch had 85% `ok`, against 89% on another seed before. On `kestrel` one switch sent 1,013 kB at twice the traffic, where the highest reservation was 868: once a table is short of counters, early reports rise in a step that the model does not have.
 

@@ -330,3 +330,11 @@ No limit, seed, timing or workload was changed, and no test was removed.
 
 `AdmissionPolicyTest.noEnvelopeGrowsWhileAnUplinkIsFull` tested a special case that [was deleted](../admission-in-a-storm.md#a-shared-measurements-envelope). `aLooseQueryCannotWidenTheEnvelopeOfAStrictOnesMeasurement`
 replaces it, and tests the fault that the special case had hidden. No fault test changed.
+
+## "Cancelled capacity comes back"
+
+`ScenariosIT` failed once with 89.3% of the greedy queries' cost admitted again, where the check asks for 90%. No capacity had been lost. One greedy sum takes up to 12% of all that they reserve after the close, so the check
+failed whenever that one had only just fitted and then only just missed. In 60 runs of the scenario in virtual time, that happened 8 times, and twice at 773209c7. In the worst of the 8, 95.5% of the room was back.
+
+`Readmission` now also accepts a refusal if the room that its 422 states, with what was admitted before it, is 95% of what there had been. Every other refusal is held to the 90% as before, so a loss of a tenth still fails.
+**The check does now pass some records that it failed,** and nobody but the change's author has read it yet.

@@ -2,6 +2,7 @@ package org.highwater.lab.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.score.Check;
@@ -18,13 +19,20 @@ final class Readmission {
    */
   private static final double SHARE_BACK = 0.9;
 
+  /**
+   * One query can be over a tenth of the whole cost. Its refusal shows no loss of capacity if the
+   * room that it found, with what was taken before it, is this fraction of what there had been.
+   */
+  private static final double ROOM_BACK = 0.95;
+
   private Readmission() {}
 
   /** A budget may refuse one only if the others hold nearly as much of it as all did before. */
   static Check check(List<Submission> first, List<Submission> again) {
     double leastShare = 1;
-    for (Submission submission : again) {
-      if (!submission.isAdmitted()) {
+    for (int i = 0; i < again.size(); i++) {
+      Submission submission = again.get(i);
+      if (!submission.isAdmitted() && !foundItsRoom(first, again, i)) {
         String budget = requireNonNull(submission.problem()).path("budget").asText();
         double before = reserved(first, budget);
         leastShare = Math.min(leastShare, before > 0 ? reserved(again, budget) / before : 0);
@@ -37,6 +45,16 @@ final class Readmission {
         100 * leastShare,
         again.stream().filter(Submission::isAdmitted).count(),
         first.size());
+  }
+
+  private static boolean foundItsRoom(List<Submission> first, List<Submission> again, int refused) {
+    JsonNode problem = requireNonNull(again.get(refused).problem());
+    String budget = problem.path("budget").asText();
+    double before = reserved(first.subList(0, refused + 1), budget);
+    double free = Math.min(problem.path("available").asDouble(), problem.path("needed").asDouble());
+    return before > 0
+        && free > 0
+        && reserved(again.subList(0, refused), budget) + free >= ROOM_BACK * before;
   }
 
   private static double reserved(List<Submission> submissions, String budget) {

@@ -33,6 +33,12 @@ class ReadmissionTest {
   }
 
   @Test
+  void aLargeQueryMayJustMissItsRoomButNotByATenthOfTheWhole() {
+    assertThat(passes(costing(80, 20), List.of(submission(80), refusal(20, 17)))).isTrue();
+    assertThat(passes(costing(80, 20), List.of(submission(80), refusal(20, 14)))).isFalse();
+  }
+
+  @Test
   void nothingIsShownIfNoneFitted() {
     assertThat(passes(costing(), costing())).isFalse();
   }
@@ -43,6 +49,12 @@ class ReadmissionTest {
 
   private static List<Submission> costing(int... counters) {
     return Arrays.stream(counters).mapToObj(ReadmissionTest::submission).toList();
+  }
+
+  private static Submission refusal(int needed, int available) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("budget", "counters").put("needed", needed).put("available", available);
+    return new Submission(Purpose.PROBE, 0, null, 0, null, 422, json);
   }
 
   private static Submission submission(int counters) {
