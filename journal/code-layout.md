@@ -69,3 +69,6 @@ A lab took ports from 17,000 up, below Linux's default ephemeral range. On a VM 
 `PortBlock` now reads the machine's range and avoids it. It also avoids the default range, which a lab's network namespaces have whatever the machine's is.
 In one run of `ScenariosIT` in a network namespace with that VM's range, all four labs started and no answer was missing. That run still failed, on an unrelated criterion of `churn`:
 89.3% of the cancelled capacity came back.
+
+`StolenKeyIT` once could not bind the port of a coordinator that it had just killed. The lab took a process for ended once it had no memory, but Linux frees a process's memory before it closes its sockets.
+With a killed process of 400 MB, binding failed in 20 of 20 tries under that rule, and in none when waiting for the zombie state, which the lab now does. The test is unchanged.

@@ -138,22 +138,31 @@ final class ProcessTable {
     return true;
   }
 
-  /** A zombie counts as ended: whoever restarted it may never reap it. */
+  /**
+   * A zombie with no other thread counts as ended: whoever restarted it may never reap it. Having
+   * no memory is not enough, because a dying process frees its memory before it closes its ports.
+   */
   private static boolean hasEnded(ProcessHandle process) {
-    return !process.isAlive() || (status(process, "Threads") == 1 && status(process, "VmRSS") == 0);
+    return !process.isAlive()
+        || (status(process, "Threads") == 1 && statusText(process, "State").startsWith("Z"));
   }
 
   private static long status(ProcessHandle process, String field) {
+    return Long.parseLong("0" + statusText(process, field).replaceAll("\\D", ""));
+  }
+
+  /** Empty if the process has ended, or the system does not say. */
+  private static String statusText(ProcessHandle process, String field) {
     try {
       for (String line :
           Files.readAllLines(Path.of("/proc/" + process.pid() + "/status"), ISO_8859_1)) {
         if (line.startsWith(field + ":")) {
-          return Long.parseLong(line.replaceAll("\\D", ""));
+          return line.substring(field.length() + 1).trim();
         }
       }
-      return 0;
+      return "";
     } catch (IOException ended) {
-      return 0;
+      return "";
     }
   }
 }
