@@ -291,7 +291,9 @@ No limit, seed or timing was changed.
 must now give a degraded answer with every switch. The case of a revision uses a sampled switch, the only kind that is still left out. Another reader, who wrote the removed rule and not this change, found that every old declaration is still tried, and that the cases which kept their switch are unchanged.
 
 That change missed `StolenKeyIT`, which still demanded an `ok` answer without the liar. It now demands that both answers are degraded, on time and name the liar, and that the next epoch is `ok`. It then failed because the sum's
-reason named nobody, and the reason was fixed. Nobody but its author has checked that test.
+reason named nobody, and the reason was fixed. A second reader found it as strict as the rule allows.
+
+`StolenKeyIT`'s expanding packs were still in the old layout, so since `33e44f7` they were refused as malformed and tested nothing. `PackBomb` now writes the new layout, and checks that it expands. The assertions are the same.
 
 ## The simulation's links and full uplinks
 

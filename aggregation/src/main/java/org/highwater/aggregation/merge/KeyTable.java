@@ -150,7 +150,8 @@ final class KeyTable {
       numbers[count] = number;
       count += sums[number] >= cutoff ? 1 : 0;
     }
-    IntArrays.quickSort(numbers, 0, count, (a, b) -> Long.compare(sums[b], sums[a]));
+    // A switch can choose the sums and their order, and so make a quicksort take quadratic time.
+    IntArrays.mergeSort(numbers, 0, count, (a, b) -> Long.compare(sums[b], sums[a]));
     return Arrays.copyOf(numbers, Math.min(count, maxKeys));
   }
 

@@ -75,9 +75,10 @@ public final class EpochRows {
 
     private void decode(StoredFrame frame, Input input, RowWriter writer) {
       int wordsBefore = writer.words();
+      long stepsBefore = writer.steps();
       int added = writer.add(input.from.index(), frame.message());
       input.reports += added;
-      input.quota.take(added, writer.words() - wordsBefore);
+      input.quota.take(added, writer.words() - wordsBefore, writer.steps() - stepsBefore);
     }
   }
 

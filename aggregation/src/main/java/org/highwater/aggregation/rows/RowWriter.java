@@ -45,6 +45,7 @@ final class RowWriter {
   private final IntArrayList runStarts = new IntArrayList();
   private long[] buffer = BUFFER.get();
   private int size;
+  private long steps;
 
   private int contribution;
   private int list;
@@ -67,6 +68,7 @@ final class RowWriter {
     int reports = 0;
     Frame frame = Frame.fromSwitch(message);
     UnpackedPairs pairs = frame.pairs();
+    steps += pairs.steps();
     for (int place = 0; place < pairs.measurements(); place++) {
       int index = schema.indexOf(pairs.id(place));
       reports += index >= 0 ? addPairs(index, pairs, place) : 0;
@@ -87,6 +89,13 @@ final class RowWriter {
   /** How much has been written. */
   int words() {
     return size;
+  }
+
+  /**
+   * The {@linkplain UnpackedPairs#steps work} of all packs so far, whether or not they gave rows.
+   */
+  long steps() {
+    return steps;
   }
 
   private int addPairs(int index, UnpackedPairs pairs, int place) {

@@ -89,7 +89,8 @@ public final class Workers {
   private static <T> @Nullable T attempt(Supplier<T> task) {
     try {
       return task.get();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | StackOverflowError e) {
+      // A task that never ended would count as running for good.
       LOG.error("A task of a merge failed", e);
       return null;
     }
@@ -107,8 +108,8 @@ public final class Workers {
       endedAtLastCheck = ended;
       progressMs = nowMs;
     }
-    if (ended == submitted && nowMs - progressMs >= TimeBudget.HEARTBEAT_MS) {
-      // An empty task, so that idle workers are judged too.
+    if (submitted - ended < threads && nowMs - progressMs >= TimeBudget.HEARTBEAT_MS) {
+      // An empty task, so that idle workers are judged too, and one long task proves nothing.
       submit(Priority.OLDER_EPOCHS, () -> true, done -> {});
     }
     return nowMs - progressMs > TimeBudget.HEARTBEAT_MS + TimeBudget.PAUSE_TOLERANCE_MS;

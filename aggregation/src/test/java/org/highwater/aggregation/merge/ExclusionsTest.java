@@ -95,8 +95,22 @@ class ExclusionsTest {
             new Summary(900, 250, 0, 0, 0))) {
       start(SHARE, participants);
       report(ODD, 1, 900, 1, large);
-      assertDegradedWithEverySwitch(merge.merge().get(0));
+      Answer answer = merge.merge().get(0);
+      assertDegradedWithEverySwitch(answer);
+      assertThat(answer.total()).isEqualTo(3_000 + large.mass());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void itsKeyIsListedAndTheReasonNamesIt(int participants) {
+    start(SHARE, participants);
+    report(ODD, 1, 900, 1, new Summary(900, 250, 0, 0, 0));
+
+    Answer answer = merge.merge().get(0);
+
+    assertThat(answer.keys()).extracting(Answer.ListedKey::key).contains(List.of("0.0.0.2"));
+    assertThat(answer.reason()).contains("switch " + ODD + " declared 100% of the error");
   }
 
   @Test

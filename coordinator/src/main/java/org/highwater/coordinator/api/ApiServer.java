@@ -134,7 +134,7 @@ public final class ApiServer implements AutoCloseable {
         new HttpServerOptions()
             .setHttp2ClearTextEnabled(false)
             .setHandle100ContinueAutomatically(true)
-            .setMaxInitialLineLength(32 * 1024)
+            .setMaxInitialLineLength(BoundedRequestDecoder.MAX_REQUEST_LINE_BYTES)
             .setAcceptBacklog(1_024)
             .setIdleTimeout(IDLE_SECONDS);
     if (config.certificate() != null) {

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.api;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -115,7 +114,13 @@ final class Connections {
 
   void opened(HttpConnection connection) {
     ChannelHandlerContext vertx = ((ConnectionBase) connection).channelHandlerContext();
-    vertx.pipeline().addBefore(vertx.name(), null, new Client(vertx.channel()));
+    String decoder = vertx.pipeline().context(HttpRequestDecoder.class).name();
+    vertx.pipeline().replace(decoder, decoder, new BoundedRequestDecoder());
+    Client client = new Client(vertx.channel());
+    vertx
+        .pipeline()
+        .addBefore(vertx.name(), null, new BodyGatherer(() -> client.close("over_rate")));
+    vertx.pipeline().addBefore(vertx.name(), null, client);
   }
 
   /** Notes that a request's turn has come, and says whether to serve it. */
@@ -223,24 +228,14 @@ final class Connections {
       long bytes = 0;
       if (message instanceof HttpRequest request) {
         bytes = (long) request.uri().length() + MAX_HEADER_BYTES;
+        bytes += (long) request.headers().size() * Exchange.CHUNK_COST_BYTES;
       } else if (message instanceof HttpContent piece && piece.content().isReadable()) {
         bytes = (long) piece.content().readableBytes() + Exchange.CHUNK_COST_BYTES;
-        message = onHeap(piece);
       }
       context.fireChannelRead(message);
       if (pipelined > 0 && bytes > 0 && socket.isOpen()) {
         waitingBytes.add(hold(bytes));
       }
-    }
-
-    /**
-     * Vert.x never frees the direct buffers that it has queued for a connection that then closes.
-     */
-    private HttpContent onHeap(HttpContent piece) {
-      HttpContent copy = piece.replace(Unpooled.copiedBuffer(piece.content()));
-      copy.setDecoderResult(piece.decoderResult());
-      piece.release();
-      return copy;
     }
 
     private void releaseWaitingBytes() {

@@ -144,6 +144,21 @@ class FloodIT {
   }
 
   @Test
+  void bodiesInChunksOfOneByte() throws Exception {
+    String first = "GET /metrics HTTP/1.1\r\nHost: a\r\n\r\n".repeat(8);
+    String post = "POST /v1/queries HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String chunks = "1\r\na\r\n".repeat(30_000);
+    endure(api, (first + post + chunks).getBytes(US_ASCII), FloodIT::anOperatorIsServed);
+  }
+
+  @Test
+  void thousandsOfTinyHeaderFields() throws Exception {
+    String unfinished = "GET /metrics HTTP/1.1\r\nHost: a\r\n" + "a:b\r\n".repeat(2_600);
+    endure(api, unfinished.getBytes(US_ASCII), FloodIT::anOperatorIsServed);
+    endure(api, (unfinished + "\r\n").repeat(15).getBytes(US_ASCII), FloodIT::anOperatorIsServed);
+  }
+
+  @Test
   void longRequestLinesThatNeverEnd() throws Exception {
     endure(api, ("GET /" + "a".repeat(32_000)).getBytes(US_ASCII), FloodIT::anOperatorIsServed);
   }

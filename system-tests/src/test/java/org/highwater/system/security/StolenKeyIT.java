@@ -33,6 +33,7 @@ import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.PackBomb;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.StatsMessage;
@@ -47,8 +48,6 @@ import org.junit.jupiter.api.Test;
  * is honest; the others are played by the test.
  */
 class StolenKeyIT extends SwitchPortAttack {
-  private static final int IPV6_BYTES = 16;
-
   private static Reader sums;
   private static Reader distinct;
 
@@ -85,7 +84,7 @@ class StolenKeyIT extends SwitchPortAttack {
     long first = distinct.nextEpoch();
     try (HostileSwitch bomber = new HostileSwitch(issueSwitch(3), port)) {
       PlanUpdate plan = bomber.wholePlan();
-      PackBomb bomb = new PackBomb(distinctCountOf(plan), IPV6_BYTES);
+      PackBomb bomb = new PackBomb(distinctCountOf(plan), false);
       EpochTrailer seal = new EpochTrailer(plan.getVersion(), plan.getBaseVersion(), 0, 0, 1);
       // Each run alone is just within the reports that a switch may send.
       int frames = 300;

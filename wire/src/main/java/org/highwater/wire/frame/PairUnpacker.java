@@ -97,6 +97,7 @@ final class PairUnpacker {
       all += sizes[stream];
       ends[stream] = all;
     }
+    pairs.symbols = all;
     if (pack.varintUpTo(1) == 1) {
       arithmetic.decode(pack, sizes, symbols);
     } else {

@@ -15,6 +15,7 @@ public final class UnpackedPairs {
   final long[] ids;
   final int[] levels;
   int measurements;
+  int symbols;
 
   /** Each key is a word for its kind, and then its bytes, eight to a word from the low end. */
   private final long[] keys;
@@ -85,6 +86,11 @@ public final class UnpackedPairs {
 
   public int measurements() {
     return measurements;
+  }
+
+  /** The symbols and the pairs that were decoded, which is what the time for a pack goes by. */
+  public int steps() {
+    return symbols + size;
   }
 
   public long id(int place) {

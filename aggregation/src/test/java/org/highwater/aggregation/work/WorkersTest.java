@@ -1,0 +1,42 @@
+package org.highwater.aggregation.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+
+/** The test plays the pool, and runs its tasks by hand. */
+class WorkersTest {
+  private final Queue<Runnable> pool = new ArrayDeque<>();
+  private final Queue<Runnable> results = new ArrayDeque<>();
+  private final Workers workers = new Workers(pool::add, 2, results::add);
+
+  /** A switch can send frames that make one task long, and must not put a node out of the view. */
+  @Test
+  void oneLongTaskBesideAnIdleThreadIsNoStarvation() {
+    workers.submit(Workers.Priority.OPEN_EPOCH, () -> true, done -> {});
+    pool.remove().run();
+    // Its result is held back, as if it were still running.
+    results.clear();
+
+    for (long nowMs = 0; nowMs < 1_000; nowMs += 10) {
+      assertThat(workers.isStarved(nowMs)).isFalse();
+      if (!pool.isEmpty()) {
+        pool.remove().run();
+        results.remove().run();
+      }
+    }
+  }
+
+  @Test
+  void threadsThatRunNothingAreStarved() {
+    boolean starved = false;
+    for (long nowMs = 0; nowMs <= 250; nowMs += 10) {
+      starved = workers.isStarved(nowMs);
+    }
+
+    assertThat(starved).isTrue();
+    assertThat(pool).hasSize(2);
+  }
+}
