@@ -1,13 +1,17 @@
 # The packet path
 
-**Outcome.** A record's cost with the standard mix fell from about 930 ns to 127, mostly by doing less: filters share classes, and flows wait in a cache until the sampling thresholds have risen. Removing branches gained little.
-A fast link is counted on up to four threads, each with its own sums. **These rounds missed the targets of 12 million packets a second on one core, and of 240 queries on a full link.**
+**Outcome.** A record's cost with the standard mix fell from about 930 ns to about 140, mostly by doing less: filters share classes, and flows wait in a cache until the sampling thresholds have risen. Removing branches gained little.
+A fast link is counted on up to four threads, and its most expensive sums sample coarsely. Counters now limit a full link as much as its processor does.
+**The targets of 12 million packets a second on one core, and of 240 queries on a full link, are both missed.**
 
 The parts:
 
 1. [Three rounds on one core](#three-rounds-on-one-core)
 2. [Counting on several cores](#counting-on-several-cores)
-3. [Decoding traces](#decoding-traces)
+3. [Coarse sampling on full links](#coarse-sampling-on-full-links)
+4. [The start of an epoch](#the-start-of-an-epoch)
+5. [A fourth round on one core](#a-fourth-round-on-one-core)
+6. [Decoding traces](#decoding-traces)
 
 ## Three rounds on one core
 
@@ -324,6 +328,116 @@ The profile is flat: sums take 17%, pairs 16%, decoding, classifying and hashing
 - **That false sharing was much of the cost.** Padding the tables' objects changed nothing that we could measure. It stays, as the collector may lay objects out differently in any run.
 - **That pausing in spin loops would help the core's other thread.** We could not show it, and the runs with the most stolen time had it, so the threads only yield.
 - **That an IPv6 record always belongs in the IPv6 table.** A key without addresses is the same in both families. `DifferentialTest` found that at once. In it and the other tests of accuracy, one switch now counts on real threads.
+
+## Coarse sampling on full links
+
+**Result.** A sum that would make over 2 million table updates in an epoch at any switch now gives 0.25 of its error to record sampling, where others give 0.08. Six switches then keep up easily with all that admission gives them.
+**That is still far from 240 queries, because counters now run out first.**
+
+Figures without a command come from one real `Switch` in virtual time (`FullLinkBenchmark`, given a saved plan), with counts printed by temporary code. The VM was shared, with a load of 13 to 23.
+
+### How we knew
+
+We counted updates and counters for each sum, with the first 240 of the mix. The 29 sums without a filter made 6.5 of the 7.4 updates a record, and took half of the time. But most held only 100 to 500 counters, and a few held under 40.
+The counters were going to distinct counts and to filtered sums. So the [earlier trial](#can-the-work-be-avoided), which raised the sampling threshold's part for every sum, had taken error budget from the sums that needed it in order to help those that did not.
+
+### The design
+
+An answer's bound uses the highest sampling threshold of any switch, and the slack of all of them. So all switches must split a query's error in the same way. Admission chooses once (`CpuCost.chooseSampling`), and the plan carries the choice (`Envelope.samplesCoarsely`).
+The proof is unchanged, since it holds for any declared threshold, and an independent reader confirmed that only cost changes. Thresholds still follow the traffic so far, so answers stay `ok` when traffic falls.
+No switch of `wide` or `kestrel` has 2 million records in a calm epoch, so nothing changes there. A query that is admitted before its traffic comes does not sample coarsely.
+
+| option | result |
+| --- | --- |
+| 0.08 for all | 270 to 340 ns a record on one thread, with the first 240 of the mix |
+| 0.3 for the expensive sums | 135 to 137 ns, with the 227 that a loosened admission took. The plans differ: this one has fewer distinct counts |
+| **0.25 for the expensive sums** | 150 to 165 ns with 243 queries on one thread, and 51 to 70 on three. It leaves those sums a tenth more error budget than 0.3 |
+| deriving the choice from the envelope's size | only reasoned. It needs no new field, but an idle network's envelopes are huge, and a growing envelope would change the split while switches held different plans |
+| tuning every 70 ms, not 200 | 138 to 144 ns against 152 to 165. Not built, as the processor no longer binds alone |
+
+### Six switches on one machine
+
+```
+highwater lab bench standard --profile dense --switches 6 --headroom 1.25 --no-churn --warm-up 3 --epochs 6
+```
+
+The rows alternated, on a 32-core VM that ran nothing else and lost at most 1.1 s to its host. No answer was wrong. The oracle recounted 27 to 54 answers of a run whole, and the rest were checked for form and planted keys.
+
+| code | seed | admitted | answers `ok` | slowest answer, ms |
+| --- | ---: | ---: | ---: | ---: |
+| `3614e15b`, with threads priced at 2.6 | 765632 | 120 | 100% | 84 |
+| | 441946 | 141 | 100% | 75 |
+| | 202977 | 163 | 100% | 77 |
+| an experiment: threads priced at 1, sums' counters at half, and "over 2,000 destinations" at 0.5 | 159273 | 197 | 100% | 113 |
+| | 401946 | 231 | **99.35%** | 1,508 |
+| | not recorded | about 200 | **14 or more degraded** | not recorded |
+
+The end of the last run's output was lost, so its queries are inferred from its answers. In the first five runs every switch was in every answer. Before coarse sampling, [the slowest answers](#with-the-stricter-admission) took 554 to 983 ms with 110 to 131 queries.
+Like plans of the experiment cost 158 ns a record by `CpuCost`, and four threads kept up with them, so sharing cost a factor of at most 2.1. Admission now charges 2.2, where it charged 2.6.
+
+CONFIRM
+
+### What limits it now
+
+In virtual time, on eight switches and with the mix offered in its order:
+
+| admission | admitted | what happened |
+| --- | ---: | --- |
+| as it is, without the processor's limit | 138 to 142 | all `ok`, with 49,500 counters needed |
+| sums' counters at 0.4 | 227 | **21 or 22 degraded** |
+| "over 2,000 destinations" at 0.5 | 168 | all `ok`, with 41,000 counters needed |
+| that, and sums' counters at 0.55 | 243 | **11 degraded** in the first epoch, and none in the second |
+
+At 0.25, "over 2,000 destinations" takes 31,000 counters for its duplicate filter, and fixed state takes 9,600. That leaves 23,400 for sums, and the 211 sums of the second row needed 28,500. So about 185 queries could fit, by interpolation, and 240 need a filter of under 20,000 counters.
+Admission reserves about three times what filtered sums hold at one time there, and 1.5 times for unfiltered ones. It was left so, because each loosening above degraded answers inside their envelope.
+
+### Wrong guesses
+
+- **That the processor was what kept a full link from 240 queries.** That figure dates from when "over 2,000 destinations" was refused. It is second in the mix, and now fits.
+
+## The start of an epoch
+
+**Result.** In a large fleet, a switch whose flow cache fills before the epoch's first tuning now leaves its trace unread until that tuning comes, for at most 900 ms into the epoch.
+On `kestrel` the first 600 ms of an epoch take a sixth of the processor time that they did, so they no longer compete with the last epoch's reports. **Live input cannot wait, and gains nothing.**
+
+Profiles of a full `kestrel` showed table updates filling the first 600 ms. We ran 60 of its switches on one thread in virtual time, with all 500 queries and the real tuner, in a harness that is not in the repository. The cost had a cliff.
+A switch with 358,000 records an epoch took 17 ms in the first second, and one with 444,000 took 49. Above that size the flow cache overflowed while the thresholds knew only the switch's own traffic, so each flow updated all 30 unfiltered sums.
+
+| option | ms a switch in the first 600 ms | in the epoch | kB an epoch | sums degraded, at all 60 |
+| --- | ---: | ---: | ---: | ---: |
+| as it was, in two runs | 14.9, 20.1 | 55, 71 | 142, 140 | 0 |
+| wait for tuning | 2.9 | 58 | 154 | **16** |
+| that, with count-min filters sized for the flows still in the cache | 2.8 | 52 | 151 | 0, but 5 without the waiting |
+| **wait, and then count all flows at once** | 2.3, 2.6 | 47, 50 | 140 | 0 |
+
+Waiting alone made the busiest switches worse. With higher thresholds they could thin their flows and keep them, but the cache then held half of the counters when their sums came to need three quarters. Counting those flows cost 245 kB of early reports.
+A switch that has had to wait therefore does not thin. The three busiest still send 1 to 9% more than before. The work that is left moves to between 600 and 1,000 ms.
+
+Presuming some part of the last epoch's traffic would help live input too, but answers would be degraded when traffic stops. Opening every epoch later would only delay the first tuning as well. Both were only reasoned.
+
+## A fourth round on one core
+
+**Result.** ONECORE
+
+The benchmark used to run the coordinators' tuner on the switch's thread, which was 14% of its time. It now replays tuning that was worked out beforehand. That gain is no gain of the product's, and both sides of each comparison here have it.
+
+A record's 150 ns went to: classifying 28, sampling for sums and pairs 17, duplicate filters 15, packing pairs 15, the flow cache and counting its flows 25, other table updates 14, decoding 14, and the rest in pieces of under 5.
+A record makes only 1.04 table updates and 0.53 look-ups of pairs, so there is little left for sampling to avoid. Variants were timed alternately in one JVM, an epoch each, three times.
+
+| attempt | result |
+| --- | --- |
+| one subtraction for both units' thresholds of a class, and the classifier's last step fused with its listing | 0 to 5% less time. Kept |
+| leaving out repeated pairs without a branch, so that the filter's cache misses overlap | within the noise, together with the next row. Kept, since that filter's look-up took 8% where 60 switches shared a core; not timed there |
+| a vectorized hash for the sample of flows, and one loop fewer in the IPFIX decoder | within the noise. Dropped |
+| the JVM's default compiler options; transparent huge pages | 156 to 166 ns and 175 to 182, against 155 to 173. Neither helps |
+| a cache of flows before classifying, so that a repeat costs one look-up | not built. On this traffic it hit 23 to 30% of records with 4,096 entries and 38 to 42% with 16,384; on `dense`, 18 to 27% and 31 to 40%. By calculation it saves about 20 ns, for counters that full links lack. Real traces repeat flows more closely |
+| bit masks, or a second pass, in place of appending to lists | no faster, in a loop timed alone: 1.3 and 1.4 ns an item, against 1.2 |
+
+**The bottleneck is the number of instructions.** A loop of two table look-ups and an append takes 1.2 ns an item here, and a record goes through some 40 such steps. Gathering and compressing vector instructions would shorten them, but Java 17 has no stable way to use those.
+
+### Wrong guesses
+
+- **That appending to a list stalls the loads behind it,** since the store's address depends on them. The same loop without the append took 1.0 ns.
 
 ## Decoding traces
 
