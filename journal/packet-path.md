@@ -331,8 +331,8 @@ The profile is flat: sums take 17%, pairs 16%, decoding, classifying and hashing
 
 ## Coarse sampling on full links
 
-**Result.** A sum that would make over 2 million table updates in an epoch at any switch now gives 0.25 of its error to record sampling, where others give 0.08. Six switches then keep up easily with all that admission gives them.
-**That is still far from 240 queries, because counters now run out first.**
+**Result.** A sum that would make over 2 million table updates in an epoch at any switch now gives 0.25 of its error to record sampling, where others give 0.08. On a quiet host, six switches then keep up easily with the 120 to 163 queries that admission gives them.
+**That is still far from 240 queries, and counters now run out at about the same number.**
 
 Figures without a command come from one real `Switch` in virtual time (`FullLinkBenchmark`, given a saved plan), with counts printed by temporary code. The VM was shared, with a load of 13 to 23.
 
@@ -355,7 +355,7 @@ No switch of `wide` or `kestrel` has 2 million records in a calm epoch, so nothi
 | deriving the choice from the envelope's size | only reasoned. It needs no new field, but an idle network's envelopes are huge, and a growing envelope would change the split while switches held different plans |
 | tuning every 70 ms, not 200 | 138 to 144 ns against 152 to 165. Not built, as the processor no longer binds alone |
 
-### Six switches on one machine
+### Six switches with coarse sampling
 
 ```
 highwater lab bench standard --profile dense --switches 6 --headroom 1.25 --no-churn --warm-up 3 --epochs 6
@@ -373,9 +373,24 @@ The rows alternated, on a 32-core VM that ran nothing else and lost at most 1.1 
 | | not recorded | about 200 | **14 or more degraded** | not recorded |
 
 The end of the last run's output was lost, so its queries are inferred from its answers. In the first five runs every switch was in every answer. Before coarse sampling, [the slowest answers](#with-the-stricter-admission) took 554 to 983 ms with 110 to 131 queries.
-Like plans of the experiment cost 158 ns a record by `CpuCost`, and four threads kept up with them, so sharing cost a factor of at most 2.1. Admission now charges 2.2, where it charged 2.6.
+Like plans of the experiment cost 158 ns a record by `CpuCost`, and four threads kept up with them, so sharing cost a factor of at most 2.1.
 
-CONFIRM
+We then charged 2.2 in place of 2.6 (`a11aea2b`). **All three runs of that failed,** on a VM whose host withheld its processors for 425 to 524 s a run, and on which one core was half as fast:
+
+| seed | admitted | switches in first answers | wrong | the largest switch process, MB |
+| ---: | ---: | ---: | ---: | ---: |
+| 564022 | 149 | **none** | 0 | 90 |
+| 140836 | 140 | **none** | 0 | **98** |
+| 145201 | 149 | **none** | 0 | **97** |
+
+The host is the likely cause, as [runs with 55 queries](#six-switches-on-one-machine) failed with far less stolen time. But 2.2 admitted hardly more, so admission charges 2.6 again. A switch on a full link still needs cores of its own.
+
+```
+java -cp 'lab/target/lib/*' org.openjdk.jmh.Main FullLink -jvmArgs @deploy/jvm/switch.options
+```
+
+That runs one switch of eight with what admission gives it, which was 136 or 137 queries at `a11aea2b`. On an idle 8-core VM, an epoch of 5 s took 5.9 to 6.4 s on one thread and 2.1 to 2.7 s on four, generating the traffic included.
+In one of those two runs the switch's first whole epoch degraded one measurement, and sent 1,213 kB where later ones sent 565. The cause was not isolated.
 
 ### What limits it now
 
@@ -417,7 +432,16 @@ Presuming some part of the last epoch's traffic would help live input too, but a
 
 ## A fourth round on one core
 
-**Result.** ONECORE
+**Result.** **The target is missed: one core measures 4.7 to 6.8 million packets a second, and this round gained 0 to 5%.** That is less than separate runs of the benchmark can show:
+
+```
+java -cp 'lab/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 8 -i 4 -jvmArgs @deploy/jvm/switch.options
+```
+
+| millions a second, in alternating runs | before | `a11aea2b` |
+| --- | --- | --- |
+| an idle 8-core VM | 4.3, 6.3, 6.7 | 6.8, 4.7, 5.6 |
+| an idle 32-core VM on a busy host | 3.2, 3.6, 3.1 | 3.2, 4.1, 2.8 |
 
 The benchmark used to run the coordinators' tuner on the switch's thread, which was 14% of its time. It now replays tuning that was worked out beforehand. That gain is no gain of the product's, and both sides of each comparison here have it.
 

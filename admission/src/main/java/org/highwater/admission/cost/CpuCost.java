@@ -49,10 +49,10 @@ public final class CpuCost {
   /**
    * With helpers all work takes so much longer: records move between the cores' caches, and the
    * threads slow each other down. It was 1.45 where the machine's other cores were idle and 2.1
-   * where they were busy. Six switches on 32 cores kept up with plans that this factor would refuse
-   * (journal/packet-path.md). It leaves little for a VM whose host withholds its cores.
+   * where they were busy. The rest is a margin for a busy host. Without it about as many queries
+   * are admitted, since counters then run out (journal/packet-path.md).
    */
-  private static final double SHARING = 2.2;
+  private static final double SHARING = 2.6;
 
   /** The same for serial work, which waits for no other thread. */
   private static final double SERIAL_SHARING = 2.1;
