@@ -2,6 +2,7 @@
 
 **Outcome.** Three searches, by fuzzing, by audit and by attack, each found faults that the one before could not see. Every port now limits connections, bytes and waiting time, each switch has a quota, and the hash secret changes every minute and on every revocation.
 A fourth pass tied the claim of sampled input to the certificate. Its rule for leaving out a switch that declares a ruinous error hid real floods, and was removed.
+A fifth, by a new attacker, ended a coordinator twice with no token and stopped an epoch's answers with one key. Those are closed.
 **A switch can still lie about its own traffic:** it can degrade answers, which name it for a slack or level, and have expensive queries refused with an offer that leaves it out, until it is revoked.
 
 The parts, in the order of the work:
@@ -10,6 +11,7 @@ The parts, in the order of the work:
 2. [Limits on every port, and revocation that undoes the damage](#limits-on-every-port-and-revocation-that-undoes-the-damage)
 3. [Attacks on a running cluster](#attacks-on-a-running-cluster)
 4. [What one switch may claim](#what-one-switch-may-claim)
+5. [Input that is small and costly](#input-that-is-small-and-costly)
 
 ## A switch that turns hostile
 
@@ -289,3 +291,61 @@ behind a stream is held back by TCP, as it should be.
 | `1178f7c`, with the new rules turned off by hand | the same | `FALSE_CLAIMS` broke in 3 of 3, `BOUND` in 467 of 1,981 and `EXACT_TOTAL` in 549 of 1,428. The last two come from the router that holds flows |
 
 With the rules turned off, the two new tests of `StolenKeyIT` and the two of `AwkwardInputIT` failed too. All these runs still had the rule on declared errors, which the attacker in them does not touch.
+
+## Input that is small and costly
+
+The limits so far count bytes. This pass looked for input that costs far more heap or time than its bytes, mostly in the new pack of pairs and the partitioned merge.
+
+### How
+
+Someone who wrote none of the code read it, and attacked three coordinators with heaps of 384 MB on loopback. Three honest switches carried 1,000 bytes a second each, for a sum and a distinct count, so this says nothing of an attack beside full traffic.
+The attacker held nothing, a viewer's token, or the key of a fourth switch whose certificate allows no sampling. Each attack ran for two epochs and more, once with an operator who explains a query every 400 ms (*still*), and once with one who submits and cancels (*churn*).
+All shared four cores of a 32-core AMD EPYC VM at a load of 12 to 25, often with a second cluster or a build. "Wait" is the longest from a close to revision 0. The cutoff alone makes it about 1,800 ms. The script was not kept, and each fix has a test.
+
+### What got through
+
+| holding | attack | before, at `f167ded` | fix | wait after: still, churn | test |
+| --- | --- | --- | --- | --- | --- |
+| nothing | 8 pipelined requests, and then a body in 30,000 chunks of one byte | **out of memory**, twice in two runs | chunks are joined, and 512 within 8 kB close the connection | 12, 61 | `FloodIT` |
+| | an unfinished request with 1,600 header fields of 3 bytes | **out of memory** | at most 100 fields | 55, 44 | `FloodIT` |
+| a switch's key | 150,000 keys of one partition, with sums in the worst order for a quicksort (McIlroy, 1999) | the sort overflowed its stack at every attempt, and **the epoch's answer never came** | a merge sort | 1,944 and 1,934, sealed at 1,650 | `CostlyFramesIT` |
+| | 1,900 packs of 530 bytes for no known measurement, each with 45,000 arithmetic-coded symbols | 2,689 ms, since the honest frames were in the same task | the quota counts symbols and pairs, wanted or not | 1,780 and 1,775, the cutoff | `CostlyFramesIT` |
+| | any frames that make one task last over 240 ms | a coordinator left the view for 5 s, three times in one run | the probe for starvation runs whenever a thread is idle | no such change of view in seven later attacks | `WorkersTest` |
+
+An eviction frees its bytes in the account at once, but closes its socket only after the thread's present round of reads. With chunks that took 200 bytes of heap for 6 on the wire, one round was enough: a histogram showed 715,000 live chunks, and 459,000 closes waiting.
+Joining the chunks saved the heap, but the new test still failed, since parsing them kept an operator waiting over 2 s. Hence the limit on their number.
+
+The packs cost about 31 ns for each symbol or pair, so the quota of 5 million is under 0.2 s. Sent as 4,096 packs they had delayed nothing, because a full batch is decoded before the close.
+The older test of expanding packs had gone stale: its packs were in the layout before `33e44f7`, and were refused as malformed.
+
+### What failed
+
+Every process lived, every answer had the three honest switches, and no query was refused. Those marked * ran before the last two fixes.
+
+| holding | attack | wait: still, churn |
+| --- | --- | --- |
+| nothing | a flood of ClientHellos at each coordinator's log port | 83, 122 |
+| | 15 pipelined requests of 1,600 fields | 130, 21 |
+| | the same with 98 fields of 72 bytes. One operator's request took 2.2 s, still | 55, 114 |
+| | chunks of one byte with a false token | 90, 39 |
+| a viewer's token | the same behind a stream | 61, 23 |
+| | 15 pipelined requests with large headers, never read | 47, 28 |
+| a switch's key | random messages at the log's and the peers' ports | 58, 24 |
+| | * fragments of one byte, empty, nested, out of order, with an overlong length, and of the largest frame | 1,797, 1,934 |
+| | the packs above, for a real distinct count | 1,794*, 1,807 |
+| | 900,000 clustered coupons of one key, sealed at 1,650 ms | no valid run, 2,290 |
+| | 900,000 pairs whose keys are all in one partition, sealed likewise | 1,805*, **2,670** |
+| | 1.15 million keys over the threshold in one partition, sealed likewise | 2,251*, 2,484 |
+| | exact coupons for a count that takes compact ones, sealed likewise | 1,673*, 1,702 |
+| | * progress at the port's full rate, with extreme figures, 15,000 entries and 1,000 levels | 30, 29 |
+| | * forecasts for the next epoch | 1,789, 1,798 |
+| | * forecasts with random extreme figures and samples | 1,804, 1,794 |
+| | * 5 MB of frames and no seal, while a coordinator is killed 1.5 s after a close | 2,264, 2,256 |
+
+By reading, keys cannot be made to collide in a table or a sketch, since each merge draws its own seed. A switch knows only the seed of the partitions. Its 5 MB can bring the cutoff forward by at most 150 ms for each core of the view, and never before a healthy switch has reported.
+
+### What is still open
+
+- **A forecast of 999,000 pairs has the distinct count refused,** in 9 of 36 verdicts still and 8 of 35 with churn, as a sealed message [does](#what-still-gets-through). The three sums fit, and the refusal offers to leave the switch out. It was still refused a minute after the last forecast.
+- A switch that fills one partition and seals just before the cutoff added up to 1 s to the merge, on one thread. Beside full traffic, or with a failure, that could pass the deadline. It was not tried.
+- Frames that were sent up to 30 s ahead outlive a revocation. Spare copies do not name their certificate, so dropping them needs a change of the wire.
