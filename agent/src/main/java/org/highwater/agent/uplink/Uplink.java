@@ -130,12 +130,7 @@ public final class Uplink implements Connection.Listener {
     boolean seeking = now > homeDueMs();
     // A home that had no spare copies needs the whole epoch again, and another may hold more of it.
     boolean behind = sender.timelyBytes() > Budgets.UPLINK_BYTES_PER_SECOND;
-    // When coordinators fail, thousands of handshakes with the rest would compete with the merge.
-    // So a standby that replaces a lost holder waits for the deadline, unless there is no other.
-    boolean answersDue = Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS) < Epochs.DEADLINE_MS;
-    int rank = 0;
     for (Route route : routes) {
-      boolean mayDial = rank++ < holders || seeking || !answersDue;
       if (route == home || working < holders) {
         route.neededMs = now;
       } else if (!route.open || now - route.neededMs > KEEP_SPARE_MS) {
@@ -146,7 +141,6 @@ public final class Uplink implements Connection.Listener {
         lose(route, now);
       }
       if (route.connection == null
-          && mayDial
           && now >= route.retryAtMs
           && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
         route.dialedMs = now;
