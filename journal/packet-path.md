@@ -443,6 +443,9 @@ java -cp 'lab/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 8
 | an idle 8-core VM | 4.3, 6.3, 6.7 | 6.8, 4.7, 5.6 |
 | an idle 32-core VM on a busy host | 3.2, 3.6, 3.1 | 3.2, 4.1, 2.8 |
 
+**A switch on a full link also passes its 96 MB.** In one run each of `lab bench standard --coordinators 1 --warm-up 3 --epochs 8` at `a11aea2b`, the largest of six `kestrel` processes peaked at 84 MB,
+and a lone `dense` one with its helper threads at 98. We did not look for the cause.
+
 The benchmark used to run the coordinators' tuner on the switch's thread, which was 14% of its time. It now replays tuning that was worked out beforehand. That gain is no gain of the product's, and both sides of each comparison here have it.
 
 A record's 150 ns went to: classifying 28, sampling for sums and pairs 17, duplicate filters 15, packing pairs 15, the flow cache and counting its flows 25, other table updates 14, decoding 14, and the rest in pieces of under 5.
