@@ -97,8 +97,12 @@ final class OutageChecks {
     }
   }
 
+  /** The time that a retry's 201 states excuses only a first epoch that began in the outage. */
   private boolean wasSavedAsTheMajorityFell(AcknowledgedQuery query) {
-    return didTheMajorityFallAt(query.savedMs()) || didTheMajorityFallAt(query.acknowledgedMs());
+    long startMs = Epochs.startMs(query.firstEpoch());
+    return didTheMajorityFallAt(query.acknowledgedMs())
+        || (didTheMajorityFallAt(query.savedMs())
+            && conditions.majority(startMs, startMs).isEmpty());
   }
 
   private boolean didTheMajorityFallAt(long savedMs) {

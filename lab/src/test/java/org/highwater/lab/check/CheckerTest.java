@@ -206,11 +206,11 @@ class CheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6000, false", "6100, true"})
+  @CsvSource({"6000, 1000, false", "6100, 1000, true", "6000, -5500, true"})
   void aQueryWhoseReplyWasLostIsExcusedOnlyIfItWasSavedAsTheMajorityFell(
-      long savedBeforeCloseMs, boolean broken) throws IOException {
+      long savedBeforeCloseMs, long backAfterCloseMs, boolean broken) throws IOException {
     entries.removeIf(entry -> entry instanceof Call call && call.ask() == Ask.SUBMIT);
-    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    loseTheMajorityUntil(CLOSE_MS + backAfterCloseMs);
     String stated = "{'submitted_at_ms': " + (CLOSE_MS - savedBeforeCloseMs) + ", ";
     call(Ask.SUBMIT, "a", "n", CLOSE_MS - 6_200, 503, "{}");
     call(Ask.SUBMIT, "a", "n", CLOSE_MS + 1_500, 201, stated + SAVED.substring(1));

@@ -22,6 +22,8 @@ final class Readmission {
   /**
    * One query can be over a tenth of the whole cost. Its refusal shows no loss of capacity if the
    * room that it found, with what was taken before it, is this fraction of what there had been.
+   * That room must also hold {@link #SHARE_BACK} of the whole, since later queries can fill it and
+   * hide a loss.
    */
   private static final double ROOM_BACK = 0.95;
 
@@ -51,10 +53,13 @@ final class Readmission {
     JsonNode problem = requireNonNull(again.get(refused).problem());
     String budget = problem.path("budget").asText();
     double before = reserved(first.subList(0, refused + 1), budget);
-    double free = Math.min(problem.path("available").asDouble(), problem.path("needed").asDouble());
+    double free = problem.path("available").asDouble();
+    double room = reserved(again.subList(0, refused), budget) + free;
     return before > 0
         && free > 0
-        && reserved(again.subList(0, refused), budget) + free >= ROOM_BACK * before;
+        && free <= problem.path("needed").asDouble()
+        && room >= ROOM_BACK * before
+        && room >= SHARE_BACK * reserved(first, budget);
   }
 
   private static double reserved(List<Submission> submissions, String budget) {

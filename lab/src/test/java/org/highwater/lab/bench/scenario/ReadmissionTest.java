@@ -39,6 +39,17 @@ class ReadmissionTest {
   }
 
   @Test
+  void laterQueriesThatFitDoNotHideALoss() {
+    List<Submission> again = List.of(submission(50), refusal(30, 28), submission(20));
+    assertThat(passes(costing(50, 30, 20), again)).isFalse();
+  }
+
+  @Test
+  void aQueryThatHadRoomMustNotBeRefused() {
+    assertThat(passes(costing(80, 20), List.of(submission(80), refusal(20, 25)))).isFalse();
+  }
+
+  @Test
   void nothingIsShownIfNoneFitted() {
     assertThat(passes(costing(), costing())).isFalse();
   }
