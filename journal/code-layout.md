@@ -1,10 +1,10 @@
 # Modules, tiers of tests and static checks
 
 **Outcome.** The coordinator is five modules, the lab is no longer shipped, and the split changed no behaviour: the simulation's traces of seeds 1 to 200 are
-identical. `mvn verify` takes 250 s on two cores, where it took 37 minutes, and `mvn verify -Pslow` runs every other test. Error Prone's warnings and NullAway
+identical. `mvn verify` takes 250 to 271 s on two cores, where it took 37 minutes, and `mvn verify -Pslow` runs every other test. Error Prone's warnings and NullAway
 fail the build.
 
-All times are for two cores of a 32-core AMD EPYC VM (`taskset`), from a clean tree with the dependencies downloaded, while other work kept the load average between 10 and 27.
+All times are for two cores of a 32-core AMD EPYC VM (`taskset`), from a clean tree with the dependencies downloaded, while other work kept the load average between 8 and 27.
 Each is a single run.
 
 ## The problem
@@ -40,6 +40,7 @@ coordinator and then all, and checks every answer against the oracle. A test tha
 | sweeps of the simulation, statistical trials and all `*IT`s but one in the second tier; static checks added; modules built in parallel | 370 s |
 | one new 50 s sweep and one 10 s study tagged; test JVMs without the optimizing compiler | 302 s |
 | four more tests tagged; the lab's tests in two JVMs | 250 s |
+| the same, with 15 more tests (789) | 271 s |
 
 Leaving out the optimizing compiler saved less than we guessed. The long tests became slower by up to a factor of two, so the second tier keeps it. Maven's own JVM does better without it:
 compiling with the static checks fell from 129 s to 84 s. We kept those checks in the first tier, as a check that only CI runs is found too late.
