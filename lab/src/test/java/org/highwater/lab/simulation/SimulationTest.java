@@ -79,6 +79,7 @@ class SimulationTest {
   }
 
   @Test
+  @Tag("slow")
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 5; seed++) {
       List<String> first = new ArrayList<>();
