@@ -16,9 +16,17 @@ At `6de6f095`, after [the count-min filter was fixed](../light-keys.md#a-count-m
 | 652902 | 135 | 100% | the same | 51, 82 | 612 | 28 |
 | 572539 | 129 | 100% | the same | 53, 95 | 607 | 28 |
 
-All three passed. The largest switch process took 101, 94 and 84 MB, where the target is 96.
+The three seeds that had failed were run again at `6b7ab32a`:
 
-The three seeds that had failed were also run in virtual time, with planted keys, for two epochs and then three at the envelope's 1.25 times the traffic. All answers were `ok`, with 119 to 124 queries beside the examples.
+| seed | admitted beside the two examples | answers `ok` | "over 2,000 destinations" at 0.25 | wait: p50, max, ms | the busiest uplink, kB | answers counted exactly |
+| ---: | ---: | ---: | --- | --- | ---: | ---: |
+| 614168 | 147 | 100% | `ok` in 6 of 6, at 0.242 | 63, 336 | 604 | 2 |
+| 631015 | 143 | 100% | the same | 49, 74 | 603 | 27 |
+| 273974 | 147 | 100% | the same | 47, 67 | 605 | 3 |
+
+All six passed. The oracle had only 5 s, so most answers were checked only for their form and their planted keys. The largest switch process took 101, 94, 84, 95, 99 and 88 MB, where the target is 96.
+
+Those three seeds were also run in virtual time, with planted keys, for two epochs and then three at the envelope's 1.25 times the traffic. All answers were `ok`, with 119 to 124 queries beside the examples.
 The busiest switch sent at most 733 kB, and needed at most 54,447 counters. That was a scratch variant of `lab study dense`, without the oracle.
 
 ## `wide`, with the three spread attacks
