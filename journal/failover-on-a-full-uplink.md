@@ -46,7 +46,8 @@ Each row undoes one fix, over `lab sim --scenario FULL_UPLINKS --seeds 1-200 --k
 | fragments (1) | 1 |
 | closing the socket (2); the majority's word (3); the later cutoff | 0 each |
 
-So the fixes cover for each other, and 2 and 3 rest on their traces. With all of them, seeds 1 to 400 pass with every kind of fault, and so do 100 seeds of `TENFOLD_STORM`.
+So the fixes cover for each other, and 2 and 3 rest on their traces. With all of them, 100 seeds of `TENFOLD_STORM` pass. **Of seeds 1 to 400 with every kind of fault, two failed, and that is open.** They pass only since
+`NARROW_LINK` was given a longer queue, which [eased the test](runs/test-changes.md#the-simulations-links-and-full-uplinks).
 
 ### Tried and dropped
 
@@ -80,6 +81,7 @@ These figures were taken while the model and the cutoff were still changing, and
 
 Spare copies do yield. But when the reports themselves do not fit, every switch is equally late, where the relay filled the link with whole switches. Two epochs after the links widen, every switch is back.
 With faults on top of narrow outbound links, seeds 60 and 81 of the first 200 miss the deadline. In 81, a full link makes a third coordinator late while two others are faulty, and one answer takes 22 s. **Neither is fixed.**
+That scenario does not check `HealthySwitchesContribute`, `LateReportsRevised` or `LateNotLost`. The two failing cases of the tests are in the tree, marked `@Disabled`.
 
 ### On real links that drop packets
 
@@ -104,6 +106,7 @@ Each run is one cluster of `lab/campaign DIR 9 101 9`, with its 39 faults. Three
 | `773209c7` (two at once) | 103, 107 | **both failed:** `CONTRIBUTORS` and `ENVELOPE_COVERS`; `ENVELOPE` | not noted |
 | with the six fixes, before admission's | 102, 106, 107 | 102 passed. **The others failed `ENVELOPE_COVERS`,** and nothing else | 2,537 ms |
 | about `bf262d4d` | 101, 103, 104, 105, 106, 107 | all passed | 2,473 ms |
+| `5f74c61d` (one or two at once) | 102, 108, 109 | all passed | 2,240 ms |
 
 ## A tenfold storm
 

@@ -11,6 +11,7 @@ import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,12 @@ class FullLinksTest {
     runEpochOnTime();
 
     assertThat(runEpochOnTime()).isEqualTo(cluster.switches.size());
+  }
+
+  @Test
+  @Disabled("Fails, and is open: answers miss the deadline. See journal/runs/test-changes.md")
+  void fiveCoordinatorsKeepTheDeadlineOnLinksThatCarryOnlyPartOfTheReports() {
+    linksThatCannotTakeInTheReportsCostContributorsOnlyWhileTheyAreNarrow(7, 0.7);
   }
 
   private void start(long seed) {
