@@ -62,7 +62,7 @@ class AwkwardInputIT {
     lab.feed(() -> Routers.longFlow(mixed, 9, 9, startMs, mixed::sendFlowByMacAddress));
     IpfixExporter slow = new IpfixExporter(Routers.from("127.0.0.1", ports[SLOW_ROUTER]));
     lab.feed(() -> Routers.longFlow(slow, 7, 7, startMs, 1_800_000, () -> {}));
-    lab.feed(() -> Routers.sflow(Routers.from("127.0.0.1", ports[SAMPLED]), 0, 12));
+    lab.feed(() -> Routers.sflow(Routers.from("127.0.0.1", ports[SAMPLED]), 12));
 
     long first = lab.awaitSwitches();
     SavedQuery saved = lab.client.submit(over(5, 0.5));

@@ -97,7 +97,7 @@ public final class LiveLab implements AutoCloseable {
   public void startSampledSwitch(int... hosts) throws IOException, InterruptedException {
     int port = freePort();
     startSwitch(0, "from: 'sflow://127.0.0.1:" + port + "'");
-    feed(() -> Routers.sflow(Routers.from("127.0.0.1", port), 0, hosts));
+    feed(() -> Routers.sflow(Routers.from("127.0.0.1", port), hosts));
     sleepUntil(Epochs.closeMs(awaitSwitches()) + 2_500);
   }
 

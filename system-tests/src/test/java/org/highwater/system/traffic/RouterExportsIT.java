@@ -15,13 +15,17 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.highwater.client.ProblemException;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.live.Datagrams;
 import org.highwater.lab.live.IpfixExporter;
 import org.highwater.system.operators.Run;
 import org.junit.jupiter.api.AfterAll;
@@ -75,7 +79,11 @@ class RouterExportsIT {
     IpfixExporter steady = new IpfixExporter(Routers.from("127.0.0.10", ipfix));
     IpfixExporter attacked = new IpfixExporter(Routers.from("127.0.0.11", ipfix));
     IpfixExporter busy = new IpfixExporter(Routers.from("127.0.0.12", ipfix));
-    lab.feed(() -> Routers.sflow(Routers.from("127.0.0.1", sflow), 0.001, 1, 7, 13, 20));
+    AtomicBoolean admitted = new AtomicBoolean();
+    lab.feed(
+        () ->
+            Routers.sflow(
+                losingOneInAThousand(Routers.from("127.0.0.1", sflow), admitted), 1, 7, 13, 20));
     lab.feed(() -> Routers.manyFlows(busy, RECORDS_A_MS));
     long first = lab.awaitSwitches();
     long startMs = System.currentTimeMillis();
@@ -91,8 +99,24 @@ class RouterExportsIT {
         submit(
             "busy",
             "'threshold': {'share': 0.01, 'of': 'matched'}, 'epsilon': 0.1, 'filter': {'device': [2]}");
+    admitted.set(true);
     alertOn("ten");
     LiveLab.sleepUntil(attackMs + 31_000);
+  }
+
+  /**
+   * Loses every thousandth datagram until the queries are admitted, and then one in a thousand at
+   * random. Admission allows for the worst recent epoch, and rightly refuses the share after one
+   * that lost twice as many by chance.
+   */
+  private static Datagrams losingOneInAThousand(Datagrams output, AtomicBoolean atRandom) {
+    SplittableRandom random = new SplittableRandom();
+    AtomicLong sent = new AtomicLong();
+    return datagram -> {
+      if ((atRandom.get() ? random.nextLong() : sent.incrementAndGet()) % 1_000 != 0) {
+        output.send(datagram);
+      }
+    };
   }
 
   private static SavedQuery submit(String name, String rest) {

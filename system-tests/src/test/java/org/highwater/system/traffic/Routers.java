@@ -116,17 +116,9 @@ final class Routers {
   }
 
   /** Packets sampled at random, 1 in 1,024. Host h gets h Gbit/s, from port 1000 + h. */
-  static void sflow(Datagrams output, double loss, int... hosts)
-      throws IOException, InterruptedException {
+  static void sflow(Datagrams output, int... hosts) throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom();
-    SflowAgent agent =
-        new SflowAgent(
-            datagram -> {
-              if (random.nextDouble() >= loss) {
-                output.send(datagram);
-              }
-            },
-            1_024);
+    SflowAgent agent = new SflowAgent(output, 1_024);
     RecordBatch[] flows = new RecordBatch[hosts.length];
     double[] dueMs = new double[hosts.length];
     long startMs = System.currentTimeMillis();
