@@ -26,6 +26,7 @@ Entries describe the code as it was at the commits that they name. Older ones us
 ## Merging and publishing
 
 - [Store, then ask: a report path that survives a storm](store-then-ask.md)
+- [A merge in shards: partition by key while decoding](sharded-merge.md)
 - [A failover on a full uplink](failover-on-a-full-uplink.md), and a storm that begins in an outage
 - [A cutoff for each epoch](cutoff.md)
 - The design that it replaced: [merging in the relay](relay-merge.md), and [its overloads](relay-overload.md)

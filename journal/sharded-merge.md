@@ -3,7 +3,7 @@
 **Outcome.** A large measurement's rows are partitioned by key as they are decoded, and each partition is sketched, pruned and counted on its own. On `kestrel` a calm merge fell from about 500 ms to about 260,
 and a storm's from about 900 to about 450. The processor time for a report fell by only a seventh: the gain is that no step is left to one thread.
 
-This follows [store, then ask](store-then-ask.md), whose messages it keeps. [The runs](runs/kestrel.md) have the machines and the commands. Each figure is from one run unless it says otherwise.
+This follows [store, then ask](store-then-ask.md), whose messages it keeps. [The runs](runs/kestrel-with-shards.md) have the machines and the commands. Each figure is from one run unless it says otherwise.
 
 ## The problem
 
@@ -49,7 +49,7 @@ On one thread (`MergeBenchmark -p profile=kestrel`) it was 39 and 43 million rep
 
 With a faster merge, most of the calm wait was for the last seal. We logged each seal's arrival with the bytes that its switch had sent before and after the close. 99% of the switches were whole after 80 ms.
 The last few, at 300 to 500 ms, had each sent about 200 kB in the second before the close, so their pacers held back the 50 to 80 kB that followed. They were the busiest switches, which are meant to make
-[their early flush](early-flush.md) first. But that rule looked at the bytes sent so far in the epoch, which most of them had not yet reached. It now looks at the last epoch too, and the last switch is whole after 135 to 230 ms.
+[their early flush](early-flush.md) first. But that rule looked at the bytes sent so far in the epoch, which most of them had not yet reached. It now looks at the last epoch too, and the last switch is whole after 90 to 230 ms.
 
 We had suspected the lab, in which a hundred switches share eight cores. That was wrong.
 
@@ -67,11 +67,14 @@ We had suspected the lab, in which a hundred switches share eight cores. That wa
 When the benchmark then cancelled its 2,000 queries at once, the view flapped and two epochs had no switch in their first answers. Every one of a switch's three coordinators was sending it the same changes of the plan.
 That is the likely cause, from reading the code and not from a profile. Standbys now leave changes to the home while every coordinator is in the view.
 
+That was not enough. Six coordinators of which three vote carry `growth`, with one late epoch in 60. [With five voters it collapsed again](runs/kestrel-with-shards.md#growth-20000-switches-and-2000-queries).
+
 ## Three coordinators
 
 `kestrel` on three coordinators admitted only 129 queries. The limit that bound was not the deadline's but the steady rate, which still had the relay's cost of 270 ns a report.
 Between a calm and a storm epoch, five coordinators' processor time rises by about 12 s for about 120 million more reports, so a report now costs 100 ns in all. On `growth`, what is left after reports and admission is 3 ms
 for each switch, which the budget had put at 1.4. With those two figures, three coordinators admit as much of the mix as five.
+They carry it in calm traffic, but miss the deadline in a storm with a failure.
 
 ## What did not pay
 
@@ -80,9 +83,12 @@ for each switch, which the budget had put at 1.4. With those two figures, three 
 | Reading ahead in the rows, to overlap cache misses | 26 to 33 ns a report before and 23 to 29 after, on a loaded machine: within the noise | dropped |
 | Loops of their own for one-word rows | 27 to 35 ns before and 27 to 34 after | dropped |
 | A reducer reads only the coupons of keys that can reach the cutoff | No measurable time, but it ended its arrays of several megabytes | kept |
+| A switch replaces a lost standby only after the deadline | [No gain](runs/kestrel-with-shards.md#two-of-five-killed) with two coordinators killed, in one run | dropped |
 | Decoding packs of pairs straight into rows, and not by way of blocks | 106 to 119 ns for decoding and merging before, 101 to 108 after. We had expected a fifth of the decoding; most of it is reading the pack's bits | kept, since it removed a format and three classes |
 
 ## What is left
 
 A merge's remaining time is spread evenly: two passes over the rows, sorting coupons twice, and about 50 MB between the coordinators. A coordinator's first merge after a restart is slow, at up to 1.1 s with three coordinators,
 although it has warmed up on synthetic frames.
+
+Admission should count the bytes and copies that cross the coordinators' links, which is what `growth` runs out of. A failover in a storm needs processor time that two or three survivors do not have.

@@ -98,7 +98,7 @@ The bytes mattered most. On separate machines the largest group's counting step 
 
 Combining first left a partition's counts unbounded, so that 2 million exact coupons of one key would not have fitted a message. A second reader found that, and they are now cut into pieces.
 
-We did not try sending the last epoch's candidates with the first round. It would save the sketch's round for the keys that stay heavy, and is the next thing to try for the calm wait.
+[The merge was later divided into shards](sharded-merge.md). That page also says why the last epoch's candidates are not sent with the first round.
 
 ### The budget's constant was wrong
 
@@ -111,7 +111,9 @@ the traffic survives only failures that come before the cutoff. On shared virtua
 - **The calm wait is longer.** The relay did most of a merge as reports arrived, and this design does it after the close. [The figures](runs/results-after-the-rewrite.md) are on the performance page.
 - **It is not as much simpler as we wanted.** Nine states of load became one. But the path has 130 numeric constants, against 162 and a target of 81, and 9,800 lines against 7,100.
 
-## What is left
+## What was left
+
+This is the list as it stood then. [The merge in shards](sharded-merge.md), [the cutoff](cutoff.md), [failover on a full uplink](failover-on-a-full-uplink.md) and [admission in a storm](admission-in-a-storm.md) took it up.
 
 - A storm's first epoch is late. A dozen switches force the cutoff, and nothing has been thinned yet. An earlier cutoff for an epoch that is over the merge capacity would probably fix it, at the cost of a few more switches.
 - In one storm with no fault, `ok` fell to 88% in the last three of its 30 epochs, for a cause that we have not found.

@@ -20,6 +20,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [An hour's soak](soak.md)
 - [How cost grows with switches and queries](growth.md)
 - [`kestrel`: 4,000 switches on separate machines](kestrel.md), with storms and faults
+- [`kestrel` and `growth` with the merge in shards](kestrel-with-shards.md)
 - [All results after the report path was rewritten](results-after-the-rewrite.md)
 - [Distinct counts at full size](distinct-counts-at-full-size.md), on full links and under the spread attacks
 

@@ -1,9 +1,11 @@
 # How cost grows
 
+These runs are from before [the merge in shards](kestrel-with-shards.md#growth-20000-switches-and-2000-queries).
+
 Three coordinators answer 500 queries for 11,000 switches, and six for 20,000. **20,000 switches with 2,000 queries collapsed.**
 Six saturate at 1.7 times the switches that three do, which is only about 1.4 times the reports.
 
-**With the present report path (`c38301e`), 20,000 switches with 2,000 queries still collapse.** Six coordinators admitted 1,933 queries, in 44 s, with the switches on 39 machines. Every switch was in each merge until those queries
+**With the rewritten report path (`c38301e`), 20,000 switches with 2,000 queries still collapse.** Six coordinators admitted 1,933 queries, in 44 s, with the switches on 39 machines. Every switch was in each merge until those queries
 came into force. Then the coordinators' machines were 97 to 100% busy, and merges had between none and two thirds of the switches. We stopped the run after some 36 epochs, before its answers were checked. In a few stack samples the
 report thread was mostly reading switches' progress and writing their tuning, whose cost is switches times measurements. Admission does not book that. **The rest of this page is from before the rewrite.**
 

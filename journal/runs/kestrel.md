@@ -1,5 +1,7 @@
 # `kestrel`: 4,000 switches
 
+These runs are from before [the merge in shards](kestrel-with-shards.md).
+
 Five coordinators admit 494 of the 500 queries, and carry a storm of three times the traffic with nearly every switch in every answer, and in most epochs 99% of them `ok`.
 **The storm's first epoch missed the deadline in two runs of three, and so did two failures at once. With the coordinators in two sites, so did some single failures in the storm.**
 No answer that was checked was wrong, and no process ended by itself.
