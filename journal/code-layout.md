@@ -73,3 +73,15 @@ In one run of `ScenariosIT` in a network namespace with that VM's range, all fou
 
 `StolenKeyIT` once could not bind the port of a coordinator that it had just killed. The lab took a process for ended once it had no memory, but Linux frees a process's memory before it closes its sockets.
 With a killed process of 400 MB, binding failed in 20 of 20 tries under that rule, and in none when waiting for the zombie state, which the lab now does. The test is unchanged.
+
+## Speed before and after the split
+
+Three alternating runs on a 32-core AMD EPYC VM, of JMH's `PacketPath -p queries=500 -wi 8 -i 4` with a switch's JVM options, and of `MergeBenchmark -wi 2 -i 3`.
+
+| millions a second | before (`7de225f`) | after (`773209c`) |
+| --- | ---: | ---: |
+| packets | 3.47, 3.27, 3.27 | 3.58, 3.57, 3.21 |
+| reports decoded and merged | 11.8, 13.5, 12.6 | 12.4, 12.2, 12.4 |
+| reports merged | 44.2, 43.6, 44.8 | 42.7, 40.2, 42.3 |
+
+The last row is 4.5% lower at the median, and lower in every pair. Each run draws new traffic, and JMH's own error is wider than that.

@@ -80,3 +80,20 @@ Six coordinators, and the switches on 25 or 40 machines. The command is that of 
 The last two had the same seed, 8123, and the same machines. With five voters each switch has three connections and each report three copies, against two with three voters. An epoch is 1.3 GB, so five voters fill the overlay's links and
 processors. **Admission counts reports and switches, but not copies or bytes, and so does not prevent that collapse.** Once it has begun, switches move and send their epochs again, which keeps it going.
 The first epoch after the 2,000 queries had been submitted, which is warm-up, was read after 6.7 and 8.6 s in those two runs, although it was committed within a second.
+
+## Calm `wide`, against `3041888`
+
+Three alternating pairs on a 32-core AMD EPYC VM, of `highwater lab bench --epochs 14 --warm-up 8 --oracle-seconds 10 --seed S`. **The host withheld 82 to 259 core-seconds in each run,** against 4 to 55 in
+[the last comparison](results-after-the-rewrite.md), and both versions had epochs of about 2 s. So these runs say nothing of the target of 300 ms at the p99, except that it has not been shown.
+
+| seed | code | admitted | switches, traffic | wait in ms: median, p99 | coordinator CPU an epoch, s | upstream, MB | the first epoch, ms | steal, s |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 8101 | `3041888` | 497 | 99.998%, 99.91% | 603, 2,106 | 30.4 | 170 | 2,738 | 130 |
+| | `cc373ca` | 495 | 99.993%, 99.64% | 498, 2,212 | 24.1 | 197 | 950 | 98 |
+| 8102 | `3041888` | 484 | 99.965%, 98.22% | 457, 2,562 | 30.7 | 198 | 2,954 | 82 |
+| | `cc373ca` | 496 | 100%, 100% | 365, 1,955 | 23.9 | 199 | 819 | 259 |
+| 8103 | `3041888` | 497 | 100%, 100% | 655, 1,886 | 24.3 | 174 | 2,711 | 180 |
+| | `cc373ca` | 495 | 100%, 100% | 296, 1,854 | 23.9 | 198 | 1,587 | 95 |
+
+Every measured answer was `ok`, and none was wrong. The new code had the lower median in each pair, where [it had been the slower](results-after-the-rewrite.md). In two of its three warm-ups, first answers had as little as 39% and 75% of the traffic,
+and one took 2.7 s. The old code's first full epoch had 22 to 50%.
