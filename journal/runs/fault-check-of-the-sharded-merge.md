@@ -84,3 +84,19 @@ Six checks need `--live` or `--attack`, so the campaign does not exercise them: 
 | Alerts and routes by BGP | `AlertsIT` and `MitigationIT` |
 | A wrong clock is shown to operators; a stream narrowed by `query` | Not checked under faults |
 | Changes of members, forced starts, backups and loss of power | [Separate](log-under-load.md) [runs](faults-on-separate-machines.md), and `RunbookIT` |
+
+## With 4,000 switches
+
+A developer then repeated [the run on all of `wide`](fault-check-before-the-rewrite.md#with-4000-switches) once, with its command and seed, on the same code and the same otherwise idle VM. The load average was 39, and 54 at most.
+
+**It failed.** Its `lab check` finished this time, and 5,686 answers were counted exactly. In 12 faults nothing was lost, changed, counted twice or outside its bound.
+
+| check | broken | before | where |
+| --- | ---: | ---: | --- |
+| `DEADLINE`, in epochs | **3** of 38 | 4 of 42 | In a row, at 3.4 to 3.9 s, while a coordinator came back with an empty disk and a storm began |
+| `CONTRIBUTORS` | 0 of 37 | 15 of 41 | |
+| `LATE_REPORTS` | **4** of 22 | 13 of 27 | The same epochs and the next |
+| `OK` | **1** of 26 | 2 of 28 | Three answers, as a third of the switches were killed |
+| `ENVELOPE` | **14** of 23,665 | 9 of 61,005 | The five that the report lists are late revisions of that storm's first epoch |
+
+The switches that stayed late have ids 100 apart, so they probably shared one thread of the lab that had fallen behind. That is inferred. None of this has been reproduced or fixed.
