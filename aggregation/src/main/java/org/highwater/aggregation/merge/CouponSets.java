@@ -27,9 +27,7 @@ final class CouponSets {
 
   private static final int LENGTH_BYTES = 3;
 
-  /**
-   * One coordinator has a quarter as many in a partition of kestrel. Larger arrays are not kept.
-   */
+  /** Arrays for more coupons than this, 20 MB, are dropped at the next use. Chosen by judgement. */
   private static final int MAX_KEPT = 1 << 20;
 
   /** Up to this many, an insertion sort is the quickest; the JDK's own limit is similar. */

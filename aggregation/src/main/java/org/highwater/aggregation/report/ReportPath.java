@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class ReportPath implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReportPath.class);
 
-  /** Each keeps a sketch's counters and a decoding buffer, of up to 24 MB together. */
+  /** Each keeps arrays for sorting coupons and for decoding, of about 28 MB together. */
   private static final int MAX_WORKERS = 16;
 
   /** Who this coordinator is, and where it listens. */
