@@ -11,11 +11,11 @@ import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Timeline;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Coordinators whose links cannot carry all that they are offered. A capacity of 1 is what one
@@ -90,7 +90,7 @@ class FullLinksTest {
   }
 
   @Test
-  @Disabled("Fails, and is open: answers miss the deadline. See journal/runs/test-changes.md")
+  @ExpectedToFail("K-4: answers miss the deadline on narrow links")
   void fiveCoordinatorsKeepTheDeadlineOnLinksThatCarryOnlyPartOfTheReports() {
     linksThatCannotTakeInTheReportsCostContributorsOnlyWhileTheyAreNarrow(7, 0.7);
   }

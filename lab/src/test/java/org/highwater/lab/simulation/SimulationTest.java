@@ -7,7 +7,6 @@ import java.util.List;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.invariant.Invariant;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -100,7 +99,6 @@ class SimulationTest {
   }
 
   @Test
-  @Disabled("Fails, and is open: seed 60 misses the deadline. See journal/runs/test-changes.md")
   void failuresOnFullLinksKeepTheDeadlineInSeeds49To64() {
     Scenario full = Scenario.FULL_LINKS;
     assertThat(Sweep.run(49, 64, full, FaultKind.of(full), THREADS, failure -> {}).failures())
