@@ -44,7 +44,7 @@ final class AnswerBuilder {
    *
    * @param most no key's value is larger
    * @param bound null if there is nothing to look for
-   * @param epsilon what listing from the cutoff achieves
+   * @param epsilon what listing from the cutoff achieves; no number if that could not be computed
    */
   record Question(
       Wanted wanted,
@@ -57,7 +57,11 @@ final class AnswerBuilder {
       long cutoff,
       double epsilon) {
     boolean needsKeys() {
-      return bound != null;
+      return bound != null && isAnswerable() && cutoff != ListingCutoff.NO_KEYS;
+    }
+
+    boolean isAnswerable() {
+      return !Double.isNaN(epsilon);
     }
   }
 
@@ -95,13 +99,21 @@ final class AnswerBuilder {
    * @param keys what was observed for every key that reaches the question's cutoff
    */
   Answer answer(Question question, KeyTable keys) {
-    Basis basis = question.basis();
+    Finding finding = find(question, question.basis(), keys);
+    if (Double.isNaN(finding.epsilon())) {
+      throw new ArithmeticException("an interval is not a number");
+    }
+    return answer(question, finding, traffic(question.wanted().query(), question.declared()));
+  }
+
+  /** Lists nothing and bounds nothing, which is true whatever the traffic was. */
+  Answer withoutBound(Question question) {
     return answer(
         question,
-        basis,
-        catalog.enrolled().minus(basis.devices()),
-        find(question, basis, keys),
-        traffic(question.wanted().query(), question.declared()));
+        question.basis().devices().isEmpty()
+            ? new Finding(null, 0, List.of())
+            : new Finding(DegradedReasons.NOT_COMPUTED, Double.POSITIVE_INFINITY, List.of()),
+        null);
   }
 
   /** A revision must have strictly more contributors than the one before. */
@@ -162,8 +174,9 @@ final class AnswerBuilder {
         && (seal.samplingRate() == 1 || !needsEveryPacket);
   }
 
-  private Answer answer(
-      Question question, Basis basis, DeviceSet missing, Finding finding, Answer.Traffic traffic) {
+  private Answer answer(Question question, Finding finding, Answer.@Nullable Traffic traffic) {
+    Basis basis = question.basis();
+    DeviceSet missing = catalog.enrolled().minus(basis.devices());
     Wanted wanted = question.wanted();
     long now = Math.max(unixMs.getAsLong(), Epochs.closeMs(epoch));
     Answer.Status status =
@@ -211,12 +224,7 @@ final class AnswerBuilder {
     PlannedQuery planned = wanted.query();
     Query query = planned.query().withDelta(deltaPart * planned.query().delta());
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
-    Long total =
-        switch (query.threshold().basis()) {
-          case ABSOLUTE -> null;
-          case MATCHED -> declared.mass();
-          case TOTAL -> bytes ? basis.bytes() : basis.packets();
-        };
+    Long total = total(query, basis, declared);
     double threshold = query.threshold().value() * (total == null ? 1 : total);
     if (!basis.sampled().behind(query).isEmpty()) {
       SampledSumBound bound =
@@ -242,6 +250,22 @@ final class AnswerBuilder {
     ListingCutoff best = ListingCutoff.best(bound, threshold);
     return new Question(
         wanted, basis, declared, total, threshold, most, bound, best.cutoff(), best.epsilon());
+  }
+
+  /** In place of a question whose bound could not be computed. */
+  static Question unanswerable(Wanted wanted, Basis basis, ErrorSummary declared) {
+    Query query = wanted.query().query();
+    Long total = total(query, basis, declared);
+    double threshold = query.threshold().value() * (total == null ? 1 : total);
+    return new Question(wanted, basis, declared, total, threshold, 0, null, 0, Double.NaN);
+  }
+
+  private static @Nullable Long total(Query query, Basis basis, ErrorSummary declared) {
+    return switch (query.threshold().basis()) {
+      case ABSOLUTE -> null;
+      case MATCHED -> declared.mass();
+      case TOTAL -> query.measure().kind() == Measure.Kind.BYTES ? basis.bytes() : basis.packets();
+    };
   }
 
   private static Finding find(Question question, Basis basis, KeyTable observations) {

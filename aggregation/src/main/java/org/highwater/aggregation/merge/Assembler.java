@@ -1,6 +1,7 @@
 package org.highwater.aggregation.merge;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
+import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.ByteSource;
@@ -78,8 +80,11 @@ final class Assembler {
   }
 
   void onDeclarations(Declarations more) {
-    if (more.getPartitionSeed() != merge.rows.schema().partitioner().seed()) {
-      // One of the two logs is so far behind that it lacks this epoch's secret.
+    if (more.getPartitionSeed() != merge.rows.schema().partitioner().seed()
+        || more.getPremises() != merge.premises
+        || !Premises.sameFleet(
+            more.getFleetChangedMs(), merge.catalog.fleetChangedMs(), merge.request.getEpoch())) {
+      // One of the two logs is behind, and lacks a secret, a list or a change of the fleet.
       merge.fail();
       return;
     }
@@ -206,8 +211,13 @@ final class Assembler {
                 contributors(all, total.sets).stream()
                     .filter(each -> !excluded.contains(each.device()))
                     .toList());
-    AnswerBuilder.Question question = AnswerBuilder.ask(wanted, basis, total.declared);
-    return merge.host.meters().exclusions.apply(question, without);
+    try {
+      AnswerBuilder.Question question = AnswerBuilder.ask(wanted, basis, total.declared);
+      return merge.host.meters().exclusions.apply(question, without);
+    } catch (RuntimeException e) {
+      LOG.error("No bound could be computed for query {}", wanted.query().number(), e);
+      return AnswerBuilder.unanswerable(wanted, basis, total.declared);
+    }
   }
 
   private static List<Contributor> contributors(List<Declarations> all, List<Integer> sets) {
@@ -261,18 +271,37 @@ final class Assembler {
 
   /** Completes with the number of answers, once the log has decided. */
   private CompletableFuture<Integer> propose() {
-    List<KeyTable> tables =
-        scans.getScansList().stream().map(scan -> merge.newTable(scan.getQuery())).toList();
-    parts.forEach(part -> tables.get(part.getScan()).addSums(part.getData().toByteArray()));
+    Map<Integer, List<Part>> totals = parts.stream().collect(groupingBy(Part::getScan));
+    Map<Integer, KeyTable> tables = new HashMap<>();
     List<Answer> answers = new ArrayList<>();
     for (Asked each : questions) {
-      long query = each.question().wanted().query().number();
-      KeyTable keys = each.scan() < 0 ? merge.newTable(query) : tables.get(each.scan());
-      answers.add(merge.answers.answer(each.question(), keys));
+      answers.add(answer(each, totals.getOrDefault(each.scan(), List.of()), tables));
     }
     return answers.isEmpty()
         ? CompletableFuture.completedFuture(0)
-        : merge.host.log().propose(answers).thenApply(unused -> answers.size());
+        : merge.host.log().propose(answers, merge.catalog).thenApply(unused -> answers.size());
+  }
+
+  /** An answer that cannot be computed says so, and leaves the group's others as they are. */
+  private Answer answer(Asked asked, List<Part> totals, Map<Integer, KeyTable> tables) {
+    AnswerBuilder.Question question = asked.question();
+    long query = question.wanted().query().number();
+    try {
+      if (question.isAnswerable() && totals.stream().noneMatch(Part::getFailed)) {
+        return merge.answers.answer(
+            question, tables.computeIfAbsent(asked.scan(), unused -> table(query, totals)));
+      }
+    } catch (RuntimeException e) {
+      LOG.error("No answer could be computed for query {}", query, e);
+    }
+    merge.host.meters().unbounded.increment();
+    return merge.answers.withoutBound(question);
+  }
+
+  private KeyTable table(long query, List<Part> totals) {
+    KeyTable keys = merge.newTable(query);
+    totals.forEach(part -> keys.addSums(part.getData().toByteArray()));
+    return keys;
   }
 
   private void note(String step) {

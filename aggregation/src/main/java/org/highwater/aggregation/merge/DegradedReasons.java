@@ -8,6 +8,9 @@ import org.highwater.core.plan.PlannedQuery;
 
 /** Says why an answer is degraded: what was exceeded, with the measured figure. */
 final class DegradedReasons {
+  static final String NOT_COMPUTED =
+      "this answer could not be computed, so it lists no key and has no bound: see the coordinators' logs";
+
   private static final PairLevels LEVELS = new PairLevels();
 
   private DegradedReasons() {}

@@ -48,6 +48,10 @@ final class Exclusions {
     }
     // The samples chose this set of strata, so the bounds of all such sets must hold at once.
     double deltaPart = SampledSumBound.EXCLUSION_PART / ((1L << sampled.strata(query)) - 1);
+    if (deltaPart * query.delta() < Double.MIN_NORMAL) {
+      // The product has lost digits, and may have been rounded up.
+      return all;
+    }
     Question fewer =
         AnswerBuilder.ask(all.wanted(), without.apply(excluded), all.declared(), deltaPart);
     if (fewer.epsilon() <= query.epsilon()) {

@@ -219,7 +219,7 @@ public final class LocalMerge implements AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> propose(List<Answer> answers) {
+    public CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy) {
       answers.forEach(answer -> latest.put(answer.query(), answer));
       return CompletableFuture.completedFuture(null);
     }

@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.KeyLayout;
@@ -20,6 +21,8 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One coordinator's part in one merge: what its three roles share. Every participant is a {@link
@@ -27,6 +30,8 @@ import org.highwater.wire.message.Parts;
  * Reducer} of some shards. Used by one thread, which hands tasks to the workers.
  */
 final class Merge {
+  private static final Logger LOG = LoggerFactory.getLogger(Merge.class);
+
   /** Parts are sent in messages of about this size, so that a link's progress can be seen. */
   private static final int MESSAGE_BYTES = 1 << 18;
 
@@ -38,6 +43,9 @@ final class Merge {
 
   /** The request's queries by number, less any that this node does not know. */
   final Map<Long, PlannedQuery> queries = new LinkedHashMap<>();
+
+  /** The sum of those queries' digests, by this node's catalog. */
+  final long premises;
 
   private final long id;
   private int tasksRunning;
@@ -52,6 +60,10 @@ final class Merge {
     rows = host.decoder().acquire(request.getEpoch(), catalog.plan());
     catalog.plan().activeIn(request.getEpoch()).forEach(each -> queries.put(each.number(), each));
     queries.keySet().retainAll(new HashSet<>(request.getQueriesList()));
+    premises =
+        queries.values().stream()
+            .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
+            .sum();
   }
 
   List<String> participants() {
@@ -118,8 +130,22 @@ final class Merge {
     return MergeMessage.newBuilder().setMerge(id).setGroup(group).setShard(shard);
   }
 
-  static Part part(int scan, ByteString data) {
+  private static Part part(int scan, ByteString data) {
     return Part.newBuilder().setScan(scan).setData(data).build();
+  }
+
+  /** Does one scan's share of a task. If that throws, only the scan's own queries suffer. */
+  List<Part> partsOf(int scan, Supplier<List<ByteString>> work) {
+    try {
+      return work.get().stream().map(data -> part(scan, data)).toList();
+    } catch (RuntimeException e) {
+      LOG.error("A scan of epoch {} failed", request.getEpoch(), e);
+      return List.of(failedPart(scan));
+    }
+  }
+
+  static Part failedPart(int scan) {
+    return Part.newBuilder().setScan(scan).setFailed(true).build();
   }
 
   void send(String to, MergeMessage.Builder message) {

@@ -57,10 +57,15 @@ public final class MergeDispatcher {
   public static final class Meters {
     final Counter reports;
     final Counter deferred;
+    final Counter unbounded;
     final Exclusions exclusions;
 
     public Meters(MeterRegistry metrics) {
       exclusions = new Exclusions(metrics);
+      unbounded =
+          Counter.builder("highwater.answers.unbounded")
+              .description("Answers that could not be computed, and were proposed without a bound")
+              .register(metrics);
       reports =
           Counter.builder("highwater.reports.merged")
               .description("Reports merged here")

@@ -81,17 +81,20 @@ final class Reducer {
 
   private List<Part> forEachScan(
       List<Part> received, BiFunction<Scan, List<byte[]>, ByteString> reduce) {
-    Map<Integer, List<byte[]>> byScan = new TreeMap<>();
+    Map<Integer, List<Part>> byScan = new TreeMap<>();
     for (Part part : received) {
-      byScan
-          .computeIfAbsent(part.getScan(), scan -> new ArrayList<>())
-          .add(part.getData().toByteArray());
+      byScan.computeIfAbsent(part.getScan(), scan -> new ArrayList<>()).add(part);
     }
     List<Part> reduced = new ArrayList<>();
     byScan.forEach(
-        (scan, data) ->
-            reduced.add(
-                Merge.part(scan, reduce.apply(requireNonNull(request).getScans(scan), data))));
+        (index, ofScan) -> {
+          Scan scan = requireNonNull(request).getScans(index);
+          List<byte[]> data = ofScan.stream().map(part -> part.getData().toByteArray()).toList();
+          reduced.addAll(
+              ofScan.stream().anyMatch(Part::getFailed)
+                  ? List.of(Merge.failedPart(index))
+                  : merge.partsOf(index, () -> List.of(reduce.apply(scan, data))));
+        });
     return reduced;
   }
 

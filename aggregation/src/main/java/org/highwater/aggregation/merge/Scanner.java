@@ -115,6 +115,8 @@ final class Scanner {
               declarations(queries, contributors, indexes)
                   .setSeals(allSeals)
                   .setWords(words)
+                  .setPremises(merge.premises)
+                  .setFleetChangedMs(merge.catalog.fleetChangedMs())
                   .setPartitionSeed(merge.rows.schema().partitioner().seed()),
           declarations ->
               merge.send(
@@ -195,8 +197,12 @@ final class Scanner {
       Scan scan = request.getScans(index);
       int partition = partitionIn(request, scan, shard);
       if (partition < scan.getPartitions()) {
-        Sketch sketch = rowsOf(scan).sketch(requireNonNull(batches), scan, partition);
-        parts.add(Merge.part(index, sketch.toBytes()));
+        parts.addAll(
+            merge.partsOf(
+                index,
+                () ->
+                    List.of(
+                        rowsOf(scan).sketch(requireNonNull(batches), scan, partition).toBytes())));
       }
     }
     return parts;
@@ -217,16 +223,19 @@ final class Scanner {
     List<Part> parts = new ArrayList<>();
     for (Part each : candidates.getPartsList()) {
       Scan scan = request.getScans(each.getScan());
-      MessageSplitter counts =
-          rowsOf(scan)
-              .count(
-                  requireNonNull(batches),
-                  scan,
-                  partitionIn(request, scan, shard),
-                  Sketch.bitsOf(each.getData()));
-      counts.sinks.forEach(piece -> parts.add(Merge.part(each.getScan(), piece.toByteString())));
+      int partition = partitionIn(request, scan, shard);
+      parts.addAll(
+          each.getFailed()
+              ? List.of(each)
+              : merge.partsOf(each.getScan(), () -> count(scan, partition, each.getData())));
     }
     return parts;
+  }
+
+  private List<ByteString> count(Scan scan, int partition, ByteString candidates) {
+    MessageSplitter counts =
+        rowsOf(scan).count(requireNonNull(batches), scan, partition, Sketch.bitsOf(candidates));
+    return counts.sinks.stream().map(ByteSink::toByteString).toList();
   }
 
   /** Which of the scan's partitions the shard has; beyond the last if it has none. */

@@ -98,7 +98,7 @@ class EpochWatermarkTest implements AnswerLog {
   }
 
   @Override
-  public CompletableFuture<Void> propose(List<Answer> answers) {
+  public CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy) {
     throw new UnsupportedOperationException();
   }
 }

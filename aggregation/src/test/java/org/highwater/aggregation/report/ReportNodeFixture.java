@@ -188,7 +188,7 @@ final class ReportNodeFixture implements AnswerLog {
   }
 
   @Override
-  public CompletableFuture<Void> propose(List<Answer> proposed) {
+  public CompletableFuture<Void> propose(List<Answer> proposed, Catalog madeBy) {
     answers.addAll(proposed);
     return CompletableFuture.completedFuture(null);
   }

@@ -117,7 +117,13 @@ class AnswerPathBench {
       Thread.sleep(300);
       long started = System.nanoTime();
       together(
-          GROUPS, proposers, group -> nodes.get(group % 3).proposals.propose(groups.get(group)));
+          GROUPS,
+          proposers,
+          group ->
+              nodes
+                  .get(group % 3)
+                  .proposals
+                  .propose(groups.get(group), nodes.get(group % 3).proposals.catalog()));
       read.get(1, TimeUnit.MINUTES);
       waits[Math.max(0, burst)] = System.nanoTime() - started;
     }

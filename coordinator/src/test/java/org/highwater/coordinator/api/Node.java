@@ -136,7 +136,7 @@ final class Node implements AutoCloseable {
   }
 
   void publish(List<Answer> answers) {
-    proposals.propose(answers).join();
+    proposals.propose(answers, proposals.catalog()).join();
   }
 
   Response get(String path) {

@@ -14,4 +14,7 @@ public interface Bound {
 
   /** A best guess, which rises with the observation and may fall outside the interval. */
   double estimate(long observed);
+
+  /** No key's true value is larger. */
+  double most();
 }

@@ -271,4 +271,9 @@ public final class DistinctBound implements Bound {
     return (hits > 0 ? hits * (Math.log(hits / trials) - logHit) : 0)
         + (misses > 0 ? misses * (Math.log1p(-hits / trials) - logMiss) : 0);
   }
+
+  @Override
+  public double most() {
+    return mostPairs();
+  }
 }

@@ -18,10 +18,17 @@ public record ListingCutoff(long cutoff, double epsilon) {
   /** More than the relative error that doubles add to a bound. */
   public static final double ROUNDING = 1e-12;
 
+  /** A cutoff that no observation reaches. */
+  public static final long NO_KEYS = Long.MAX_VALUE;
+
   private static final long HIGHEST_CUTOFF = 1L << 61;
 
   /** The cutoff that centres the zone of doubt on the threshold. */
   public static ListingCutoff best(Bound bound, double threshold) {
+    if (threshold >= EXACT_BELOW && bound.most() < threshold) {
+      // The search below cannot reach every such threshold, and no key does.
+      return at(bound, threshold, NO_KEYS);
+    }
     long most = (long) Math.max(1, Math.min(HIGHEST_CUTOFF, threshold));
     long guess = RootFinder.of(seen -> bound.estimate(seen) - threshold, 0, most, 1, 1);
     long cutoff =
@@ -35,8 +42,11 @@ public record ListingCutoff(long cutoff, double epsilon) {
   }
 
   public static ListingCutoff at(Bound bound, double threshold, long cutoff) {
-    double doubt = Math.max(threshold - bound.lower(cutoff), bound.upper(cutoff - 1) - threshold);
-    if (doubt <= 0 && threshold < EXACT_BELOW) {
+    double doubt =
+        cutoff == NO_KEYS
+            ? bound.most() * (1 + ROUNDING) - threshold
+            : Math.max(threshold - bound.lower(cutoff), bound.upper(cutoff - 1) - threshold);
+    if (doubt <= 0 && (threshold < EXACT_BELOW || cutoff == NO_KEYS)) {
       return new ListingCutoff(cutoff, 0);
     }
     // Keeps rounding, here and in the reader's own (1 ± epsilon) T, on the safe side.

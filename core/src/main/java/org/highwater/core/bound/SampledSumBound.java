@@ -54,7 +54,9 @@ public final class SampledSumBound implements Bound {
    */
   public SampledSumBound(Query query, SumNoise noise, SampledVolume matched, SampledVolume whole) {
     int strata = matched.strata().size();
-    double logOdds = Math.log(SampledVolume.EVENTS * (strata + 1) / (RANGES_PART * query.delta()));
+    // Delta may be the least double, which no part can be taken of, and nothing divided by.
+    double logDelta = Math.log(query.delta());
+    double logOdds = Math.log(SampledVolume.EVENTS * (strata + 1) / RANGES_PART) - logDelta;
     SampledVolume basis = query.threshold().basis() == Threshold.Basis.TOTAL ? whole : matched;
     boolean share = query.threshold().isShare();
     double value = query.threshold().value();
@@ -64,7 +66,8 @@ public final class SampledSumBound implements Bound {
     most = Math.max(1, Math.ceil(matched.atMost(logOdds)));
 
     int sizes = matched.mayHaveJumbos() ? 2 : 1;
-    double delta = (1 - RANGES_PART - EXCLUSION_PART) * query.delta() / (1 + sizes * strata);
+    double logShare =
+        logDelta + Math.log((1 - RANGES_PART - EXCLUSION_PART) / (1 + sizes * strata));
     double epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON);
     double tightest = Double.POSITIVE_INFINITY;
     for (int kept = 0; kept <= strata; kept++) {
@@ -89,7 +92,7 @@ public final class SampledSumBound implements Bound {
         Choice best = choice;
         choice =
             new Choice(
-                SumBound.around(tilt, rest, most, Math.max(1, threshold), delta),
+                SumBound.around(tilt, rest, most, Math.max(1, threshold), logShare),
                 aside.sampledMass() + (standard ? matched.jumboMass() : 0),
                 aside.atMost(logOdds) + (standard ? matched.jumbosAtMost(logOdds) : 0),
                 kept == 0 ? 0 : matched.lost(standard));
@@ -105,7 +108,7 @@ public final class SampledSumBound implements Bound {
     return threshold;
   }
 
-  /** No key's true value is larger. */
+  @Override
   public double most() {
     return most;
   }

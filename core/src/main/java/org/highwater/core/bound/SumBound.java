@@ -33,6 +33,7 @@ public final class SumBound implements Bound {
   /** The grid reaches 2⁴⁰ times to either side of the central tilt, as in the proof. */
   private static final int GRID_STEPS = 40;
 
+  private final double mass;
   private final double slack;
   private final boolean random;
   private double logUnion;
@@ -45,7 +46,7 @@ public final class SumBound implements Bound {
    * @param threshold positive
    */
   public SumBound(SumNoise noise, double mass, double threshold, double epsilon, double delta) {
-    this(centralTilt(mass, threshold, epsilon, delta), noise, mass, threshold, delta);
+    this(centralTilt(mass, threshold, epsilon, delta), noise, mass, threshold, Math.log(delta));
   }
 
   /**
@@ -53,18 +54,19 @@ public final class SumBound implements Bound {
    * then may.
    */
   static SumBound around(
-      double centralTilt, SumNoise noise, double mass, double threshold, double delta) {
-    return new SumBound(centralTilt, noise, mass, threshold, delta);
+      double centralTilt, SumNoise noise, double mass, double threshold, double logDelta) {
+    return new SumBound(centralTilt, noise, mass, threshold, logDelta);
   }
 
   private SumBound(
-      double centralTilt, SumNoise noise, double mass, double threshold, double delta) {
+      double centralTilt, SumNoise noise, double mass, double threshold, double logDelta) {
+    this.mass = mass;
     slack = noise.slack();
     random = noise.isRandom();
     if (!random) {
       return;
     }
-    double logMass = logMass(mass, delta);
+    double logMass = logMass(mass, logDelta);
     double logThreshold = logThreshold(threshold, mass);
     double recordThreshold = noise.recordThreshold() > 1 ? noise.recordThreshold() : 0;
     double least = Double.POSITIVE_INFINITY;
@@ -98,13 +100,13 @@ public final class SumBound implements Bound {
   }
 
   private static double centralTilt(double mass, double threshold, double epsilon, double delta) {
-    double logUnion = logMass(mass, delta) + Math.log(2) - logThreshold(threshold, mass);
+    double logUnion = logMass(mass, Math.log(delta)) + Math.log(2) - logThreshold(threshold, mass);
     double allowed = Math.min(epsilon, LOOSEST_EPSILON) * threshold;
     return Math.max(MIN_LOG_UNION, logUnion) / (TAIL_PART * allowed);
   }
 
-  private static double logMass(double mass, double delta) {
-    return Math.log(2 * Math.max(mass, 1)) - Math.log(delta);
+  private static double logMass(double mass, double logDelta) {
+    return Math.log(2 * Math.max(mass, 1)) - logDelta;
   }
 
   private static double logThreshold(double threshold, double mass) {
@@ -157,5 +159,10 @@ public final class SumBound implements Bound {
   @Override
   public double estimate(long observed) {
     return Math.rint(observed + slack / 2);
+  }
+
+  @Override
+  public double most() {
+    return mass;
   }
 }

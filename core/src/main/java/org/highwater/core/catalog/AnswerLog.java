@@ -38,8 +38,11 @@ public interface AnswerLog {
    * contributors are a strict superset of revision n - 1's, and either only within the query's
    * lifetime. Encodes on the calling thread. Completes when the log has decided, and fails if that
    * is unknown; offering again is harmless.
+   *
+   * @param madeBy the catalog that the answers were made by; the log keeps none whose {@link
+   *     Premises} are out of date
    */
-  CompletableFuture<Void> propose(List<Answer> answers);
+  CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy);
 
   /** If this node leads the log, asks another to. It returns at once, and may be called often. */
   void yieldLead();

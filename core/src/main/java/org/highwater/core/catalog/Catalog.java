@@ -2,6 +2,7 @@ package org.highwater.core.catalog;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.Plan;
@@ -11,9 +12,23 @@ import org.highwater.core.plan.Plan;
  *
  * @param members sorted by name
  * @param revokedSerials certificates that are no longer accepted
+ * @param fleetChangedMs when a switch was last enrolled or retired, or a certificate revoked; it
+ *     rises with every such change
+ * @param reservedKeys by query number, the listed keys an epoch that admission set aside for it
  */
 public record Catalog(
-    Plan plan, DeviceSet enrolled, List<Member> members, Set<BigInteger> revokedSerials) {
+    Plan plan,
+    DeviceSet enrolled,
+    List<Member> members,
+    Set<BigInteger> revokedSerials,
+    long fleetChangedMs,
+    Map<Long, Long> reservedKeys) {
   /** Before the cluster is formed, or before this node has read that from the log. */
   public static final Catalog EMPTY = new Catalog(Plan.NONE, DeviceSet.EMPTY, List.of(), Set.of());
+
+  /** Of a fleet that has never changed, with queries that were installed without admission. */
+  public Catalog(
+      Plan plan, DeviceSet enrolled, List<Member> members, Set<BigInteger> revokedSerials) {
+    this(plan, enrolled, members, revokedSerials, 0, Map.of());
+  }
 }

@@ -4,12 +4,16 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Premises;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.AnswerHead;
 
@@ -23,6 +27,9 @@ public final class AnswerBatchCodec {
    * The fastest level. It takes answers to a quarter of their size (journal/answer-delivery.md).
    */
   private static final int ZSTD_LEVEL = 1;
+
+  /** Equal to no digest, since those are odd. */
+  private static final long UNKNOWN_QUERY = 2;
 
   private AnswerBatchCodec() {}
 
@@ -48,7 +55,27 @@ public final class AnswerBatchCodec {
     unpack(pack(List.of(empty)).get(0));
   }
 
-  public static List<AnswerBatch> pack(List<Answer> answers) {
+  /** With their {@link Premises}, which the log checks. */
+  public static List<AnswerBatch> pack(List<Answer> answers, Catalog madeBy) {
+    Map<Long, PlannedQuery> queries = new HashMap<>();
+    madeBy.plan().queries().forEach(query -> queries.put(query.number(), query));
+    List<AnswerBatch> batches = new ArrayList<>();
+    for (AnswerBatch plain : pack(answers)) {
+      AnswerBatch.Builder batch = plain.toBuilder().setFleetChangedMs(madeBy.fleetChangedMs());
+      for (int i = 0; i < plain.getHeadsCount(); i++) {
+        AnswerHead.Builder head = plain.getHeads(i).toBuilder();
+        PlannedQuery query = queries.get(head.getQuery());
+        head.setPremises(
+            query == null ? UNKNOWN_QUERY : Premises.digest(madeBy.plan(), query, head.getEpoch()));
+        batch.setHeads(i, head);
+      }
+      batches.add(batch.build());
+    }
+    return batches;
+  }
+
+  /** Without premises, as the entries of earlier releases are. */
+  static List<AnswerBatch> pack(List<Answer> answers) {
     List<AnswerBatch> batches = new ArrayList<>();
     for (int next = 0; next < answers.size(); ) {
       AnswerBatch.Builder batch = AnswerBatch.newBuilder();

@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.AnswerHead;
@@ -177,7 +179,7 @@ public final class AnswerState {
   }
 
   /** Keeps the answers that the rules allow, and says how many those were. */
-  int publish(Publish publish, QueryState queries, long nowMs) {
+  int publish(Publish publish, QueryState queries, long fleetChangedMs, long nowMs) {
     List<StreamEvent> events = new ArrayList<>();
     Changes changes = new Changes();
     Map<String, DeviceSet> sets = new HashMap<>();
@@ -191,7 +193,9 @@ public final class AnswerState {
             sets.computeIfAbsent(
                 batch.getContributorSets(head.getContributors()), DeviceSet::parse);
         StoredQuery query = queries.find(head.getQuery()).orElse(null);
-        if (query != null && revisions.accept(query.planned(), head, contributors)) {
+        if (query != null
+            && isCurrent(batch, head, query.planned(), queries.plan(), fleetChangedMs)
+            && revisions.accept(query.planned(), head, contributors)) {
           // Only now, since a repeated merge's copy is usually rejected whole.
           unpacked = unpacked == null ? AnswerBatchCodec.unpack(batch) : unpacked;
           byte[] json = Arrays.copyOfRange(unpacked, start, end);
@@ -208,6 +212,14 @@ public final class AnswerState {
       lastPosition += events.size();
     }
     return events.size();
+  }
+
+  /** Whether the answer's maker knew of every change that bears on it. */
+  private static boolean isCurrent(
+      AnswerBatch batch, AnswerHead head, PlannedQuery query, Plan plan, long fleetChangedMs) {
+    return head.getPremises() == 0
+        || (head.getPremises() == Premises.digest(plan, query, head.getEpoch())
+            && Premises.sameFleet(batch.getFleetChangedMs(), fleetChangedMs, head.getEpoch()));
   }
 
   /** Closes epochs to revisions, but never one that still lacks an answer. */

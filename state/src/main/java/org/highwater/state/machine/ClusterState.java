@@ -57,7 +57,8 @@ public final class ClusterState implements ReplicatedState {
             .register(metrics);
     rejected =
         Counter.builder("highwater.answers.rejected")
-            .description("Proposed answers that came second, or outside their query's lifetime")
+            .description(
+                "Proposed answers that came second, from a stale catalog, or outside their query's lifetime")
             .register(metrics);
     applying =
         Timer.builder("highwater.state.apply").description("Applying a command").register(metrics);
@@ -187,7 +188,8 @@ public final class ClusterState implements ReplicatedState {
   }
 
   private void publish(Publish publish, long timestampMs) {
-    int count = parts.answers.publish(publish, parts.queries, timestampMs);
+    int count =
+        parts.answers.publish(publish, parts.queries, parts.cluster.fleetChangedMs(), timestampMs);
     if (count > 0) {
       listeners.forEach(Runnable::run);
     }
@@ -231,7 +233,10 @@ public final class ClusterState implements ReplicatedState {
 
   /** Keeps the old object if nothing changed, since a new one sets others to work. */
   private void refreshCatalog() {
-    Catalog fresh = parts.isFormed() ? parts.cluster.catalog(parts.queries.plan()) : Catalog.EMPTY;
+    Catalog fresh =
+        parts.isFormed()
+            ? parts.cluster.catalog(parts.queries.plan(), parts.queries.reservedKeys())
+            : Catalog.EMPTY;
     if (!fresh.equals(catalog)) {
       catalog = fresh;
     }

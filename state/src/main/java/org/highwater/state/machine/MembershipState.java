@@ -26,12 +26,14 @@ public final class MembershipState {
   private final SortedMap<String, SavedMember> members = new TreeMap<>();
   private final SortedSet<BigInteger> revokedSerials = new TreeSet<>();
   private DeviceSet enrolled;
+  private long fleetChangedMs;
 
   /** Replaced at each change, so that any thread may read it. */
   private volatile Map<Integer, String> deviceNames = Map.of();
 
   MembershipState(SavedCluster saved) {
     saved.getMembersList().forEach(member -> members.put(member.getName(), member));
+    fleetChangedMs = saved.getFleetChangedMs();
     restore(saved);
   }
 
@@ -45,6 +47,14 @@ public final class MembershipState {
 
   DeviceSet enrolled() {
     return enrolled;
+  }
+
+  long fleetChangedMs() {
+    return fleetChangedMs;
+  }
+
+  void noteFleetChange(long nowMs) {
+    fleetChangedMs = Math.max(fleetChangedMs + 1, nowMs);
   }
 
   int coordinators() {
@@ -102,17 +112,20 @@ public final class MembershipState {
     members.remove(name);
   }
 
-  Catalog catalog(Plan plan) {
+  Catalog catalog(Plan plan, Map<Long, Long> reservedKeys) {
     return new Catalog(
         plan,
         enrolled,
         members.values().stream().map(MembershipState::member).toList(),
-        Set.copyOf(revokedSerials));
+        Set.copyOf(revokedSerials),
+        fleetChangedMs,
+        reservedKeys);
   }
 
   SavedCluster save() {
     return SavedCluster.newBuilder()
         .setEnrolled(enrolled.toString())
+        .setFleetChangedMs(fleetChangedMs)
         .addAllDeviceNames(
             deviceNames.entrySet().stream()
                 .map(

@@ -3,6 +3,8 @@ package org.highwater.state.machine;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +138,15 @@ public final class QueryState {
 
   Plan plan() {
     return plan;
+  }
+
+  /** For each query of the plan, the listed keys an epoch that it was admitted with. */
+  Map<Long, Long> reservedKeys() {
+    Map<Long, Long> keys = new HashMap<>();
+    for (PlannedQuery query : plan.queries()) {
+      keys.put(query.number(), requireNonNull(byNumber.get(query.number())).cost().answerKeys());
+    }
+    return Collections.unmodifiableMap(keys);
   }
 
   /** Returns the earlier query if this is a retry. */

@@ -43,6 +43,13 @@ final class RequestApplier {
           Command.KindCase.REMOVE_MEMBER,
           Command.KindCase.RESTORE);
 
+  private static final Set<Command.KindCase> CHANGE_THE_FLEET =
+      EnumSet.of(
+          Command.KindCase.ENROL,
+          Command.KindCase.RETIRE,
+          Command.KindCase.REVOKE_CERTIFICATE,
+          Command.KindCase.RESTORE);
+
   private final StateParts parts;
 
   RequestApplier(StateParts parts) {
@@ -155,6 +162,9 @@ final class RequestApplier {
     }
     if (EXPOSE_THE_SECRET.contains(command.getKindCase())) {
       parts.queries.rotation.expose();
+    }
+    if (CHANGE_THE_FLEET.contains(command.getKindCase())) {
+      parts.cluster.noteFleetChange(command.getTimestampMs());
     }
     parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
     return Outcome.getDefaultInstance();

@@ -132,9 +132,9 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
-  public CompletableFuture<Void> propose(List<Answer> answers) {
+  public CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy) {
     List<Waiting> parts =
-        AnswerBatchCodec.pack(answers).stream()
+        AnswerBatchCodec.pack(answers, madeBy).stream()
             .map(batch -> new Waiting(batch, new CompletableFuture<>()))
             .toList();
     synchronized (this) {

@@ -1,0 +1,81 @@
+package org.highwater.aggregation.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EpochTrailer;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.KeyLayout;
+import org.highwater.wire.frame.Summary;
+
+/** Queries of bytes by source that share one measurement, and one switch that reports it. */
+final class SharedMeasurement {
+  private static final long EPOCH = 20;
+
+  private final List<PlannedQuery> queries = new ArrayList<>();
+  private final Map<Long, Long> reservedKeys = new HashMap<>();
+  private final Measurement measurement = Planner.measurementFor(above(1), 1, Plan.NONE);
+
+  /** Of the queries that are added next. */
+  Envelope envelope = new Envelope(1e6, 1e6);
+
+  void add(double threshold, long reserved) {
+    add(threshold, reserved, query -> query);
+  }
+
+  void add(double threshold, long reserved, UnaryOperator<Query> change) {
+    long number = queries.size() + 1L;
+    Query query = change.apply(above(threshold));
+    queries.add(new PlannedQuery(number, query, measurement, envelope, EPOCH, EPOCH, 1, 1));
+    reservedKeys.put(number, reserved);
+  }
+
+  private static Query above(double threshold) {
+    String json =
+        "{'key': ['src_ip'], 'measure': 'bytes', 'threshold': {'absolute': %s}, 'epsilon': 0.1}";
+    return QueryJson.parse(json.formatted(threshold).replace('\'', '"').getBytes(UTF_8));
+  }
+
+  /**
+   * The answers as a client reads them, by query.
+   *
+   * @param keys the n-th has n times {@code step} bytes
+   */
+  List<Answer> merge(int keys, long step, int samplingRate) {
+    Plan plan = new Plan(1, 1, 0, 7, 1, queries);
+    Catalog catalog = new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of(), 0, reservedKeys);
+    LocalMerge merge = new LocalMerge(EPOCH, catalog, 3, 1);
+    FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(0, frame));
+    frames.open(EPOCH);
+    BlockBuilder block = new BlockBuilder();
+    KeyLayout layout = new KeyLayout(measurement.key());
+    long mass = 0;
+    for (long key = 1; key <= keys; key++) {
+      block.addV4(layout, key << 32, 0, key * step);
+      mass += key * step;
+      if (block.size() > BlockBuilder.FULL_BYTES) {
+        frames.add(measurement.id(), block, 1, null);
+      }
+    }
+    frames.add(measurement.id(), block, 1, new Summary(mass, 0, 0, 0, 0));
+    frames.seal(new EpochTrailer(1, 1, mass, keys, samplingRate));
+    return merge.merge().stream().map(AnswerJson::write).map(AnswerJson::parse).toList();
+  }
+}

@@ -1,0 +1,43 @@
+package org.highwater.core.catalog;
+
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+
+/**
+ * What an answer takes from the catalog, and a coordinator whose log is behind may have wrong. The
+ * participants of a merge must have the same premises, and the log keeps an answer only if they are
+ * its own. Nothing else in the catalog is compared, so new queries and envelopes delay no answer.
+ */
+public final class Premises {
+  private Premises() {}
+
+  /**
+   * A digest of what gives one query's reports of one epoch their meaning: the plan's base, the
+   * versions of the query's prefix lists, and for a distinct count the hash secret. It is never 0.
+   * The log's entries hold it, so it must not change between releases.
+   */
+  public static long digest(Plan plan, PlannedQuery query, long epoch) {
+    long digest = Hashing.scramble(plan.baseVersion());
+    if (query.query().measure().isDistinct()) {
+      digest = Hashing.draw(digest, plan.secrets().inForce(epoch).version());
+    }
+    long lists = 0;
+    for (String name : query.measurement().filter().listNames()) {
+      lists += Hashing.scramble(plan.list(name, epoch).map(ListVersion::id).orElse(-1L));
+    }
+    return Hashing.draw(digest, lists) | 1;
+  }
+
+  /**
+   * Whether two catalogs, by their {@link Catalog#fleetChangedMs}, agree well enough on which
+   * switches may contribute to an epoch. Once either has a change from after the close they need
+   * not, or a series of enrolments could hold up the epoch's answers for as long as it lasted.
+   */
+  public static boolean sameFleet(long changedMs, long otherChangedMs, long epoch) {
+    return changedMs == otherChangedMs
+        || Math.max(changedMs, otherChangedMs) >= Epochs.closeMs(epoch);
+  }
+}

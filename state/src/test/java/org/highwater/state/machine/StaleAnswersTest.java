@@ -1,0 +1,110 @@
+package org.highwater.state.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Publish;
+import org.highwater.state.message.RotateSecret;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.model.StoredQuery;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All of a merge's participants may have missed the same change, so the log checks too. */
+class StaleAnswersTest {
+  private Replica replica;
+  private PlannedQuery query;
+  private Catalog before;
+
+  @BeforeEach
+  void submit(@TempDir Path directory) throws IOException {
+    replica = new Replica(directory).formed(1);
+    putList("zenith");
+    Command.Builder submission = replica.submission("", 1_000);
+    String json =
+        "{'key': ['src_ip@customers'], 'measure': {'distinct': ['dst_ip']},"
+            + " 'threshold': {'absolute': 2000}, 'epsilon': 0.25}";
+    submission.setSubmit(
+        submission.getSubmit().toBuilder()
+            .setQueryJson(ByteString.copyFromUtf8(json.replace('\'', '"'))));
+    query = StoredQuery.load(replica.request(submission).getQuery()).planned();
+    replica.nowMs = Epochs.startMs(query.firstEpoch());
+    before = replica.state.catalog();
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  void anAnswerByAFormerListIsRefusedFromTheEpochOfTheChangeOn() {
+    putList("acme");
+    long changed = replica.state.catalog().plan().newestList("customers").get().firstEpoch();
+
+    assertThat(isKept(changed - 1, before)).isTrue();
+    assertOnlyACurrentAnswerIsKept(changed);
+  }
+
+  @Test
+  void soIsOneByAFormerSecret() {
+    replica.apply(Command.newBuilder().setRotateSecret(RotateSecret.newBuilder().setSecret(2)));
+    long changed = replica.state.catalog().plan().secrets().newest().firstEpoch();
+
+    assertThat(isKept(changed - 1, before)).isTrue();
+    assertOnlyACurrentAnswerIsKept(changed);
+  }
+
+  @Test
+  void soIsOneThatMissedAnEnrolmentBeforeItsEpochClosed() {
+    replica.nowMs = Epochs.closeMs(query.firstEpoch());
+    replica.request(Command.newBuilder().setEnrol("16"));
+
+    assertThat(isKept(query.firstEpoch(), before)).isTrue();
+    assertOnlyACurrentAnswerIsKept(query.firstEpoch() + 1);
+  }
+
+  @Test
+  void aNewQueryMakesNoAnswerStale() {
+    replica.submit();
+
+    assertThat(isKept(query.firstEpoch() + 3, before)).isTrue();
+  }
+
+  private void assertOnlyACurrentAnswerIsKept(long epoch) {
+    assertThat(isKept(epoch, before)).isFalse();
+    assertThat(isKept(epoch, replica.state.catalog())).isTrue();
+  }
+
+  private boolean isKept(long epoch, Catalog madeBy) {
+    Publish.Builder publish =
+        Publish.newBuilder()
+            .addAllBatches(
+                AnswerBatchCodec.pack(
+                    List.of(Samples.answer(query.number(), epoch, 0, "0-15")), madeBy));
+    replica.apply(Command.newBuilder().setPublish(publish));
+    return replica.state.latest(query.number(), epoch) != null;
+  }
+
+  private void putList(String label) {
+    PrefixList list = PrefixList.of(Map.of(Prefixes.parse("10.0.0.0/8").orElseThrow(), label));
+    replica.request(
+        Command.newBuilder()
+            .setPutList(
+                SavedList.newBuilder()
+                    .setName("customers")
+                    .setContent(ByteString.copyFrom(list.encoded()))));
+  }
+}
