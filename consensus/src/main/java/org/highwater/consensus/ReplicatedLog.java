@@ -2,6 +2,7 @@ package org.highwater.consensus;
 
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Orders commands across the coordinators and applies them to each one's state. */
@@ -30,6 +31,9 @@ public interface ReplicatedLog {
 
   /** The leader's name, if one is known. */
   Optional<String> leader();
+
+  /** The names of those that vote now. Empty while this node does not know them. */
+  Set<String> voters();
 
   /** In words for an operator: what keeps this node from being in touch. Empty if nothing does. */
   Optional<String> waitingFor();

@@ -126,7 +126,8 @@ public final class Coordinator implements AutoCloseable {
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     Admission admission = owned(Admission.start(config.admission(), fleet, state::catalog));
-    CommandSubmitter submitter = new CommandSubmitter(log, this::clusterTimeMs, timer, metrics);
+    CommandSubmitter submitter =
+        new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     owned(ApiServer.start(new Backend(config, state, log, submitter, fleet, admission, metrics)));
     owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, metrics));
 
@@ -139,7 +140,8 @@ public final class Coordinator implements AutoCloseable {
     Retention retention =
         new Retention(config.retentionSeconds() * 1000L, mostBytes, store::sizeOnDisk);
     PeriodicCommands periodicCommands =
-        new PeriodicCommands(config, state, log, retention, this::clusterTimeMs);
+        new PeriodicCommands(
+            config, state, log, retention, this::clusterTimeMs, fleet::knowsClusterTime);
     Runnable raiseEnvelopes =
         () -> {
           if (periodicCommands.leads()) {

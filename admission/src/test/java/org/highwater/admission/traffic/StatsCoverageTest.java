@@ -156,4 +156,14 @@ class StatsCoverageTest implements Fleet {
   public long clusterTimeMs() {
     return nowMs;
   }
+
+  @Override
+  public boolean knowsClusterTime() {
+    return true;
+  }
+
+  @Override
+  public boolean hasMajority() {
+    return true;
+  }
 }

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MajorityTracker {
   private final Clock clock;
-  private boolean reached;
+  private volatile boolean reached;
+  private volatile boolean knowsTime;
   private long steadySinceMs;
 
   /** Less the monotonic time, so that a step of this node's clock cannot close an epoch. */
@@ -47,6 +48,7 @@ final class MajorityTracker {
     if (reached) {
       offsets.sort(Comparator.reverseOrder());
       clusterOffsetMs = offsets.get(voters / 2);
+      knowsTime = true;
     }
   }
 
@@ -55,6 +57,12 @@ final class MajorityTracker {
     steadySinceMs = now;
   }
 
+  /** Safe for any thread. Until this is true, the time is that of this node's own clock. */
+  boolean knowsTime() {
+    return knowsTime;
+  }
+
+  /** Safe for any thread. */
   boolean isReached() {
     return reached;
   }

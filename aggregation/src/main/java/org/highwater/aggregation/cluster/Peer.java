@@ -53,7 +53,9 @@ final class Peer implements Connection.Listener {
     }
   }
 
-  final Member member;
+  /** Only its vote changes. */
+  Member member;
+
   final ClockOffset offset = new ClockOffset();
   final Replication replication = new Replication();
 

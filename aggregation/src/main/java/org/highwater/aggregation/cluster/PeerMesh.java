@@ -138,7 +138,10 @@ public final class PeerMesh implements Connection.Listener {
     catalog = next;
     inbound.forEach(this::closeIfUnwelcome);
     for (Peer peer : List.copyOf(peers.values())) {
-      if (!next.members().contains(peer.member)) {
+      Member withOtherVote = peer.member.withVote(!peer.member.voter());
+      if (next.members().contains(withOtherVote)) {
+        peer.member = withOtherVote;
+      } else if (!next.members().contains(peer.member)) {
         peers.remove(peer.member.name());
         peer.disconnect();
         peer.closeInbound();
@@ -408,6 +411,16 @@ public final class PeerMesh implements Connection.Listener {
   /** Safe for any thread. */
   public long clusterTimeMs() {
     return majority.clusterTimeMs();
+  }
+
+  /** Safe for any thread. */
+  public boolean knowsClusterTime() {
+    return majority.knowsTime();
+  }
+
+  /** Whether a majority of the voters can merge, with this node or without. Safe for any thread. */
+  public boolean hasMajority() {
+    return majority.isReached() && !view.members().isEmpty();
   }
 
   public boolean reaches(String member) {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
@@ -32,7 +31,7 @@ final class FleetRegistry implements Fleet {
   private record Named(BitSet switches, long heardMs) {}
 
   private final Clock clock;
-  private final LongSupplier clusterTimeMs;
+  private final PeerMesh mesh;
   private final Tuner tuner;
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
@@ -41,10 +40,10 @@ final class FleetRegistry implements Fleet {
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
 
-  FleetRegistry(Clock clock, LongSupplier clusterTimeMs, Tuner tuner) {
+  FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner) {
     this.tuner = tuner;
     this.clock = clock;
-    this.clusterTimeMs = clusterTimeMs;
+    this.mesh = mesh;
   }
 
   void hear(String coordinator, PeerHeartbeat heartbeat) {
@@ -102,7 +101,7 @@ final class FleetRegistry implements Fleet {
     return switches;
   }
 
-  void refresh(Catalog catalog, PeerMesh mesh) {
+  void refresh(Catalog catalog) {
     enrolled = catalog.enrolled();
     recentStats.keepOnly(enrolled, catalog.revokedSerials());
     peers =
@@ -170,6 +169,16 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public long clusterTimeMs() {
-    return clusterTimeMs.getAsLong();
+    return mesh.clusterTimeMs();
+  }
+
+  @Override
+  public boolean knowsClusterTime() {
+    return mesh.knowsClusterTime();
+  }
+
+  @Override
+  public boolean hasMajority() {
+    return mesh.hasMajority();
   }
 }

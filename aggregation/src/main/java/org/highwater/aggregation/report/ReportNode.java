@@ -89,7 +89,7 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
-    fleet = new FleetRegistry(clock, mesh::clusterTimeMs, tuner);
+    fleet = new FleetRegistry(clock, mesh, tuner);
     watermark = new EpochWatermark(log, store);
     locations = new ReportLocations(store);
     ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
@@ -218,7 +218,7 @@ public final class ReportNode {
   private void followLog() {
     watermark.refresh(catalog, currentEpoch(), mesh::isReplicated);
     locations.forgetBefore(watermark.windowStart());
-    fleet.refresh(catalog, mesh);
+    fleet.refresh(catalog);
   }
 
   private boolean send(String to, MergeMessage message) {

@@ -175,7 +175,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     supervisor.want(MembershipChanges.membersOf(members));
   }
 
-  /** The names of those that vote now, as far as this node knows. */
+  @Override
   public Set<String> voters() {
     return server().map(RatisServer::members).orElse(RaftMembers.NONE).voters().keySet();
   }

@@ -121,11 +121,11 @@ public final class Alerter implements AutoCloseable {
     }
     long sinceCloseMs = Math.floorMod(nowMs, Epochs.LENGTH_MS);
     if (saving.isDone() && sinceCloseMs >= SAVE_FROM_MS && sinceCloseMs < SAVE_UNTIL_MS) {
-      save(rules, nowMs);
+      save(rules);
     }
   }
 
-  private void save(List<AlertRule> rules, long nowMs) {
+  private void save(List<AlertRule> rules) {
     AlertsDelivered.Builder delivered = AlertsDelivered.newBuilder();
     int bytes = 0;
     for (AlertRule rule : rules) {
@@ -138,8 +138,8 @@ public final class Alerter implements AutoCloseable {
       }
     }
     if (delivered.getProgressCount() > 0) {
-      Command command =
-          Command.newBuilder().setTimestampMs(nowMs).setAlertsDelivered(delivered).build();
+      // It has no timestamp, since it needs none and the cluster's time may not be known yet.
+      Command command = Command.newBuilder().setAlertsDelivered(delivered).build();
       saving = log.append(command.toByteArray(), SAVE_TIMEOUT);
     }
   }

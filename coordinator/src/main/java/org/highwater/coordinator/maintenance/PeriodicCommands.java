@@ -3,6 +3,7 @@ package org.highwater.coordinator.maintenance;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
@@ -34,6 +35,7 @@ public final class PeriodicCommands implements Runnable {
   private final ReplicatedLog log;
   private final Retention retention;
   private final LongSupplier clusterTimeMs;
+  private final BooleanSupplier knowsTime;
   private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
   private long tickedEpoch;
 
@@ -42,7 +44,9 @@ public final class PeriodicCommands implements Runnable {
       ClusterState state,
       ReplicatedLog log,
       Retention retention,
-      LongSupplier clusterTimeMs) {
+      LongSupplier clusterTimeMs,
+      BooleanSupplier knowsTime) {
+    this.knowsTime = knowsTime;
     this.retention = retention;
     this.config = config;
     this.state = state;
@@ -55,18 +59,22 @@ public final class PeriodicCommands implements Runnable {
     if (!pending.isDone() || !log.inTouch()) {
       return;
     }
+    // In this order, since the time may become known in between.
+    boolean leads = leads();
     long nowMs = clusterTimeMs.getAsLong();
     Command.Builder command = Command.newBuilder().setTimestampMs(nowMs);
     long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
     SecretRotation rotation = state.queries().rotation;
     if (!state.isFormed() && config.adminTokenSha256() != null) {
       command.setForm(form());
-    } else if (!leads()) {
+    } else if (!leads) {
       return;
     } else if (epoch != tickedEpoch) {
       tickedEpoch = epoch;
       command.setTick(
-          Tick.newBuilder().setRetentionMs(retention.ms(state.answers().oldestEpoch(), nowMs)));
+          Tick.newBuilder()
+              .setRetentionMs(retention.ms(state.answers().oldestEpoch(), nowMs))
+              .setCorrectsTime(true));
     } else if (state.isFormed() && rotation.isDue(epoch)) {
       command.setRotateSecret(
           RotateSecret.newBuilder()
@@ -80,7 +88,9 @@ public final class PeriodicCommands implements Runnable {
 
   /** Whether this coordinator is the one that gives such commands. Safe for any thread. */
   public boolean leads() {
-    return log.inTouch() && log.leader().filter(config.name()::equals).isPresent();
+    return knowsTime.getAsBoolean()
+        && log.inTouch()
+        && log.leader().filter(config.name()::equals).isPresent();
   }
 
   /** Safe for any thread. If the command is lost, the next epoch's answers call for it again. */

@@ -3,6 +3,7 @@ package org.highwater.coordinator.api;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.highwater.consensus.ReplicatedLog;
@@ -71,6 +72,12 @@ final class MemoryLog implements ReplicatedLog {
   @Override
   public boolean inTouch() {
     return !cutOff;
+  }
+
+  /** The voters never change here, so those of the catalog count. */
+  @Override
+  public Set<String> voters() {
+    return Set.of();
   }
 
   @Override

@@ -119,9 +119,11 @@ final class Node implements AutoCloseable {
             state,
             log,
             new Retention(60_000, Long.MAX_VALUE, () -> 0),
-            fleet::clusterTimeMs);
+            fleet::clusterTimeMs,
+            fleet::knowsClusterTime);
     periodicCommands.run();
-    CommandSubmitter submitter = new CommandSubmitter(log, fleet::clusterTimeMs, timer, metrics);
+    CommandSubmitter submitter =
+        new CommandSubmitter(log, fleet::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     Admission admission = Admission.start(config.admission(), fleet, state::catalog);
     backend = new Backend(config, state, log, submitter, fleet, admission, metrics);
     server = ApiServer.start(backend);

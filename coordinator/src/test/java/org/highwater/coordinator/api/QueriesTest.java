@@ -12,6 +12,7 @@ import java.util.List;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.Test;
 
 class QueriesTest extends TwoNodes {
@@ -73,6 +74,34 @@ class QueriesTest extends TwoNodes {
                 b.submit()))
         .allSatisfy(response -> assertThat(response.status()).isEqualTo(503));
     assertThat(b.get("/v1/status").text("waiting_for")).isEqualTo("a majority");
+  }
+
+  @Test
+  void aCoordinatorThatReachesNoMajorityForMergesIsNotReady() {
+    assertThat(a.get("/readyz").status()).isEqualTo(200);
+    fleet.hasMajority = false;
+    assertThat(a.get("/readyz").status()).isEqualTo(503);
+    assertThat(a.get("/readyz").text("detail")).contains("peer ports");
+    assertThat(a.get("/v1/queries").status()).isEqualTo(200);
+  }
+
+  @Test
+  void nothingTakesItsTimeFromACoordinatorsOwnClock() {
+    a.submit();
+    long trueMs = fleet.nowMs;
+    fleet.knowsTime = false;
+    fleet.nowMs += 86_400_000;
+    a.periodicCommands.run();
+    assertThat(a.send(ADMIN, "DELETE", "/v1/queries/q-1", null).status()).isEqualTo(503);
+    assertThat(a.backend.state().backup().getTakenAtMs()).isEqualTo(trueMs);
+    assertThat(a.send(ADMIN, "DELETE", "/v1/coordinators/gone", null).status()).isEqualTo(200);
+
+    fleet.nowMs = trueMs + 5_000;
+    fleet.knowsTime = true;
+    a.periodicCommands.run();
+    assertThat(a.backend.state().backup().getTakenAtMs()).isEqualTo(fleet.nowMs);
+    assertThat(a.send(ADMIN, "DELETE", "/v1/queries/q-1", null).number("last_epoch"))
+        .isEqualTo(Epochs.at(fleet.nowMs));
   }
 
   @Test

@@ -11,6 +11,8 @@ import org.highwater.wire.message.StatsMessage;
 /** An idle network, whose time moves only when a test moves it. */
 final class StillFleet implements Fleet {
   volatile long nowMs = 1_800_000_000_000L;
+  volatile boolean knowsTime = true;
+  volatile boolean hasMajority = true;
 
   @Override
   public List<Device> devices() {
@@ -57,5 +59,15 @@ final class StillFleet implements Fleet {
   @Override
   public long clusterTimeMs() {
     return nowMs;
+  }
+
+  @Override
+  public boolean knowsClusterTime() {
+    return knowsTime;
+  }
+
+  @Override
+  public boolean hasMajority() {
+    return hasMajority;
   }
 }

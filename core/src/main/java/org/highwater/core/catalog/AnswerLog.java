@@ -14,6 +14,7 @@ public interface AnswerLog {
   /** The newest revision of one answer. */
   record Published(int revision, DeviceSet contributors) {}
 
+  /** Its voters are those that the log has now, which an administrator may have asked to change. */
   Catalog catalog();
 
   /** Whether this node has caught up since it started, so that the reads here are recent. */

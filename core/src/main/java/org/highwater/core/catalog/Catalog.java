@@ -31,4 +31,8 @@ public record Catalog(
       Plan plan, DeviceSet enrolled, List<Member> members, Set<BigInteger> revokedSerials) {
     this(plan, enrolled, members, revokedSerials, 0, Map.of());
   }
+
+  public Catalog withMembers(List<Member> others) {
+    return new Catalog(plan, enrolled, others, revokedSerials, fleetChangedMs, reservedKeys);
+  }
 }

@@ -53,4 +53,10 @@ public interface Fleet {
    * Unix milliseconds by the median of the coordinators' clocks, which one bad clock can't move.
    */
   long clusterTimeMs();
+
+  /** False from the start until a majority's clocks have been heard, while only its own counts. */
+  boolean knowsClusterTime();
+
+  /** Whether it reaches a majority of the voters on their peer ports, as publishing needs. */
+  boolean hasMajority();
 }

@@ -15,4 +15,9 @@ public record Member(
     String peerAddress,
     String switchAddress,
     String api,
-    boolean voter) {}
+    boolean voter) {
+
+  public Member withVote(boolean votes) {
+    return new Member(name, logAddress, peerAddress, switchAddress, api, votes);
+  }
+}

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
@@ -86,6 +87,11 @@ public final class ClusterState implements ReplicatedState {
   /** The switches that have a name, by rising id. */
   public Map<Integer, String> deviceNames() {
     return parts.cluster.deviceNames();
+  }
+
+  /** The coordinators that were removed last, oldest first. The log may still count their votes. */
+  public List<Member> removedMembers() {
+    return parts.cluster.removed();
   }
 
   public AnswerState answers() {
@@ -165,6 +171,9 @@ public final class ClusterState implements ReplicatedState {
       case ALERTS_DELIVERED ->
           command.getAlertsDelivered().getProgressList().forEach(parts.alerts::delivered);
       case TICK -> {
+        if (command.getTick().getCorrectsTime()) {
+          parts.correctTime(command.getTimestampMs());
+        }
         parts.tick(command.getTimestampMs(), command.getTick().getRetentionMs());
         refreshCatalog();
       }

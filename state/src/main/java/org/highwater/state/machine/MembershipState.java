@@ -1,6 +1,7 @@
 package org.highwater.state.machine;
 
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.highwater.state.message.SavedMember;
  * The cluster's coordinators, its enrolled switches and their names, and the revoked certificates.
  */
 public final class MembershipState {
+  /** More than the voters of any cluster, all of which could be waiting to leave the log. */
+  private static final int REMOVED_KEPT = 16;
+
   private final SortedMap<String, SavedMember> members = new TreeMap<>();
   private final SortedSet<BigInteger> revokedSerials = new TreeSet<>();
   private DeviceSet enrolled;
@@ -31,7 +35,10 @@ public final class MembershipState {
   /** Replaced at each change, so that any thread may read it. */
   private volatile Map<Integer, String> deviceNames = Map.of();
 
+  private volatile List<Member> removed;
+
   MembershipState(SavedCluster saved) {
+    removed = saved.getRemovedMembersList().stream().map(MembershipState::member).toList();
     saved.getMembersList().forEach(member -> members.put(member.getName(), member));
     fleetChangedMs = saved.getFleetChangedMs();
     restore(saved);
@@ -109,7 +116,17 @@ public final class MembershipState {
 
   void remove(String name) {
     requireVoterBesides(name);
-    members.remove(name);
+    SavedMember leaving = members.remove(name);
+    if (leaving != null) {
+      List<Member> next = new ArrayList<>(removed);
+      next.removeIf(member -> member.name().equals(name));
+      next.add(member(leaving));
+      removed = List.copyOf(next.subList(Math.max(0, next.size() - REMOVED_KEPT), next.size()));
+    }
+  }
+
+  List<Member> removed() {
+    return removed;
   }
 
   Catalog catalog(Plan plan, Map<Long, Long> reservedKeys) {
@@ -136,6 +153,7 @@ public final class MembershipState {
                             .build())
                 .toList())
         .addAllMembers(members.values())
+        .addAllRemovedMembers(removed.stream().map(MembershipState::saved).toList())
         .addAllRevokedSerials(revokedSerials.stream().map(serial -> serial.toString(16)).toList())
         .build();
   }

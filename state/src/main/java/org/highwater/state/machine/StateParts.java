@@ -24,6 +24,9 @@ final class StateParts {
    */
   private static final int OUTCOMES_KEPT = 20_000;
 
+  /** A tick is sent for 2 s at most, so one that is further behind than this was not just slow. */
+  private static final long MAX_TICK_AGE_MS = Epochs.LENGTH_MS;
+
   final MembershipState cluster;
   final QueryState queries;
   final AnswerState answers;
@@ -32,7 +35,7 @@ final class StateParts {
   final AlertState alerts;
   private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
 
-  /** The latest timestamp of any command. */
+  /** The latest timestamp of any command, unless a tick has shown that one to be wrong. */
   long timeMs;
 
   StateParts(Snapshot saved, Tables store) {
@@ -86,6 +89,15 @@ final class StateParts {
     outcomes.put(outcome.getRequest(), outcome);
     if (outcomes.size() > OUTCOMES_KEPT) {
       outcomes.remove(outcomes.keySet().iterator().next());
+    }
+  }
+
+  /** Undoes a timestamp from a clock that was far ahead. */
+  void correctTime(long tickMs) {
+    // Published answers show that their epoch has closed, even if the tick's sender was paused.
+    long knownMs = Math.max(tickMs, Epochs.closeMs(answers.highestEpoch()));
+    if (timeMs - knownMs > MAX_TICK_AGE_MS) {
+      timeMs = knownMs;
     }
   }
 

@@ -57,6 +57,7 @@ public final class AnswerProposer implements AnswerLog {
   private final LongSupplier clusterTimeMs;
   private final Executor sender;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final CatalogInForce inForce = new CatalogInForce();
   private final Timer commits;
   private final Counter sentBytes;
   private final Counter unknown;
@@ -103,7 +104,7 @@ public final class AnswerProposer implements AnswerLog {
 
   @Override
   public Catalog catalog() {
-    return state.catalog();
+    return inForce.of(state.catalog(), state.removedMembers(), log.voters());
   }
 
   @Override

@@ -4,11 +4,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.state.message.Caller;
@@ -40,8 +43,20 @@ public final class CommandSubmitter {
   /** A read waits for one election, and is then refused. */
   private static final Duration CATCH_UP = Duration.ofSeconds(1);
 
+  /**
+   * These do the same at any time, and may be what it takes for the coordinators to hear each
+   * other's clocks again.
+   */
+  private static final Set<Command.KindCase> TIMELESS =
+      EnumSet.of(
+          Command.KindCase.PUT_MEMBER,
+          Command.KindCase.REMOVE_MEMBER,
+          Command.KindCase.REVOKE_CERTIFICATE,
+          Command.KindCase.REVOKE_TOKEN);
+
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
+  private final BooleanSupplier knowsTime;
   private final ScheduledExecutorService timer;
   private final Counter retries;
   private boolean catchingUp;
@@ -50,10 +65,12 @@ public final class CommandSubmitter {
   public CommandSubmitter(
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
+      BooleanSupplier knowsTime,
       ScheduledExecutorService timer,
       MeterRegistry metrics) {
     this.log = log;
     this.clusterTimeMs = clusterTimeMs;
+    this.knowsTime = knowsTime;
     this.timer = timer;
     retries =
         Counter.builder("highwater.requests.retries")
@@ -119,8 +136,9 @@ public final class CommandSubmitter {
     if (sent == ATTEMPTS || paused == PAUSES) {
       outcome.completeExceptionally(
           noQuorum(sent == 0 ? "nothing was saved" : "it is not known whether this was saved"));
-    } else if (!log.inTouch()) {
-      // Sent now, it might commit much later, with a stale timestamp.
+    } else if (!log.inTouch()
+        || !(knowsTime.getAsBoolean() || TIMELESS.contains(command.getKindCase()))) {
+      // Sent now, it might commit much later, with a stale timestamp, or have a wrong clock's.
       timer.schedule(
           () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
     } else {
@@ -139,8 +157,11 @@ public final class CommandSubmitter {
   }
 
   private NoQuorumException noQuorum(String consequence) {
-    return new NoQuorumException(
-        consequence + ": " + log.waitingFor().orElse("the log did not reply in time"));
+    String otherwise =
+        knowsTime.getAsBoolean()
+            ? "the log did not reply in time"
+            : "waiting to hear the clocks of a majority of the voters, on their peer ports";
+    return new NoQuorumException(consequence + ": " + log.waitingFor().orElse(otherwise));
   }
 
   private static Outcome parse(byte[] reply) {

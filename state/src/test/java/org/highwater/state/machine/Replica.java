@@ -111,7 +111,9 @@ public final class Replica implements AutoCloseable {
   }
 
   void tick() {
-    apply(Command.newBuilder().setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS)));
+    apply(
+        Command.newBuilder()
+            .setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS).setCorrectsTime(true)));
   }
 
   /** Lets epochs close, each with its answers and its tick. */

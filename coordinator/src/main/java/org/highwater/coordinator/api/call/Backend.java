@@ -43,6 +43,16 @@ public record Backend(
         .or(() -> Optional.of("the cluster to be formed").filter(why -> !state.isFormed()));
   }
 
+  /** Why a load balancer should pass this node over: it is behind, or can see nothing published. */
+  public Optional<String> unfitBecause() {
+    if (!isReady()) {
+      return waitingFor().or(() -> Optional.of("it is catching up"));
+    }
+    return fleet.hasMajority()
+        ? Optional.empty()
+        : Optional.of("waiting for a majority of the voters to answer on their peer ports");
+  }
+
   public Problem notReady() {
     return new Problem(
         Problem.Kind.UNAVAILABLE,

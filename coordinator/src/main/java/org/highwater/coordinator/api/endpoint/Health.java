@@ -12,6 +12,7 @@ import org.highwater.admission.decision.Capacity;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -54,7 +55,7 @@ public final class Health {
             () -> backend.isReady() ? current.missing().size() : 0)
         .description("Switches that any standing query's answer lacks after its revisions")
         .register(backend.metrics());
-    Gauge.builder("highwater.ready", () -> backend.isReady() ? 1 : 0)
+    Gauge.builder("highwater.ready", () -> backend.unfitBecause().isEmpty() ? 1 : 0)
         .description("1 while caught up and in touch with a majority")
         .register(backend.metrics());
     Gauge.builder("highwater.unpublished.epochs", () -> unpublishedEpochs(backend))
@@ -66,7 +67,10 @@ public final class Health {
     if (!backend.isReady()) {
       return backend.notReady();
     }
-    return Reply.json(Json.object().put("ready", true));
+    return backend
+        .unfitBecause()
+        .<Reply>map(why -> new Problem(Problem.Kind.UNAVAILABLE, why))
+        .orElseGet(() -> Reply.json(Json.object().put("ready", true)));
   }
 
   Reply metrics(Call call) {
@@ -81,8 +85,8 @@ public final class Health {
     ObjectNode json =
         Json.object()
             .put("name", backend.config().name())
-            .put("ready", backend.isReady())
-            .put("waiting_for", backend.waitingFor().orElse(null))
+            .put("ready", backend.unfitBecause().isEmpty())
+            .put("waiting_for", backend.unfitBecause().orElse(null))
             .put("leader", backend.log().leader().orElse(null))
             .put("time_ms", nowMs)
             .put("epoch", Epochs.at(nowMs))

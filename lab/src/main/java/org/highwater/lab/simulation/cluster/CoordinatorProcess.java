@@ -98,7 +98,10 @@ public final class CoordinatorProcess {
 
   private void maintain() {
     if (consensus.leader() == host) {
-      append(Command.newBuilder().setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS)), r -> {});
+      append(
+          Command.newBuilder()
+              .setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS).setCorrectsTime(true)),
+          r -> {});
       // The state machine takes this only when a new secret is due. Nothing is revoked here.
       append(
           Command.newBuilder().setRotateSecret(RotateSecret.newBuilder().setSecret(host.unixMs())),

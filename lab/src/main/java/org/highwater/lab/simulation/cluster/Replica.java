@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -76,6 +77,12 @@ final class Replica implements ReplicatedLog {
   @Override
   public boolean inTouch() {
     return recovered() && consensus.follows(host);
+  }
+
+  /** The voters never change here, so those of the catalog count. */
+  @Override
+  public Set<String> voters() {
+    return Set.of();
   }
 
   @Override
