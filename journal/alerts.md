@@ -98,7 +98,7 @@ Of the longest, up to 6.25 s pass until an epoch closes that holds enough of the
 The first run failed on another assertion, that nothing was ever called degraded. That assertion was wrong: the listener had started
 during the query's first epoch, which really had no data. The test now asks only for keys' alerts, as the recipe does.
 
-**Limit.** When a delayed switch first appears, the three or four epochs that were already final without it are not looked at again.
+Revisions of epochs that were already final were at first not looked at. [They are now](bugs/A-7-revisions-raise-no-alert.md).
 
 ### The status, the console and Prometheus
 

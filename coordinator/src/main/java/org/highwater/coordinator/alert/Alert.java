@@ -31,6 +31,15 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
     return incident() + "-" + state();
   }
 
+  /** Alertmanager takes alerts to be one if they have this in common. */
+  String subject() {
+    return kind() + " " + track.getKey();
+  }
+
+  Alert resolvedAt(long resolvedEpoch) {
+    return new Alert(rule, query, track, false, Math.max(epoch, resolvedEpoch));
+  }
+
   String state() {
     return firing ? "firing" : "resolved";
   }

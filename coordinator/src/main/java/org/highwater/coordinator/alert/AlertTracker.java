@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
@@ -13,6 +14,7 @@ import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertTrack.Kind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out one rule's alerts from each epoch's final answer, taken in order, and from previews of
@@ -114,16 +116,62 @@ final class AlertTracker {
     return news;
   }
 
+  /**
+   * Returns the alerts of keys that a revision adds to an epoch that was already final. They are
+   * resolved by the hold-down, counted from the present.
+   *
+   * @param previous the epoch's answer before this revision
+   * @param latest a final epoch's latest revision, or null if it has none
+   */
+  List<Alert> acceptLate(Answer revision, @Nullable Answer previous, LongFunction<Answer> latest) {
+    Map<Long, Set<Condition>> listed = new HashMap<>();
+    LongFunction<Set<Condition>> keysAt =
+        epoch -> listed.computeIfAbsent(epoch, unread -> keysIn(latest.apply(epoch)).keySet());
+    Map<Condition, AlertTrack.Builder> added = keysIn(revision);
+    added.keySet().removeAll(keysIn(previous).keySet());
+    List<Alert> news = new ArrayList<>();
+    added.forEach(
+        (condition, seen) -> {
+          AlertTrack before = tracks.get(condition);
+          if (before != null && before.getFiring()) {
+            return;
+          }
+          long since = revision.epoch();
+          long until = revision.epoch();
+          while (!hasLasted(since, until) && keysAt.apply(since - 1).contains(condition)) {
+            since--;
+          }
+          while (!hasLasted(since, until)
+              && until + 1 < nextEpoch
+              && keysAt.apply(until + 1).contains(condition)) {
+            until++;
+          }
+          AlertTrack track = seen.setSinceEpoch(since).setFiring(hasLasted(since, until)).build();
+          if (track.getFiring() || until + 1 == nextEpoch) {
+            tracks.put(condition, track);
+          }
+          if (track.getFiring()) {
+            news.add(new Alert(rule, query, track, true, until));
+          }
+        });
+    return news;
+  }
+
+  private Map<Condition, AlertTrack.Builder> keysIn(@Nullable Answer answer) {
+    Map<Condition, AlertTrack.Builder> keys =
+        answer == null ? new HashMap<>() : conditionsIn(answer);
+    keys.keySet().removeIf(condition -> condition.kind() != Kind.KEY);
+    return keys;
+  }
+
   /** A share's threshold grows with more switches, so the last final answer's stands in for it. */
   private Map<Condition, AlertTrack.Builder> keysDespiteRevisions(Answer answer) {
     boolean isShare = query.threshold().isShare();
     if (answer == null || (isShare && finalThreshold == 0)) {
       return Map.of();
     }
-    Map<Condition, AlertTrack.Builder> keys = conditionsIn(answer);
-    keys.values()
-        .removeIf(
-            seen -> seen.getKind() != Kind.KEY || (isShare && seen.getEstimate() < finalThreshold));
+    Map<Condition, AlertTrack.Builder> keys = keysIn(answer);
+    keys.values().removeIf(seen -> isShare && seen.getEstimate() < finalThreshold);
     return keys;
   }
 
@@ -197,7 +245,7 @@ final class AlertTracker {
     long room = MAX_KEYS - tracks.keySet().stream().filter(c -> c.kind() == Kind.KEY).count();
     int leftOut = 0;
     for (ListedKey listed : answer.keys()) {
-      List<String> parts = listed.key().stream().map(String::valueOf).toList();
+      List<String> parts = partsOf(listed);
       Condition condition = new Condition(Kind.KEY, String.join(" ", parts));
       boolean firing = tracks.containsKey(condition) && tracks.get(condition).getFiring();
       if (!firing && mayBeFarBelowThreshold(listed, answer)) {
@@ -225,6 +273,10 @@ final class AlertTracker {
               .setReason(answer.keys().size() + " keys, " + leftOut + " without their own alert"));
     }
     return holding;
+  }
+
+  static List<String> partsOf(ListedKey listed) {
+    return listed.key().stream().map(String::valueOf).toList();
   }
 
   /** A degraded answer also lists keys that the query, at the accuracy it asked for, rules out. */

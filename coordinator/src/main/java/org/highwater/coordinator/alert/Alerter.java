@@ -2,6 +2,7 @@ package org.highwater.coordinator.alert;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +116,8 @@ public final class Alerter implements AutoCloseable {
       if (byDestination.containsKey(destination.getName())) {
         deliveries
             .computeIfAbsent(
-                destination.getName(), fresh -> new DeliveryQueue(state, webhooks, meters))
+                destination.getName(),
+                fresh -> new DeliveryQueue(state, webhooks, meters, this::append))
             .step(destination, byDestination.get(destination.getName()), nowMs);
       }
     }
@@ -128,20 +130,34 @@ public final class Alerter implements AutoCloseable {
   private void save(List<AlertRule> rules) {
     AlertsDelivered.Builder delivered = AlertsDelivered.newBuilder();
     int bytes = 0;
-    for (AlertRule rule : rules) {
+    // The rules that were saved longest ago go first, so that busy ones cannot keep them unsaved.
+    Map<AlertRule, AlertProgress> before = new HashMap<>();
+    rules.forEach(rule -> before.put(rule, state.alerts().progressOf(rule)));
+    Comparator<Map.Entry<AlertRule, AlertProgress>> byAge =
+        Comparator.comparingLong(entry -> entry.getValue().getPosition());
+    for (Map.Entry<AlertRule, AlertProgress> entry :
+        before.entrySet().stream().sorted(byAge).toList()) {
+      AlertRule rule = entry.getKey();
       DeliveryQueue own = deliveries.get(rule.getDestination());
-      AlertProgress saved = state.alerts().progressOf(rule);
+      AlertProgress saved = entry.getValue();
       AlertProgress now = own == null ? saved : own.progressOf(rule);
-      if (bytes < SAVE_BYTES && isWorthSaving(saved, now)) {
+      boolean coversSentAlerts =
+          state.alerts().sentOf(rule).stream()
+              .anyMatch(sent -> sent.getPosition() <= now.getPosition());
+      if (bytes < SAVE_BYTES && (coversSentAlerts || isWorthSaving(saved, now))) {
         delivered.addProgress(now);
         bytes += now.getSerializedSize();
       }
     }
     if (delivered.getProgressCount() > 0) {
-      // It has no timestamp, since it needs none and the cluster's time may not be known yet.
-      Command command = Command.newBuilder().setAlertsDelivered(delivered).build();
-      saving = log.append(command.toByteArray(), SAVE_TIMEOUT);
+      saving = append(delivered.build());
     }
+  }
+
+  private CompletableFuture<?> append(AlertsDelivered news) {
+    // It has no timestamp, since it needs none and the cluster's time may not be known yet.
+    Command command = Command.newBuilder().setAlertsDelivered(news).build();
+    return log.append(command.toByteArray(), SAVE_TIMEOUT);
   }
 
   private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {

@@ -1,31 +1,26 @@
 package org.highwater.coordinator.alert;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.highwater.core.answer.Answer;
-import org.highwater.core.json.AnswerJson;
-import org.highwater.core.plan.PlannedQuery;
-import org.highwater.state.machine.AlertState;
-import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
-import org.highwater.state.model.StoredQuery;
-import org.highwater.state.model.StreamEvent;
+import org.highwater.state.message.AlertsDelivered;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One destination's alerts, in order and one request at a time. Its rules move on only when the
- * destination has accepted what they raised, so an outage costs no memory and delays nobody else.
+ * One destination's alerts, one request at a time. Its rules take turns, and each moves on only
+ * when the destination has accepted what it raised, so an outage costs bounded memory and delays
+ * nobody else.
  */
 final class DeliveryQueue {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryQueue.class);
@@ -33,35 +28,36 @@ final class DeliveryQueue {
   /** Chosen, not measured: five rules can fire on all their keys in one request. */
   private static final int BATCH_ALERTS = 500;
 
-  /** Chosen, not measured: it bounds the memory of one read of the answers. */
-  private static final int PAGE_BYTES = 1 << 20;
-
   /** Exponential backoff. Chosen, not measured: several retries fit in one epoch. */
   private static final long FIRST_RETRY_MS = 500;
 
   /** A tenth of the lease, so a destination that is back is renewed long before an alert lapses. */
   private static final long LONGEST_RETRY_MS = 30_000;
 
-  /** Several renewals in a row can fail before an alert lapses. */
-  private static final long RENEW_MS = Payloads.LEASE_MS / 5;
+  /** Appends to the log, and completes once that is committed. */
+  interface Saver {
+    CompletableFuture<?> save(AlertsDelivered news);
+  }
 
   private final ClusterState state;
   private final WebhookClient webhooks;
   private final AlertMeters meters;
-  private final Map<Long, AlertProgress> delivered = new HashMap<>();
-  private final Map<Long, Long> renewedAtMs = new HashMap<>();
+  private final Saver saver;
+  private final Map<Long, RuleOutbox> outboxes = new HashMap<>();
 
-  private final List<Alert> batch = new ArrayList<>();
-  private final List<AlertProgress> afterBatch = new ArrayList<>();
+  private final List<RuleOutbox> batch = new ArrayList<>();
+  private long lastRuleOfBatch;
+  private long lastRuleServed;
   private @Nullable CompletableFuture<Optional<String>> attempt;
   private int failures;
   private long retryAtMs;
   private String trouble = "";
 
-  DeliveryQueue(ClusterState state, WebhookClient webhooks, AlertMeters meters) {
+  DeliveryQueue(ClusterState state, WebhookClient webhooks, AlertMeters meters, Saver saver) {
     this.state = state;
     this.webhooks = webhooks;
     this.meters = meters;
+    this.saver = saver;
   }
 
   boolean isFailing() {
@@ -70,10 +66,7 @@ final class DeliveryQueue {
 
   /** Never behind what the replicated state has saved. */
   AlertProgress progressOf(AlertRule rule) {
-    AlertProgress saved = state.alerts().progressOf(rule);
-    AlertProgress own = delivered.getOrDefault(rule.getNumber(), saved);
-    return (AlertState.isBehind(own, saved) ? saved : own)
-        .toBuilder().setDeliveryError(trouble).build();
+    return outboxOf(rule).delivered(rule).toBuilder().setDeliveryError(trouble).build();
   }
 
   /** Does whatever can be done without waiting. */
@@ -85,88 +78,69 @@ final class DeliveryQueue {
       attempt.join().ifPresentOrElse(why -> failed(destination, why, nowMs), this::succeeded);
       attempt = null;
     }
-    if (batch.isEmpty()) {
-      gather(rules, destination.getKind() == AlertDestination.Kind.ALERTMANAGER, nowMs);
-    }
+    gather(rules, destination.getKind() == AlertDestination.Kind.ALERTMANAGER, nowMs);
     if (batch.isEmpty()) {
       succeeded();
     } else if (nowMs >= retryAtMs) {
-      attempt = webhooks.send(destination, batch, state.deviceNames(), nowMs);
+      attempt = send(destination, nowMs);
     }
   }
 
-  private void gather(List<AlertRule> rules, boolean renews, long nowMs) {
-    Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
-    delivered.keySet().retainAll(numbers);
-    renewedAtMs.keySet().retainAll(numbers);
-    for (AlertRule rule : rules) {
-      AlertProgress from = progressOf(rule);
-      if (batch.size() >= BATCH_ALERTS || from.getFinished()) {
-        continue;
+  private RuleOutbox outboxOf(AlertRule rule) {
+    return outboxes.computeIfAbsent(rule.getNumber(), number -> new RuleOutbox(state, meters));
+  }
+
+  /** Fills the batch, beginning after the last rule that was served. */
+  private void gather(List<AlertRule> rules, boolean leases, long nowMs) {
+    outboxes
+        .keySet()
+        .retainAll(rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet()));
+    List<AlertRule> inTurn = new ArrayList<>(rules);
+    inTurn.sort(Comparator.comparing(rule -> rule.getNumber() <= lastRuleServed));
+    batch.clear();
+    int room = BATCH_ALERTS;
+    for (AlertRule rule : inTurn) {
+      RuleOutbox outbox = outboxOf(rule);
+      if (leases) {
+        outbox.readLeases(rule, nowMs);
+      } else if (room > 0) {
+        outbox.readEvents(rule, room);
       }
-      Optional<StoredQuery> query = state.queries().find(rule.getQuery());
-      if (query.isEmpty()) {
-        // Cancelled so long ago that nothing is left to say about it.
-        meters.skippedEpochs.increment();
-        afterBatch.add(from.toBuilder().setFinished(true).build());
-        continue;
+      if (outbox.alerts().isEmpty()) {
+        outbox.accepted();
+      } else if (room > 0) {
+        batch.add(outbox);
+        room -= outbox.alerts().size();
+        lastRuleOfBatch = rule.getNumber();
       }
-      PlannedQuery planned = query.get().planned();
-      long lastEpoch = Math.min(rule.getLastEpoch(), planned.lastEpoch());
-      RevisionFollower follower =
-          new RevisionFollower(
-              rule,
-              planned.query(),
-              from,
-              lastEpoch,
-              (epoch, revision) -> read(rule, epoch, revision));
-      if (renews && nowMs - renewedAtMs.getOrDefault(rule.getNumber(), 0L) >= RENEW_MS) {
-        renewedAtMs.put(rule.getNumber(), nowMs);
-        batch.addAll(follower.firing());
-      }
-      long position = advance(follower, rule, from.getPosition(), lastEpoch);
-      batch.addAll(follower.finishIfEnded());
-      afterBatch.add(follower.progress().setPosition(position).build());
     }
   }
 
-  /** Reads on through the stream of answers, and returns the position that it reached. */
-  private long advance(RevisionFollower follower, AlertRule rule, long position, long lastEpoch) {
-    AnswerState answers = state.answers();
-    long oldestEpoch = answers.oldestEpoch();
-    if (follower.nextEpoch() < oldestEpoch) {
-      meters.skippedEpochs.increment(oldestEpoch - follower.nextEpoch());
-      follower.skipTo(oldestEpoch);
+  private CompletableFuture<Optional<String>> send(AlertDestination destination, long nowMs) {
+    List<Alert> alerts = new ArrayList<>();
+    AlertsDelivered.Builder unsaved = AlertsDelivered.newBuilder();
+    for (RuleOutbox outbox : batch) {
+      alerts.addAll(outbox.alerts());
+      unsaved.addAllSending(outbox.raised());
     }
-    if (position == 0 || position < answers.goneThroughPosition()) {
-      position = Math.max(position, answers.positionBefore(follower.nextEpoch()));
+    Map<Integer, String> deviceNames = state.deviceNames();
+    if (unsaved.getSendingCount() == 0) {
+      return webhooks.send(destination, alerts, deviceNames, nowMs);
     }
-    long firstEpoch = Math.max(rule.getFirstEpoch(), oldestEpoch);
-    AnswerState.Page page =
-        answers.after(
-            position,
-            (query, epoch) -> query == rule.getQuery() && epoch >= firstEpoch && epoch <= lastEpoch,
-            PAGE_BYTES);
-    for (StreamEvent event : page.events()) {
-      batch.addAll(follower.accept(AnswerJson.parse(event.json())));
-      if (batch.size() >= BATCH_ALERTS) {
-        return event.position();
-      }
-    }
-    return page.throughPosition();
-  }
-
-  /** Null if it is past retention. */
-  private @Nullable Answer read(AlertRule rule, long epoch, int revision) {
-    byte[] json = state.answers().read(rule.getQuery(), epoch, revision);
-    return json == null ? null : AnswerJson.parse(json);
+    return saver
+        .save(unsaved.build())
+        // Asynchronously, since the log's applying thread completes the saving.
+        .thenComposeAsync(saved -> webhooks.send(destination, alerts, deviceNames, nowMs))
+        .exceptionally(failure -> Optional.of("the log could not save them first"));
   }
 
   private void succeeded() {
-    meters.sent.increment(batch.size());
-    afterBatch.forEach(progress -> delivered.put(progress.getRule(), progress));
+    for (RuleOutbox outbox : batch) {
+      meters.sent.increment(outbox.alerts().size());
+      outbox.accepted();
+    }
     batch.clear();
-    afterBatch.clear();
+    lastRuleServed = lastRuleOfBatch;
     failures = 0;
     retryAtMs = 0;
     trouble = "";

@@ -2,10 +2,13 @@ package org.highwater.coordinator.alert;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The awaited switches are those of the previous final answer and of any revision since. So a
  * switch whose exporter is 20 s behind is waited for in every epoch, and one that has died is
  * waited for once. Until then an epoch is open: its answer can raise a key's alert, but resolves
- * nothing and is not called degraded.
+ * nothing and is not called degraded. A revision of a final epoch can still raise a key's alert.
  *
  * <p>The order of publication is the same on every coordinator, and no clock is read, so any
  * coordinator can carry on from {@link #progress} with the same result.
@@ -32,6 +35,9 @@ final class RevisionFollower {
   /** A report may be 30 s late, and its revision may take another 10 s. */
   static final int OPEN_EPOCHS = (Epochs.LATE_REPORT_MS + 10_000) / Epochs.LENGTH_MS;
 
+  /** Epochs can be revised for a minute, which is less than this many. */
+  private static final int REVISED_EPOCHS = 2 * OPEN_EPOCHS;
+
   /** The rule's published answers. */
   interface Answers {
     @Nullable Answer read(long epoch, int revision);
@@ -39,7 +45,9 @@ final class RevisionFollower {
 
   private final AlertTracker tracker;
   private final Answers stored;
+  private final long firstEpoch;
   private final long lastEpoch;
+  private final NavigableMap<Long, Integer> finalRevisions = new TreeMap<>();
   private final NavigableMap<Long, Integer> openRevisions = new TreeMap<>();
   private final Map<Long, Answer> parsed = new HashMap<>();
   private @Nullable DeviceSet awaited;
@@ -51,7 +59,9 @@ final class RevisionFollower {
       AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored) {
     this.tracker = new AlertTracker(rule, query, from);
     this.stored = stored;
+    this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;
+    from.getRevisedEpochsList().forEach(one -> noteFinal(one.getEpoch(), one.getRevision()));
     from.getOpenEpochsList()
         .forEach(open -> openRevisions.put(open.getEpoch(), open.getRevision()));
     awaited = from.hasAwaited() ? DeviceSet.parse(from.getAwaited()) : null;
@@ -71,6 +81,10 @@ final class RevisionFollower {
     openRevisions.forEach(
         (epoch, revision) ->
             progress.addOpenEpochs(OpenEpoch.newBuilder().setEpoch(epoch).setRevision(revision)));
+    finalRevisions.forEach(
+        (epoch, revision) ->
+            progress.addRevisedEpochs(
+                OpenEpoch.newBuilder().setEpoch(epoch).setRevision(revision)));
     return awaited == null ? progress : progress.setAwaited(awaited.toString());
   }
 
@@ -86,33 +100,58 @@ final class RevisionFollower {
       awaited = awaited.plus(answer.contributors());
     }
     if (answer.epoch() < nextEpoch()) {
-      return List.of();
+      noteFinal(answer.epoch(), answer.revision());
+      return answer.revision() == 0
+          ? List.of()
+          : tracker.acceptLate(
+              answer, stored.read(answer.epoch(), answer.revision() - 1), this::latestFinal);
     }
     openRevisions.put(answer.epoch(), answer.revision());
     parsed.put(answer.epoch(), answer);
-    List<Alert> news = acceptFinalAnswers();
+    List<Alert> news = acceptFinalAnswers(this::isFinal);
     if (answer.epoch() >= nextEpoch()) {
       news.addAll(tracker.preview(answer, this::open));
     }
     return news;
   }
 
-  /** Resolves everything if the last epoch has its answer, without waiting for revisions. */
+  /**
+   * Resolves everything if the last epoch has its answer, without waiting for revisions. Call it
+   * only at the end of the stream, since an earlier leader may have read that far.
+   */
   List<Alert> finishIfEnded() {
     boolean hasEnded = openRevisions.ceilingKey(lastEpoch) != null;
-    List<Alert> news = hasEnded ? acceptFinalAnswers() : new ArrayList<>();
+    List<Alert> news = hasEnded ? acceptFinalAnswers(answer -> true) : new ArrayList<>();
     if (nextEpoch() > lastEpoch) {
       news.addAll(tracker.finish());
     }
     return news;
   }
 
-  private List<Alert> acceptFinalAnswers() {
+  /** Whether it has caught up with the answers that can have been final by now. */
+  boolean isCurrentAt(long presentEpoch) {
+    return nextEpoch() >= presentEpoch - OPEN_EPOCHS - 2;
+  }
+
+  /** The keys that the answers of the last 40 s list, as far as those are still open. */
+  Set<String> keysOpenAt(long presentEpoch) {
+    Set<String> keys = new HashSet<>();
+    for (long epoch : openRevisions.tailMap(presentEpoch - OPEN_EPOCHS).keySet()) {
+      Answer answer = open(epoch);
+      if (answer != null) {
+        answer.keys().forEach(listed -> keys.add(String.join(" ", AlertTracker.partsOf(listed))));
+      }
+    }
+    return keys;
+  }
+
+  private List<Alert> acceptFinalAnswers(Predicate<Answer> isFinal) {
     List<Alert> news = new ArrayList<>();
     for (Answer next;
-        nextEpoch() <= lastEpoch && (next = open(nextEpoch())) != null && isFinal(next); ) {
+        nextEpoch() <= lastEpoch && (next = open(nextEpoch())) != null && isFinal.test(next); ) {
       news.addAll(tracker.accept(next));
       awaited = next.contributors();
+      noteFinal(next.epoch(), next.revision());
       openRevisions.remove(next.epoch());
       parsed.remove(next.epoch());
     }
@@ -122,7 +161,21 @@ final class RevisionFollower {
   private boolean isFinal(Answer answer) {
     return answer.missing().isEmpty()
         || (awaited != null && !awaited.isEmpty() && answer.missing().intersect(awaited).isEmpty())
-        || openRevisions.lastKey() >= Math.min(lastEpoch, answer.epoch() + OPEN_EPOCHS);
+        || openRevisions.lastKey() >= answer.epoch() + OPEN_EPOCHS;
+  }
+
+  private void noteFinal(long epoch, int revision) {
+    if (revision > 0) {
+      finalRevisions.put(epoch, revision);
+    }
+    if (finalRevisions.size() > REVISED_EPOCHS) {
+      finalRevisions.pollFirstEntry();
+    }
+  }
+
+  /** What was read of it, and not what is stored by now, so that every leader sees the same. */
+  private @Nullable Answer latestFinal(long epoch) {
+    return epoch < firstEpoch ? null : stored.read(epoch, finalRevisions.getOrDefault(epoch, 0));
   }
 
   /** The latest revision that has been accepted; null if none has, or if the epoch is final. */

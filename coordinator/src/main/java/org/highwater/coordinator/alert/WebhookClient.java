@@ -24,7 +24,7 @@ final class WebhookClient {
   private @Nullable HttpClient http;
 
   /** Completes with what went wrong, if anything did. Viewers see that, so it omits the URL. */
-  CompletableFuture<Optional<String>> send(
+  synchronized CompletableFuture<Optional<String>> send(
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
     boolean isWebhook = to.getKind() == AlertDestination.Kind.WEBHOOK;
     String url = isWebhook ? to.getUrl() : to.getUrl().replaceAll("/+$", "") + "/api/v2/alerts";

@@ -130,6 +130,53 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
+  void aNewLeaderResolvesAnAlertWhoseAnswerIsPastRetention() throws InterruptedException {
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 1);
+    JsonNode fired;
+    try (Alerter first = lead(a, false)) {
+      fired = accepted.take();
+    }
+    publish(1, 0);
+    passEpochs(30);
+    assertThat(a.backend.state().answers().oldestEpoch()).isGreaterThan(firstEpoch);
+    a.send(Node.ADMIN, "DELETE", RULES + "/a-1", null);
+    try (Alerter second = lead(b, true)) {
+      awaitEnd();
+    }
+    assertThat(accepted).extracting(alert -> alert.path("state").asText()).endsWith("resolved");
+    assertThat(accepted).allMatch(alert -> alert.path("incident").equals(fired.path("incident")));
+  }
+
+  @Test
+  void anAlertIsResolvedThoughItsQueryHasBeenForgotten() throws InterruptedException {
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 1);
+    JsonNode fired;
+    try (Alerter first = lead(a, true)) {
+      fired = accepted.take();
+      awaitRules(rules -> rules.at("/0/firing").asInt() == 1);
+    }
+    a.send(Node.ADMIN, "DELETE", "/v1/queries/q-1", null);
+    passEpochs(60);
+    assertThat(a.backend.state().queries().find(1)).isEmpty();
+    try (Alerter second = lead(b, true)) {
+      awaitEnd();
+    }
+    assertThat(accepted)
+        .extracting(alert -> alert.path("state").asText())
+        .containsExactly("resolved");
+    assertThat(accepted.peek().path("key")).isEqualTo(fired.path("key"));
+    assertThat(accepted.peek().path("incident")).isEqualTo(fired.path("incident"));
+  }
+
+  private void awaitEnd() throws InterruptedException {
+    while (!b.backend.state().alerts().rules().isEmpty()) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void aDestinationThatWasDownGetsEverythingInOrderEvenOfARemovedRule()
       throws InterruptedException {
     webhookStatus = 503;

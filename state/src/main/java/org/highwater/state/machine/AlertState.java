@@ -1,17 +1,25 @@
 package org.highwater.state.machine;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Collectors;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedAlerts;
+import org.highwater.state.message.SentAlert;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredQuery;
 
@@ -24,6 +32,7 @@ public final class AlertState {
   private final Map<String, AlertDestination> destinations = new ConcurrentSkipListMap<>();
   private final Map<Long, AlertRule> rules = new ConcurrentSkipListMap<>();
   private final Map<Long, AlertProgress> progress = new ConcurrentSkipListMap<>();
+  private final Map<Long, List<SentAlert>> sent = new ConcurrentSkipListMap<>();
   private long lastNumber;
 
   AlertState(SavedAlerts saved) {
@@ -31,6 +40,7 @@ public final class AlertState {
     saved.getDestinationsList().forEach(this::put);
     saved.getRulesList().forEach(rule -> rules.put(rule.getNumber(), rule));
     saved.getProgressList().forEach(one -> progress.put(one.getRule(), one));
+    noteSent(saved.getSentList());
   }
 
   public static String idOf(long ruleNumber) {
@@ -72,6 +82,11 @@ public final class AlertState {
             .build();
   }
 
+  /** The rule's alerts that may have been sent as firing since its saved progress, oldest first. */
+  public List<SentAlert> sentOf(AlertRule rule) {
+    return sent.getOrDefault(rule.getNumber(), List.of());
+  }
+
   void put(AlertDestination destination) {
     destinations.put(destination.getName(), destination);
   }
@@ -111,7 +126,8 @@ public final class AlertState {
     List<AlertRule> owned =
         rules.values().stream().filter(rule -> rule.getOwner().equals(token.getOwner())).toList();
     for (AlertRule rule : owned) {
-      if (rule.toBuilder().clearNumber().clearFirstEpoch().build().equals(wanted)) {
+      AlertRule.Builder asAsked = rule.toBuilder().clearNumber().clearFirstEpoch();
+      if (asAsked.clearQueryOutline().build().equals(wanted)) {
         return rule;
       }
     }
@@ -123,8 +139,26 @@ public final class AlertState {
     long firstEpoch = Math.max(nextEpoch, query.planned().firstEpoch());
     lastNumber++;
     rules.put(
-        lastNumber, wanted.toBuilder().setNumber(lastNumber).setFirstEpoch(firstEpoch).build());
+        lastNumber,
+        wanted.toBuilder()
+            .setNumber(lastNumber)
+            .setFirstEpoch(firstEpoch)
+            .setQueryOutline(outline(query.planned().query()))
+            .build());
     return rules.get(lastNumber);
+  }
+
+  private static String outline(Query query) {
+    return QueryJson.write(
+            new Query(
+                query.name(),
+                query.key(),
+                query.measure(),
+                Filter.ALL,
+                query.threshold(),
+                query.epsilon(),
+                query.delta()))
+        .toString();
   }
 
   /** The rule stays until its alerts have been resolved. */
@@ -145,14 +179,36 @@ public final class AlertState {
     }
   }
 
+  void delivered(AlertsDelivered news) {
+    news.getProgressList().forEach(this::delivered);
+    noteSent(news.getSendingList());
+  }
+
   /** A former leader's news may arrive after its successor's, and must not undo it. */
-  void delivered(AlertProgress news) {
+  private void delivered(AlertProgress news) {
     AlertRule rule = rules.get(news.getRule());
     if (news.getFinished()) {
       forget(news.getRule());
     } else if (rule != null && !isBehind(news, progressOf(rule))) {
       progress.put(news.getRule(), news);
+      noteSent(rule, List.of());
     }
+  }
+
+  private void noteSent(List<SentAlert> alerts) {
+    alerts.stream()
+        .filter(alert -> rules.containsKey(alert.getRule()))
+        .collect(Collectors.groupingBy(alert -> rules.get(alert.getRule())))
+        .forEach(this::noteSent);
+  }
+
+  /** Adds these, and drops whatever the saved progress covers. */
+  private void noteSent(AlertRule rule, List<SentAlert> more) {
+    Set<SentAlert> all = new LinkedHashSet<>(sentOf(rule));
+    all.addAll(more);
+    long position = progressOf(rule).getPosition();
+    all.removeIf(alert -> alert.getPosition() <= position);
+    sent.put(rule.getNumber(), List.copyOf(all));
   }
 
   /** Restored rules start afresh: what was firing fires again, as a new incident. */
@@ -172,11 +228,13 @@ public final class AlertState {
         .addAllDestinations(destinations.values())
         .addAllRules(rules.values())
         .addAllProgress(progress.values())
+        .addAllSent(sent.values().stream().flatMap(List::stream).toList())
         .build();
   }
 
   private void forget(long number) {
     rules.remove(number);
     progress.remove(number);
+    sent.remove(number);
   }
 }

@@ -168,8 +168,7 @@ public final class ClusterState implements ReplicatedState {
     switch (command.getKindCase()) {
       case FORM -> {}
       case PUBLISH -> publish(command.getPublish(), command.getTimestampMs());
-      case ALERTS_DELIVERED ->
-          command.getAlertsDelivered().getProgressList().forEach(parts.alerts::delivered);
+      case ALERTS_DELIVERED -> parts.alerts.delivered(command.getAlertsDelivered());
       case TICK -> {
         if (command.getTick().getCorrectsTime()) {
           parts.correctTime(command.getTimestampMs());

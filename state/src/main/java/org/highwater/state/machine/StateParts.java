@@ -126,7 +126,7 @@ final class StateParts {
     return Backup.newBuilder()
         .setFormat(ClusterState.BACKUP_FORMAT)
         .setTakenAtMs(timeMs)
-        .setAlerts(alerts.save().toBuilder().clearProgress())
+        .setAlerts(alerts.save().toBuilder().clearProgress().clearSent())
         .setCluster(cluster.save())
         .setQueries(
             saved.toBuilder()
