@@ -29,6 +29,12 @@ final class UdpListener {
   /** Less than the kernel charges to the socket's buffer for any datagram. */
   private static final int DATAGRAM_OVERHEAD = 256;
 
+  /** More than it charges beyond twice a datagram's length: a driver may use a page for each. */
+  private static final int LARGEST_OVERHEAD = 4_096;
+
+  /** The error that clocks are allowed. */
+  private static final int LARGEST_STEP_MS = 250;
+
   private final String name;
   private final Clock clock;
   private final List<Collector> collectors = new CopyOnWriteArrayList<>();
@@ -92,8 +98,17 @@ final class UdpListener {
     try {
       // Linux keeps twice what it reports.
       long socketBytes = 2L * channel.getOption(StandardSocketOptions.SO_RCVBUF);
+      long offsetMs = clock.unixMs() - clock.monotonicMs();
       while (!closed) {
+        long beforeMs = clock.monotonicMs();
         long beganMs = clock.unixMs();
+        long afterMs = clock.monotonicMs();
+        // A pause between these readings is no step.
+        long expectedMs = Math.max(beforeMs + offsetMs, Math.min(beganMs, afterMs + offsetMs));
+        if (Math.abs(beganMs - expectedMs) > LARGEST_STEP_MS) {
+          collectors.forEach(collector -> collector.clockStepped(expectedMs, beganMs));
+        }
+        offsetMs += beganMs - expectedMs;
         boolean empty = receive(datagram, socketBytes);
         for (Collector collector : collectors) {
           collector.drained(beganMs);
@@ -110,6 +125,7 @@ final class UdpListener {
   /** Reads all that was in the socket at the call, even if it never runs empty. */
   @SuppressWarnings("ByteBufferBackingArray") // The buffer covers the whole of its array.
   private boolean receive(ByteBuffer datagram, long socketBytes) throws IOException {
+    long mostCharged = 0;
     for (long read = 0; read < socketBytes && !closed; ) {
       InetSocketAddress from = (InetSocketAddress) channel.receive(datagram.clear());
       Collector collector = from == null ? null : collectorOf(from.getAddress());
@@ -118,6 +134,11 @@ final class UdpListener {
       }
       collector.accept(from, datagram.array(), datagram.position(), clock.unixMs());
       read += datagram.position() + DATAGRAM_OVERHEAD;
+      mostCharged += 2L * datagram.position() + LARGEST_OVERHEAD;
+      if (mostCharged >= socketBytes) {
+        mostCharged = 0;
+        collectors.forEach(each -> each.mayHaveOverflowed(clock.unixMs()));
+      }
     }
     return false;
   }

@@ -3,7 +3,10 @@ package org.highwater.traffic.export;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 
-/** Takes what an exporter's datagram turns out to hold. */
+/**
+ * Takes what an exporter's datagram turns out to hold. The default methods are for a sink that also
+ * judges whether anything is missing.
+ */
 public interface ExportSink {
   /** The time of a record that states none. */
   long NO_TIME = Long.MIN_VALUE;
@@ -32,9 +35,40 @@ public interface ExportSink {
   void loseSamples(Counter why, long samples);
 
   /**
-   * The exporter says that it holds a flow for up to this long.
+   * The exporter says that it holds a flow for up to this long, or with 0 that it states no
+   * timeout.
    *
    * @param includesActive false if it has stated only its inactive timeout
    */
   void timeout(long timeoutMs, boolean includesActive);
+
+  /** Comes before the datagram's records, with the time in its header, cut to seconds. */
+  default void exported(long exportMs) {}
+
+  /**
+   * Comes before each {@link #flow}.
+   *
+   * @param startStamp the same in any two records that state the same start
+   * @param endReason flowEndReason (element 136), or 0 if it is not stated
+   */
+  default void describeFlow(long startStamp, int endReason) {}
+
+  /** A packet was sampled at this rate, but gives no record. */
+  default void skipped(int samplingRate) {}
+
+  /** The exporter says that it has a sampler with this rate, which may not have picked anything. */
+  default void samples(int samplingRate) {}
+
+  /** Records that were given with the first rate may have been sampled at the second. */
+  default void rateChanged(int before, int after) {}
+
+  /** The datagram arrived no earlier than this. */
+  default long earliestArrivalMs() {
+    return 0;
+  }
+
+  /** The datagram arrived no later than this. */
+  default long latestArrivalMs() {
+    return 0;
+  }
 }

@@ -10,4 +10,13 @@ public interface ExportStream {
    *     came before
    */
   boolean read(byte[] datagram, int length, ExportSink sink);
+
+  /**
+   * Whether records of this time may have been scaled by a rate that has not been stated since.
+   *
+   * @param promisedRate needs no stating
+   */
+  default boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
+    return false;
+  }
 }

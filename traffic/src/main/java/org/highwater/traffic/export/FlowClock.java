@@ -79,6 +79,17 @@ final class FlowClock {
     return plausible(durationMs);
   }
 
+  /** The start as the record states it, so without the error of an estimated boot time. */
+  static long startStamp(Template template, byte[] bytes, int at, long computedMs) {
+    long absoluteMs = absoluteStartMs(template, bytes, at);
+    if (absoluteMs != ExportSink.NO_TIME) {
+      return absoluteMs;
+    }
+    return template.has(Element.START_UPTIME)
+        ? template.value(Element.START_UPTIME, bytes, at)
+        : computedMs;
+  }
+
   /** A start that lies after the end, by more than rounding to seconds explains, says nothing. */
   static long plausible(long durationMs) {
     return durationMs < -HEADER_STEP_MS ? ExportSink.NO_TIME : Math.max(0, durationMs);

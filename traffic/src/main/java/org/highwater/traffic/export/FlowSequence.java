@@ -7,12 +7,17 @@ package org.highwater.traffic.export;
  * <p>NetFlow numbers datagrams. IPFIX numbers the records sent before a message, but exporters
  * differ: some leave options records out, and softflowd includes the message's own. Accepting any
  * of these at every message would let some losses pass, so a way of counting is ruled out for good
- * by the first message that contradicts it.
+ * by the first message that contradicts it. A message that rules out the ways that were expected is
+ * a gap, once, since a loss just before a message of another size looks the same.
  */
 final class FlowSequence {
   private static final int ALL_WAYS = 0b1111;
 
+  private static final int STANDARD_WAYS = 0b0011;
+
   private int ways = ALL_WAYS;
+  private int expectedWays = STANDARD_WAYS;
+  private boolean forgotten;
   private boolean known;
   private int last;
   private int lastFlows;
@@ -30,7 +35,7 @@ final class FlowSequence {
    * any way of counting. Not positive if the sequence has not moved forward by a gap.
    */
   int mostMissing(int sequence, int flows) {
-    return sequence - last - Math.min(lastFlows, flows);
+    return forgotten ? 0 : sequence - last - Math.min(lastFlows, flows);
   }
 
   boolean followsRecords(int sequence, int flows, int options) {
@@ -40,11 +45,14 @@ final class FlowSequence {
             | (step == lastFlows ? 2 : 0)
             | (step == flows + options ? 4 : 0)
             | (step == flows ? 8 : 0);
-    boolean follows = !known || (ways & agreeing) != 0;
-    if (known) {
+    boolean follows = !forgotten;
+    if (known && !forgotten) {
+      int believed = (ways & expectedWays) != 0 ? ways & expectedWays : ways;
+      follows = (believed & agreeing) != 0;
       // A gap shows that a way may have been ruled out by an earlier, unseen one.
-      ways = follows ? ways & agreeing : ALL_WAYS;
+      ways = (ways & agreeing) != 0 ? ways & agreeing : ALL_WAYS;
     }
+    forgotten = false;
     known = true;
     last = sequence;
     lastFlows = flows;
@@ -52,8 +60,13 @@ final class FlowSequence {
     return follows;
   }
 
-  /** After a message whose records could not be counted, which was itself a loss. */
+  /** The exporter is known to include a message's own records. */
+  void expectOwnRecords() {
+    expectedWays = ALL_WAYS & ~STANDARD_WAYS;
+  }
+
+  /** After a message whose records could not be counted, any number may be missing. */
   void forget() {
-    known = false;
+    forgotten = true;
   }
 }

@@ -5,9 +5,6 @@ import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u32;
 
 import java.net.InetSocketAddress;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -35,22 +32,13 @@ final class FlowStream implements ExportStream {
   private final Counters counters;
   private final Templates templates = new Templates(MAX_TEMPLATE_BYTES);
   private final SamplingRates rates = new SamplingRates();
+  private final StatedTimeouts timeouts = new StatedTimeouts();
   private final FlowClock clock = new FlowClock();
   private final FlowSequence sequence = new FlowSequence();
   private final RecordBatch one;
 
   private boolean carriedFlows;
   private boolean carriedPackets;
-
-  /**
-   * By options template, the longest timeout in the last set that stated any. Options can be an
-   * hour apart, and a router's monitors may each have a template.
-   */
-  private final Map<Integer, Long> timeoutsMs = new HashMap<>();
-
-  private long longestTimeoutMs;
-
-  private boolean statedActiveTimeout;
 
   // Of the datagram being read.
   private int flows;
@@ -100,16 +88,20 @@ final class FlowStream implements ExportStream {
     } else {
       readIpfix(datagram, length, sink);
     }
-    if (longestTimeoutMs > 0) {
-      sink.timeout(longestTimeoutMs, statedActiveTimeout);
-    }
+    timeouts.report(templates, sink);
     return traffic;
+  }
+
+  @Override
+  public boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
+    return rates.anyUnconfirmed(fromMs, untilMs, promisedRate);
   }
 
   private void readNetflow(byte[] datagram, int length, ExportSink sink) {
     if (!sequence.followsDatagram(i32(datagram, 12))) {
       sink.lose(Counter.SEQUENCE_GAPS);
     }
+    sink.exported(u32(datagram, 8) * 1000);
     clock.beginNetflow(u32(datagram, 8), u32(datagram, 4));
     readSets(true, datagram, NETFLOW_HEADER, length, sink);
   }
@@ -119,6 +111,7 @@ final class FlowStream implements ExportStream {
       throw new MalformedInputException(
           2, "a message of " + u16(datagram, 2) + " bytes came in " + length);
     }
+    sink.exported(u32(datagram, 4) * 1000);
     clock.beginIpfix(u32(datagram, 4));
     readSets(false, datagram, IpfixDecoder.MESSAGE_HEADER, length, sink);
     if (!counted) {
@@ -168,54 +161,98 @@ final class FlowStream implements ExportStream {
       // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
       sink.lose(Counter.SETS_UNUSABLE);
     }
-    long statedTimeoutMs = 0;
     int at = start;
     while (at + template.shortestRecord() <= end) {
       int next = template.locate(bytes, at, end);
       if (template.isOptions()) {
         options++;
-        rates.learn(template, bytes, at);
-        clock.learn(template, bytes, at);
-        statedActiveTimeout |= template.value(Element.ACTIVE_TIMEOUT, bytes, at) > 0;
-        long seconds =
-            Math.max(
-                template.value(Element.ACTIVE_TIMEOUT, bytes, at),
-                template.value(Element.IDLE_TIMEOUT, bytes, at));
-        statedTimeoutMs = Math.max(statedTimeoutMs, 1000 * Math.min(seconds, Integer.MAX_VALUE));
+        readOptions(templateId, template, bytes, at, sink);
       } else {
         flows++;
         if (readable) {
           traffic = true;
-          readTraffic(template, bytes, at, sink);
+          readTraffic(templateId, template, bytes, at, sink);
         }
       }
       at = next;
     }
-    if (statedTimeoutMs > 0) {
-      timeoutsMs.put(templateId, statedTimeoutMs);
-      longestTimeoutMs = Collections.max(timeoutsMs.values());
+  }
+
+  private void readOptions(int id, Template template, byte[] bytes, int at, ExportSink sink) {
+    int rate = rates.learn(template, bytes, at, sink);
+    if (rate > 1
+        && (!template.has(Element.INGRESS_INTERFACE)
+            || edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, at)))) {
+      sink.samples(rate);
+    }
+    clock.learn(template, bytes, at);
+    timeouts.learn(id, template, bytes, at, sink.latestArrivalMs());
+    if (template.describesProbeRun()) {
+      sequence.expectOwnRecords();
     }
   }
 
-  private void readTraffic(Template template, byte[] bytes, int at, ExportSink sink) {
+  private void readTraffic(int id, Template template, byte[] bytes, int at, ExportSink sink) {
     carriedFlows |= template.describesTraffic();
     carriedPackets |= !template.describesTraffic();
     one.size = 0;
+    int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs());
     if (!edges.isAll() && !template.has(Element.INGRESS_INTERFACE)) {
       sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
+    } else if (edges.isAll() && wasSeenLeaving(template, bytes, at)) {
+      sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
     } else if (!edges.isAll() && !entersAtEdge(template, bytes, at)) {
       counters.add(Counter.RECORDS_NOT_EDGE);
+      sink.skipped(rate);
     } else if (template.describesTraffic()) {
       template.append(bytes, at, clock.endMs(template, bytes, at), one);
-      sink.flow(one, FlowClock.durationMs(template, bytes, at), rates.of(template, bytes, at));
+      passFlow(template, bytes, at, rate, sink);
     } else {
       SflowStream.pass(
-          template.appendPacket(bytes, at, ExportSink.NO_TIME, one),
-          one,
-          rates.of(template, bytes, at),
-          counters,
-          sink);
+          template.appendPacket(bytes, at, ExportSink.NO_TIME, one), one, rate, counters, sink);
     }
+    if (template.describesTraffic()) {
+      readReverse(template, bytes, at, rate, sink);
+    }
+  }
+
+  /** The other direction of a biflow (RFC 5103) entered by the interface that the first left by. */
+  private void readReverse(Template template, byte[] bytes, int at, int rate, ExportSink sink) {
+    if (template.value(Element.REVERSE_PACKETS, bytes, at) == 0
+        && template.value(Element.REVERSE_BYTES, bytes, at) == 0) {
+      return;
+    }
+    if (!template.has(Element.REVERSE_PACKETS) || !template.has(Element.REVERSE_BYTES)) {
+      sink.lose(Counter.SETS_UNUSABLE);
+    } else if (edges.isAll()) {
+      one.size = 0;
+      template.appendReverse(bytes, at, clock.endMs(template, bytes, at), one);
+      passFlow(template, bytes, at, rate, sink);
+    } else if (!template.has(Element.EGRESS_INTERFACE)
+        || edges.contains(template.value(Element.EGRESS_INTERFACE, bytes, at))) {
+      // That interface's own monitor may or may not export the same packets.
+      sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
+    }
+  }
+
+  private void passFlow(Template template, byte[] bytes, int at, int rate, ExportSink sink) {
+    long durationMs = FlowClock.durationMs(template, bytes, at);
+    sink.describeFlow(
+        FlowClock.startStamp(template, bytes, at, one.timeMs[0] - durationMs),
+        (int) template.value(Element.END_REASON, bytes, at));
+    sink.flow(one, durationMs, rate);
+  }
+
+  /**
+   * A probe on one link, such as softflowd, calls one side of each conversation egress, but sees
+   * each packet once. It shows that by giving the same interface as the way in and the way out.
+   */
+  private static boolean wasSeenLeaving(Template template, byte[] bytes, int at) {
+    return template.value(Element.DIRECTION, bytes, at) == EGRESS
+        && !(template.has(Element.INGRESS_INTERFACE)
+            && template.has(Element.EGRESS_INTERFACE)
+            && template.value(Element.INGRESS_INTERFACE, bytes, at)
+                == template.value(Element.EGRESS_INTERFACE, bytes, at));
   }
 
   /** A flow that was seen leaving was also seen entering, if the edge is watched as it must be. */

@@ -24,6 +24,7 @@ final class NetflowV5Stream implements ExportStream {
   private final Counters counters;
   private final RecordBatch one;
   private final FlowSequence sequence = new FlowSequence();
+  private int lastRate = ExportSink.UNUSABLE_RATE;
 
   NetflowV5Stream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
     this.edges = edges;
@@ -49,10 +50,16 @@ final class NetflowV5Stream implements ExportStream {
     long exportMs = u32(datagram, 8) * 1000 + u32(datagram, 12) / 1_000_000;
     // The two bits above the rate name the sampler's mode, which many exporters leave at 0.
     int rate = u16(datagram, 22) & 0x3fff;
+    sink.exported(u32(datagram, 8) * 1000);
+    if (rate != lastRate) {
+      sink.rateChanged(lastRate, rate);
+      lastRate = rate;
+    }
     for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES; at += RECORD_BYTES) {
       int input = u16(datagram, at + 12);
       if (!edges.contains(input)) {
         counters.add(Counter.RECORDS_NOT_EDGE);
+        sink.skipped(rate);
         continue;
       }
       int first = i32(datagram, at + 24);
@@ -71,6 +78,7 @@ final class NetflowV5Stream implements ExportStream {
           u32(datagram, at + 16),
           u32(datagram, at + 20));
       one.setLastInIf(input);
+      sink.describeFlow(first, 0);
       sink.flow(one, FlowClock.plausible(last - first), rate);
     }
     return count > 0;

@@ -3,65 +3,154 @@ package org.highwater.traffic.export;
 import static org.highwater.traffic.export.ExportSink.UNSTATED_RATE;
 import static org.highwater.traffic.export.ExportSink.UNUSABLE_RATE;
 
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
 import org.jspecify.annotations.Nullable;
 
-/** The packet sampling rates that an exporter has stated in options records. */
+/**
+ * The packet sampling rates that an exporter has stated in options records. A router announces a
+ * new rate only with its next options, so a rate is known only up to when it was last stated.
+ */
 final class SamplingRates {
   /** Chosen, not measured: more samplers or interfaces than one line card has. */
   private static final int MAX_SCOPES = 1024;
 
-  private final Map<Long, Integer> bySampler = new HashMap<>();
-  private final Map<Long, Integer> byInterface = new HashMap<>();
-  private int ofDomain = UNSTATED_RATE;
+  private static class Statement {
+    int rate = UNSTATED_RATE;
+    long statedMs;
+    long usedMs = Long.MIN_VALUE;
+  }
 
-  /** The rate that every scope has, for records that name none of them. */
-  private int unanimous = UNSTATED_RATE;
+  /** The rate that some statements all have, which is unusable if they differ. */
+  private static final class Agreement extends Statement {
+    private final Map<Integer, Integer> scopesByRate = new HashMap<>();
+    private boolean overflowed;
 
-  void learn(Template options, byte[] bytes, int at) {
-    int rate = stated(options, bytes, at);
-    if (rate == UNSTATED_RATE) {
-      return;
+    void replace(int before, int after) {
+      scopesByRate.computeIfPresent(before, (unused, scopes) -> scopes == 1 ? null : scopes - 1);
+      scopesByRate.merge(after, 1, Integer::sum);
+      rate = scopesByRate.size() == 1 && !overflowed ? after : UNUSABLE_RATE;
     }
-    Element sampler = samplerElement(options);
-    if (sampler != null) {
-      put(bySampler, options.value(sampler, bytes, at), rate);
-    } else if (options.has(Element.INGRESS_INTERFACE)) {
-      put(byInterface, options.value(Element.INGRESS_INTERFACE, bytes, at), rate);
-    } else {
-      ofDomain = rate;
+
+    /** Takes a statement for which there is no room. */
+    void overflow(int other) {
+      overflowed |= other != rate;
+      rate = overflowed ? UNUSABLE_RATE : rate;
     }
   }
 
-  /** The narrowest statement wins: the record's own, its sampler's, interface's, then domain's. */
-  int of(Template template, byte[] bytes, int at) {
-    int rate = stated(template, bytes, at);
-    Element sampler = samplerElement(template);
-    if (rate == UNSTATED_RATE && sampler != null) {
-      rate = bySampler.getOrDefault(template.value(sampler, bytes, at), UNSTATED_RATE);
-    }
-    if (rate == UNSTATED_RATE && template.has(Element.INGRESS_INTERFACE)) {
-      long ingress = template.value(Element.INGRESS_INTERFACE, bytes, at);
-      rate = byInterface.getOrDefault(ingress, UNSTATED_RATE);
-    }
+  private final Map<Long, Statement> bySampler = new HashMap<>();
+  private final Map<Long, Statement> byInterface = new HashMap<>();
+  private final Map<Long, Statement> byTemplate = new HashMap<>();
+  private final Map<Long, Statement> byOtherScope = new HashMap<>();
+
+  /** Of the scopes that no record names, such as the domain, a line card or a process. */
+  private final Agreement ofDomain = new Agreement();
+
+  /** Of the samplers and interfaces, for records that name none of them. */
+  private final Agreement unanimous = new Agreement();
+
+  private final Statement unstated = new Statement();
+  private final List<Statement> fallbacks = List.of(ofDomain, unanimous, unstated);
+
+  /** Whether the exporter cannot change its rate without announcing a new run. */
+  private boolean fixed;
+
+  /** Returns the rate that the record states. */
+  int learn(Template options, byte[] bytes, int at, ExportSink sink) {
+    int rate = stated(options, bytes, at);
     if (rate == UNSTATED_RATE) {
-      rate = ofDomain;
+      return rate;
     }
-    if (rate == UNSTATED_RATE && sampler == null) {
-      rate = unanimous;
+    fixed = options.describesProbeRun();
+    Element sampler = samplerElement(options);
+    if (sampler != null) {
+      put(bySampler, options.value(sampler, bytes, at), rate, unanimous, sink);
+    } else if (options.has(Element.INGRESS_INTERFACE)) {
+      put(byInterface, options.value(Element.INGRESS_INTERFACE, bytes, at), rate, unanimous, sink);
+    } else if (options.has(Element.TEMPLATE_ID)) {
+      put(byTemplate, options.value(Element.TEMPLATE_ID, bytes, at), rate, null, sink);
+    } else {
+      put(byOtherScope, fixed ? 0 : options.scope(bytes, at), rate, ofDomain, sink);
     }
     return rate;
   }
 
-  private void put(Map<Long, Integer> rates, long scope, int rate) {
-    if (rates.size() < MAX_SCOPES || rates.containsKey(scope)) {
-      rates.put(scope, rate);
+  /**
+   * The narrowest statement wins: the record's own, its sampler's, interface's, template's, then
+   * domain's.
+   */
+  int of(int templateId, Template template, byte[] bytes, int at, long nowMs) {
+    int rate = stated(template, bytes, at);
+    if (rate != UNSTATED_RATE) {
+      return rate;
     }
-    boolean alone = bySampler.size() + byInterface.size() == 1;
-    unanimous = alone || unanimous == rate ? rate : UNUSABLE_RATE;
+    Element sampler = samplerElement(template);
+    Statement found = sampler == null ? null : bySampler.get(template.value(sampler, bytes, at));
+    if (found == null && template.has(Element.INGRESS_INTERFACE)) {
+      found = byInterface.get(template.value(Element.INGRESS_INTERFACE, bytes, at));
+    }
+    if (found == null && !byTemplate.isEmpty()) {
+      found = byTemplate.get((long) templateId);
+    }
+    if (found == null && ofDomain.rate != UNSTATED_RATE) {
+      found = ofDomain;
+    }
+    if (found == null) {
+      found = sampler == null && unanimous.rate != UNSTATED_RATE ? unanimous : unstated;
+    }
+    found.usedMs = nowMs;
+    return found.rate;
+  }
+
+  boolean anyUnconfirmed(long fromMs, long untilMs, int promisedRate) {
+    return !fixed
+        && Stream.of(bySampler.values(), byInterface.values(), byTemplate.values(), fallbacks)
+            .flatMap(Collection::stream)
+            .anyMatch(
+                each ->
+                    each.usedMs >= fromMs
+                        && each.statedMs < untilMs
+                        && each.rate > 0
+                        && each.rate != promisedRate);
+  }
+
+  private void put(
+      Map<Long, Statement> statements,
+      long scope,
+      int rate,
+      @Nullable Agreement agreement,
+      ExportSink sink) {
+    Statement statement = statements.get(scope);
+    if (statement == null) {
+      // Until now this scope's records fell back on a wider one.
+      for (Statement wider : fallbacks) {
+        if (wider.usedMs != Long.MIN_VALUE && wider.rate != rate) {
+          sink.rateChanged(wider.rate, rate);
+        }
+      }
+      if (statements.size() >= MAX_SCOPES) {
+        if (agreement != null) {
+          agreement.overflow(rate);
+        }
+        return;
+      }
+      statement = new Statement();
+      statements.put(scope, statement);
+    } else if (statement.rate != rate) {
+      sink.rateChanged(statement.rate, rate);
+    }
+    if (agreement != null) {
+      agreement.replace(statement.rate, rate);
+      agreement.statedMs = sink.earliestArrivalMs();
+    }
+    statement.rate = rate;
+    statement.statedMs = sink.earliestArrivalMs();
   }
 
   private static @Nullable Element samplerElement(Template template) {

@@ -41,7 +41,9 @@ final class SflowStream implements ExportStream {
   private final EdgeInterfaces edges;
   private final Counters counters;
   private final Map<Long, Long> dropsBySampler = new HashMap<>();
+  private final Map<Long, SamplePool> poolsBySampler = new HashMap<>();
   private final RecordBatch one;
+  private long sequenceBreaks;
   private boolean heard;
   private int lastSequence;
   private int largestDatagramBytes = USUAL_DATAGRAM_BYTES;
@@ -97,6 +99,7 @@ final class SflowStream implements ExportStream {
     int missing = heard ? sequence - lastSequence - 1 : 0;
     long samplesEach = largestDatagramBytes / SHORTEST_SAMPLE_BYTES;
     heard = true;
+    sequenceBreaks += missing == 0 ? 0 : 1;
     if (missing < 0 && missing >= -MAX_OVERTAKEN) {
       sink.loseSamples(Counter.SEQUENCE_GAPS, samplesEach);
       return false;
@@ -113,25 +116,22 @@ final class SflowStream implements ExportStream {
   private void readSample(Xdr xdr, boolean expanded, ExportSink sink) {
     xdr.skip(4); // sequence
     long sampler = expanded ? xdr.i64() : split(xdr.u32(), 24);
-    long rate = xdr.u32();
-    xdr.skip(4); // pool
-    checkDrops(sampler, xdr.u32(), sink);
+    long stated = xdr.u32();
+    int rate = stated > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) stated;
+    int pool = (int) xdr.u32();
+    checkPool(sampler, pool, rate, checkDrops(sampler, xdr.u32(), sink), sink);
     long input = expanded ? xdr.i64() : split(xdr.u32(), 30);
     xdr.skip(expanded ? 8 : 4); // output
     if (!edges.isAll() && input == 0) {
       sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
     } else if (!edges.isAll() && !entersAtEdge(sampler, input)) {
       counters.add(Counter.RECORDS_NOT_EDGE);
+      sink.skipped(rate);
     } else {
       Outcome outcome = readPacket(xdr);
       // Other formats than 0 are not an interface index.
       one.inIf[0] = input >>> 32 == 0 && input != NO_INTERFACE ? (int) input : 0;
-      pass(
-          outcome,
-          one,
-          rate > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) rate,
-          counters,
-          sink);
+      pass(outcome, one, rate, counters, sink);
     }
   }
 
@@ -139,7 +139,10 @@ final class SflowStream implements ExportStream {
   static void pass(Outcome outcome, RecordBatch one, int rate, Counters counters, ExportSink sink) {
     switch (outcome) {
       case RECORD -> sink.packet(one, rate);
-      case NOT_IP -> outcome.count(counters);
+      case NOT_IP -> {
+        outcome.count(counters);
+        sink.skipped(rate);
+      }
       case DAMAGED -> sink.loseSamples(Counter.FRAMES_DAMAGED, 1);
       case UNKNOWN_LINK -> sink.loseSamples(Counter.FRAMES_UNKNOWN_LINK, 1);
     }
@@ -156,8 +159,8 @@ final class SflowStream implements ExportStream {
     return edges.contains(input) && (!onOnePort || sampler == input);
   }
 
-  /** The agent counts the samples that it took but had no room to send. */
-  private void checkDrops(long sampler, long drops, ExportSink sink) {
+  /** The agent counts the samples that it took but had no room to send. Returns the new ones. */
+  private long checkDrops(long sampler, long drops, ExportSink sink) {
     Long before = dropsBySampler.get(sampler);
     if (before != null && drops > before) {
       sink.loseSamples(Counter.EXPORTER_DROPS, drops - before);
@@ -166,6 +169,16 @@ final class SflowStream implements ExportStream {
     }
     if (before != null || dropsBySampler.size() < MAX_SAMPLERS) {
       dropsBySampler.put(sampler, drops);
+    }
+    return before == null ? 0 : Math.max(0, drops - before);
+  }
+
+  private void checkPool(long sampler, int pool, int rate, long dropped, ExportSink sink) {
+    if (poolsBySampler.size() < MAX_SAMPLERS || poolsBySampler.containsKey(sampler)) {
+      SamplePool samples = poolsBySampler.computeIfAbsent(sampler, unused -> new SamplePool());
+      if (samples.isShort(pool, rate, dropped, sequenceBreaks)) {
+        sink.lose(Counter.EXPORTER_DROPS);
+      }
     }
   }
 

@@ -13,6 +13,7 @@ public enum Element {
   INGRESS_INTERFACE(10),
   DST_PORT(11),
   DST_V4(12, 4),
+  EGRESS_INTERFACE(14),
   END_UPTIME(21),
   START_UPTIME(22),
   SRC_V6(27, 16),
@@ -24,6 +25,9 @@ public enum Element {
   SAMPLER_INTERVAL(50),
   IP_VERSION(60),
   DIRECTION(61),
+  END_REASON(136),
+  METERING_PROCESS(143),
+  TEMPLATE_ID(145),
   START_SECONDS(150),
   END_SECONDS(151),
   START_MS(152),
@@ -43,13 +47,19 @@ public enum Element {
   SAMPLE_POPULATION(310),
   SAMPLING_PROBABILITY(311, 8),
   IP_SECTION(313, Element.ANY_LENGTH),
-  FRAME_SECTION(315, Element.ANY_LENGTH);
+  FRAME_SECTION(315, Element.ANY_LENGTH),
+  REVERSE_BYTES(Element.REVERSE + 1),
+  REVERSE_PACKETS(Element.REVERSE + 2),
+  REVERSE_TCP_FLAGS(Element.REVERSE + 6);
+
+  /** Added to the number of an element for the other direction of a biflow (RFC 5103). */
+  static final int REVERSE = 512;
 
   private static final int ANY_LENGTH = -1;
 
   static final int COUNT = values().length;
 
-  private static final Element[] BY_NUMBER = new Element[FRAME_SECTION.number + 1];
+  private static final Element[] BY_NUMBER = new Element[REVERSE_TCP_FLAGS.number + 1];
 
   static {
     for (Element element : values()) {
@@ -73,7 +83,12 @@ public enum Element {
 
   /** Null for one that is not read. */
   static @Nullable Element numbered(int number) {
-    return number < BY_NUMBER.length ? BY_NUMBER[number] : null;
+    return number < REVERSE ? BY_NUMBER[number] : null;
+  }
+
+  /** The same for the reverse of the element with this number. */
+  static @Nullable Element reversed(int number) {
+    return REVERSE + number < BY_NUMBER.length ? BY_NUMBER[REVERSE + number] : null;
   }
 
   boolean fits(int length) {

@@ -6,6 +6,7 @@ import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u8;
 
 import java.util.Arrays;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.MalformedInputException;
@@ -42,10 +43,20 @@ public final class Template {
   /** By whether it is a frame's: the length of the packet section last located. */
   private final int[] sectionLengths = new int[2];
 
+  private final int scopes;
+  private final long scopeKind;
+
+  /** Of the record last located. */
+  private int scopeBytes;
+
   /**
    * @param elements of each field, null where it is not read
+   * @param scopes how many of the first fields are an options record's scope
+   * @param scopeKind a hash of those fields' numbers
    */
-  Template(int id, boolean options, Element[] elements, int[] lengths) {
+  Template(int id, boolean options, Element[] elements, int[] lengths, int scopes, long scopeKind) {
+    this.scopes = scopes;
+    this.scopeKind = scopeKind;
     this.id = id;
     this.options = options;
     Arrays.fill(word, -8);
@@ -64,6 +75,7 @@ public final class Template {
       }
       varies |= variable;
       offset += variable ? 1 : lengths[i];
+      scopeBytes = i < scopes ? offset : scopeBytes;
     }
     this.present = seen;
     this.shortestRecord = offset;
@@ -92,6 +104,17 @@ public final class Template {
         && has(Element.PROTO)
         && has(Element.PACKETS)
         && has(Element.BYTES);
+  }
+
+  /**
+   * Whether it has the options by which softflowd announces one run of its process. Its rate is
+   * then fixed for that run, and its sequence numbers include each message's own records.
+   */
+  public boolean describesProbeRun() {
+    return options
+        && has(Element.METERING_PROCESS)
+        && has(Element.BOOT_MS)
+        && has(Element.PACKET_SPACE);
   }
 
   /** Whether its records are single packets, each given by its first bytes. */
@@ -126,6 +149,43 @@ public final class Template {
   /** An integer element of the record last located, or 0 if the template lacks it. */
   public long value(Element element, byte[] bytes, int at) {
     return i64(bytes, at + word[element.ordinal()]) & mask[element.ordinal()];
+  }
+
+  /** A hash of what the options record last located is about, whether or not that is read. */
+  public long scope(byte[] bytes, int at) {
+    long hash = scopeKind;
+    for (int i = 0; i < scopeBytes; i++) {
+      hash = Hashing.mix(hash, bytes[at + i]);
+    }
+    return hash;
+  }
+
+  /** Appends the other direction of the biflow last located. */
+  public void appendReverse(byte[] bytes, int at, long timeMs, RecordBatch batch) {
+    int row = batch.size;
+    append(bytes, at, timeMs, batch);
+    long packetCount = value(Element.REVERSE_PACKETS, bytes, at);
+    long byteCount = value(Element.REVERSE_BYTES, bytes, at);
+    if ((packetCount | byteCount) < 0) {
+      throw new MalformedInputException(at, "a record counts 2^63 or more");
+    }
+    long forward = batch.header[row];
+    batch.size = row;
+    batch.add(
+        timeMs,
+        batch.dstHigh[row],
+        batch.dstLow[row],
+        batch.srcHigh[row],
+        batch.srcLow[row],
+        Header.of(
+            Header.isV6(forward),
+            Header.dstPort(forward),
+            Header.srcPort(forward),
+            Header.proto(forward),
+            (int) value(Element.REVERSE_TCP_FLAGS, bytes, at)),
+        packetCount,
+        byteCount);
+    batch.setLastInIf(value(Element.EGRESS_INTERFACE, bytes, at));
   }
 
   /** Appends the record last located. */
@@ -215,6 +275,7 @@ public final class Template {
         place(elements[i], at - start, length);
       }
       at += length;
+      scopeBytes = i < scopes ? at - start : scopeBytes;
     }
     return at;
   }

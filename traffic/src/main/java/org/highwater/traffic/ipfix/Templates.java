@@ -1,10 +1,12 @@
 package org.highwater.traffic.ipfix;
 
+import static org.highwater.traffic.decode.Bytes.i32;
 import static org.highwater.traffic.decode.Bytes.u16;
 
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.highwater.core.flow.Hashing;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,9 @@ public final class Templates {
   public static final int FIRST_DATA_SET = 256;
 
   private static final int ENTERPRISE = 0x8000;
+  private static final int REVERSE_ENTERPRISE = 29_305;
   private static final int INTERFACE_SCOPE = 2;
+  private static final int TEMPLATE_SCOPE = 5;
 
   private final int maxWeight;
   private final Map<Long, Template> byDomainAndId = new HashMap<>();
@@ -59,7 +63,8 @@ public final class Templates {
       int id = u16(bytes, at);
       int fields = u16(bytes, at + 2);
       if (fields > 0) {
-        at = define(id, options, bytes, at + (options ? 6 : 4), end, fields, 0, true);
+        int scopes = options && at + 6 <= end ? u16(bytes, at + 4) : 0;
+        at = define(id, options, bytes, at + (options ? 6 : 4), end, fields, scopes, true);
       } else {
         withdraw(id, options);
         at += 4;
@@ -79,7 +84,8 @@ public final class Templates {
   }
 
   /**
-   * @param scopes leading fields whose numbers are not those of elements
+   * @param scopes the leading fields that say what options are about. In NetFlow their numbers are
+   *     not those of elements
    */
   private int define(
       int id,
@@ -101,21 +107,42 @@ public final class Templates {
     Element[] elements = new Element[fields];
     int[] lengths = new int[fields];
     int at = start;
+    int kept = 0;
+    int keptScopes = 0;
+    long scopeKind = 0;
     for (int i = 0; i < fields; i++) {
       int size = at + 4 <= end && enterprises && u16(bytes, at) >= ENTERPRISE ? 8 : 4;
       if (at + size > end) {
         throw new MalformedInputException(start, "template " + id + " is longer than its set");
       }
-      elements[i] = i < scopes ? scope(u16(bytes, at)) : Element.numbered(u16(bytes, at));
-      lengths[i] = u16(bytes, at + 2);
+      int number = u16(bytes, at);
+      // Fields of no length hold nothing, and would make a record cost more to read than to send.
+      if (u16(bytes, at + 2) > 0) {
+        if (size == 8 && i32(bytes, at + 4) == REVERSE_ENTERPRISE) {
+          elements[kept] = Element.reversed(number - ENTERPRISE);
+        } else {
+          elements[kept] = i < scopes && !enterprises ? scope(number) : Element.numbered(number);
+        }
+        lengths[kept++] = u16(bytes, at + 2);
+        if (i < scopes) {
+          keptScopes++;
+          scopeKind = Hashing.mix(scopeKind, number);
+        }
+      }
       at += size;
     }
-    add(new Template(id, options, elements, lengths), start);
+    elements = Arrays.copyOf(elements, kept);
+    lengths = Arrays.copyOf(lengths, kept);
+    add(new Template(id, options, elements, lengths, keptScopes, scopeKind), start);
     return at;
   }
 
   private static @Nullable Element scope(int netflowScope) {
-    return netflowScope == INTERFACE_SCOPE ? Element.INGRESS_INTERFACE : null;
+    return switch (netflowScope) {
+      case INTERFACE_SCOPE -> Element.INGRESS_INTERFACE;
+      case TEMPLATE_SCOPE -> Element.TEMPLATE_ID;
+      default -> null;
+    };
   }
 
   private void add(Template template, int offset) {

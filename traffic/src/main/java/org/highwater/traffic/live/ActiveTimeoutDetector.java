@@ -8,7 +8,8 @@ import org.highwater.traffic.SourceOptions;
 /**
  * Finds evidence that an exporter has a short active timeout (RFC 5470, section 5.1.1): two records
  * of one flow that have the same length, the second of which begins where the first ended. Short
- * flows are no evidence, since they look the same whatever the timeout is.
+ * flows are no evidence, since they look the same whatever the timeout is. Nor are flows that may
+ * have ended by themselves, since any sender can make two connections of the same length.
  *
  * <p>It follows a few hundred flows in a direct-mapped table of 6 kB. A flow keeps its slot until
  * its next record is overdue, so that a busy exporter cannot displace every flow before then.
@@ -26,14 +27,22 @@ final class ActiveTimeoutDetector {
   /** Shorter records all agree within the tolerance, so their agreement would show nothing. */
   private static final int MIN_LENGTH_MS = 2 * LENGTH_TOLERANCE_MS;
 
+  private static final int FIN_OR_RST = 0x05;
+
+  /**
+   * The flowEndReason of the active timeout. Higher ones are the flow's end, force and lack of
+   * room. softflowd often gives 1, idleness, which a record that follows at once disproves.
+   */
+  private static final int ACTIVE_TIMEOUT = 2;
+
   private final long[] flows = new long[SLOTS];
   private final long[] endsMs = new long[SLOTS];
   private final long[] lengthsMs = new long[SLOTS];
 
   /** Takes the batch's first record, and says whether it completes the evidence. */
-  boolean observe(RecordBatch one, long startMs, long endMs) {
+  boolean observe(RecordBatch one, long startMs, long endMs, int endReason) {
     long lengthMs = endMs - startMs;
-    if (lengthMs < MIN_LENGTH_MS) {
+    if (lengthMs < MIN_LENGTH_MS || mayHaveEnded(one.header[0], endReason)) {
       return false;
     }
     long flow = fingerprint(one);
@@ -54,8 +63,17 @@ final class ActiveTimeoutDetector {
     return false;
   }
 
+  /** A TCP flow without any flag comes from an exporter that would not show its end either. */
+  private static boolean mayHaveEnded(long header, int endReason) {
+    int flags = Header.tcpFlags(header);
+    return endReason > ACTIVE_TIMEOUT
+        || (endReason != ACTIVE_TIMEOUT
+            && Header.proto(header) == Header.TCP
+            && (flags == 0 || (flags & FIN_OR_RST) != 0));
+  }
+
   /** TCP flags are left out, since they differ between the records of one flow. */
-  private static long fingerprint(RecordBatch one) {
+  static long fingerprint(RecordBatch one) {
     long header = one.header[0];
     long hash =
         Header.of(

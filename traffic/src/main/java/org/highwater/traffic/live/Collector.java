@@ -6,10 +6,12 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Locale;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.MalformedInputException;
@@ -26,12 +28,22 @@ import org.jspecify.annotations.Nullable;
  * <p>A flow is taken to have flowed evenly from its start to its end, and each epoch that it
  * touches gets its part. One epoch is <i>open</i> at a time. Its records go straight to the switch;
  * those of later epochs wait in the buffer, since the first of them would make the switch seal. The
- * open epoch is <i>finalized</i> once the export delay has passed and every exporter has been heard
- * since, because only an exporter's next sequence number shows that its last datagram was not lost.
+ * open epoch is <i>finalized</i> once the export delay has passed, and is complete only on evidence
+ * from every stream that has carried traffic:
  *
- * <p>A flow that an exporter still holds leaves no trace, so an epoch is complete only if the
- * exporter's active timeout is known: from the operator, from its options records, or from the
- * {@link ActiveTimeoutDetector}.
+ * <ul>
+ *   <li><b>It has passed the epoch.</b> A datagram arrived, and by its header was sent, after the
+ *       delay, and no backlog follows it ({@link StallDetector}).
+ *   <li><b>Nothing was lost,</b> which only that datagram's sequence number shows.
+ *   <li><b>It holds nothing back.</b> A flow that it still holds leaves no trace, so its active
+ *       timeout must be known: from the operator, its options records, or the {@link
+ *       ActiveTimeoutDetector}.
+ *   <li><b>Its sampling rate is known:</b> promised, in each record, or stated again after the
+ *       epoch.
+ *   <li><b>Its clock and ours are sound,</b> as each header shows.
+ * </ul>
+ *
+ * <p>Evidence against any of these spoils every epoch that is not yet finalized.
  *
  * <p>A listening thread calls {@link #accept} and {@link #drained}; the switch's calls the rest.
  */
@@ -46,14 +58,23 @@ public final class Collector {
   static final int SILENCE_GRACE_MS = 3_000;
 
   /**
+   * No epoch is waited for longer, which leaves a second for its report to get into a revision.
+   * With one flow softflowd speaks every 12 s, and so needs all of this after the usual 17 s.
+   */
+  private static final int LONGEST_WAIT_MS = 29_000;
+
+  /** A header's time is cut to seconds, so it can be this much too early. */
+  private static final int HEADER_ERROR_MS = 999;
+
+  /**
    * A datagram that may have lain in the socket for longer has no usable time of arrival. This is
    * the error that clocks are allowed.
    */
   static final int MAX_UNREAD_MS = 250;
 
   /**
-   * A delay that has followed a slow exporter stays so long after its last slow record. Chosen, not
-   * measured: ten minutes.
+   * A record that was slow after a silence may show a stall and not a habit, so it raises the delay
+   * only for so long. Chosen, not measured: ten minutes.
    */
   private static final int RAISED_DELAY_MS = 600_000;
 
@@ -73,6 +94,7 @@ public final class Collector {
   private final Exporters exporters;
   private final RecordBuffer buffer;
   private final EpochLossTracker losses;
+  private final @Nullable RepeatedStarts repeatedStarts;
   private final LossLog log = new LossLog();
   private final ExportSink sink = new Sink();
   private long openEpoch;
@@ -80,11 +102,16 @@ public final class Collector {
   private long delayMs;
   private long raisedUntilMs;
   private long lastHeardMs;
+  private long overflowedMs = Long.MIN_VALUE;
   private long parts;
+  private boolean keptAny;
 
   // Of the datagram being read.
   private long nowMs;
   private long previousMs;
+  private long exportMs;
+  private long startStamp;
+  private int endReason;
   private @Nullable Object sender;
   private @Nullable Exporter exporter;
 
@@ -93,9 +120,15 @@ public final class Collector {
     this.counters = counters;
     RecordBatch scratch = new RecordBatch();
     exporters =
-        new Exporters(id -> settings.protocol().newStream(id, settings.edges(), counters, scratch));
+        new Exporters(
+            id -> settings.protocol().newStream(id, settings.edges(), counters, scratch),
+            settings.trustSilence());
     buffer = new RecordBuffer(settings.bufferBytes());
     losses = new EpochLossTracker(Epochs.at(startMs));
+    repeatedStarts =
+        settings.longestRecordMs() > 0
+            ? new RepeatedStarts(settings.longestRecordMs(), startMs)
+            : null;
     delayMs = settings.delayMs();
     openEpoch = Epochs.at(startMs - delayMs);
     drainedMs = startMs;
@@ -123,6 +156,7 @@ public final class Collector {
       note(Counter.DATAGRAMS_NOT_ALLOWED);
       return;
     }
+    checkOwnClock(arrivalMs);
     dropUnread(arrivalMs);
     try {
       read(settings.protocol().identify(from, datagram, length), datagram, length);
@@ -134,35 +168,93 @@ public final class Collector {
 
   /** Says that every datagram that arrived before this time has been accepted. */
   public synchronized void drained(long untilMs) {
+    checkOwnClock(untilMs);
     drainedMs = untilMs;
     dropUnread(untilMs);
-    delayMs = untilMs < raisedUntilMs ? delayMs : settings.delayMs();
+    if (untilMs >= raisedUntilMs && delayMs > settings.delayMs()) {
+      long holdMs = exporters.longestHoldMs(settings.longestDelayMs() - MAX_SKEW_MS);
+      delayMs = Math.max(settings.delayMs(), holdMs + MAX_SKEW_MS);
+    }
     while (untilMs >= dueMs()) {
-      boolean allHeard =
-          settings.trustSilence()
-              ? exporters.anyCarriedTraffic()
-              : exporters.allHeardSince(dueMs());
-      StreamId unknown = exporterWithUnknownTimeout();
-      if (!allHeard || unknown != null) {
-        if (untilMs < Epochs.closeMs(openEpoch) + settings.longestDelayMs() + SILENCE_GRACE_MS) {
+      Counter gap = losses.gap(openEpoch);
+      if (gap == null) {
+        Doubt doubt = doubt();
+        if (doubt != null && untilMs < Epochs.closeMs(openEpoch) + patienceMs(doubt.why())) {
           return;
         }
-        Counter why = allHeard ? Counter.EXPORTER_TIMEOUT_UNKNOWN : Counter.EXPORTER_SILENCES;
-        counters.add(why);
-        log.note(why, allHeard ? unknown : "an exporter", untilMs);
-        losses.markIncomplete(openEpoch, openEpoch, why);
+        if (doubt != null) {
+          gap = doubt.why();
+          counters.add(gap);
+          log.note(gap, doubt.about(), untilMs);
+        }
+      }
+      if (gap != null) {
+        losses.markIncomplete(openEpoch, openEpoch, gap);
       }
       openEpoch++;
     }
   }
 
-  /** Null if there is none, or if the open epoch is lost anyway and so need not wait for it. */
-  private @Nullable StreamId exporterWithUnknownTimeout() {
-    if (settings.timeoutStated() || losses.gap(openEpoch) != null) {
-      return null;
+  /**
+   * Says that the socket may have been full until this time. The kernel drops the newest datagrams,
+   * so the silence after those that it kept cannot be trusted.
+   */
+  public synchronized void mayHaveOverflowed(long untilMs) {
+    overflowedMs = untilMs;
+  }
+
+  /** Says that this host's clock has been stepped, so that arrivals were stamped wrongly. */
+  public synchronized void clockStepped(long fromMs, long toMs) {
+    counters.add(Counter.LISTENER_CLOCK_STEPS);
+    log.note(Counter.LISTENER_CLOCK_STEPS, "the listener", toMs);
+    long last = Math.max(openEpoch, Epochs.at(Math.max(fromMs, toMs)));
+    losses.markIncomplete(openEpoch, last, Counter.LISTENER_CLOCK_STEPS);
+    drainedMs = Math.min(drainedMs, toMs);
+  }
+
+  private void checkOwnClock(long timeMs) {
+    if (timeMs < drainedMs - MAX_UNREAD_MS) {
+      clockStepped(drainedMs, timeMs);
     }
-    return exporters.withUnknownTimeout(
-        settings.trustSilence() ? Long.MIN_VALUE : dueMs() - Exporters.GONE_AFTER_MS);
+  }
+
+  private record Doubt(Counter why, Object about) {}
+
+  /** The evidence that the open epoch, which is due, still lacks; null if it has all. */
+  private @Nullable Doubt doubt() {
+    if (exporters.awaited(each -> true) == null) {
+      return new Doubt(Counter.EXPORTER_SILENCES, "an exporter");
+    }
+    Exporter lacking = exporters.awaited(each -> !hasPassedOpenEpoch(each));
+    if (lacking != null) {
+      return new Doubt(Counter.EXPORTER_SILENCES, lacking.id);
+    }
+    lacking =
+        exporters.awaited(each -> each.carriesFlows && !each.statedTimeout && !each.showedTimeout);
+    if (lacking != null && !settings.timeoutStated()) {
+      return new Doubt(Counter.EXPORTER_TIMEOUT_UNKNOWN, lacking.id);
+    }
+    long startMs = Epochs.startMs(openEpoch);
+    long closeMs = Epochs.closeMs(openEpoch);
+    lacking =
+        exporters.awaited(
+            each -> each.stream.hasUnconfirmedRate(startMs, closeMs, settings.samplingRate()));
+    return lacking == null ? null : new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, lacking.id);
+  }
+
+  private boolean hasPassedOpenEpoch(Exporter stream) {
+    if (settings.trustSilence()) {
+      return overflowedMs < Epochs.startMs(openEpoch) || stream.heardMs >= overflowedMs;
+    }
+    return stream.passedMs >= dueMs() && drainedMs >= stream.stalls.settledMs();
+  }
+
+  /** How long after an epoch's close the evidence that it lacks is waited for. */
+  private long patienceMs(Counter lacking) {
+    boolean delayIsFixed = settings.longestDelayMs() == settings.delayMs();
+    return delayIsFixed && lacking != Counter.EXPORTER_RATE_UNCONFIRMED
+        ? settings.delayMs() + SILENCE_GRACE_MS
+        : LONGEST_WAIT_MS;
   }
 
   /** Gives records in the order of their epochs, and roughly in time order within one. */
@@ -228,14 +320,52 @@ public final class Collector {
       return;
     }
     previousMs = exporter.heardMs;
-    exporter.heardMs = nowMs;
+    exporter.heardMs = earliestArrivalMs();
     exporter.superseded = false;
+    exporter.stalls.heard(earliestArrivalMs(), nowMs);
     lastHeardMs = nowMs;
+    exportMs = 0;
     if (exporter.stream.read(datagram, length, sink) && !exporter.carriesTraffic) {
       exporter.carriesTraffic = true;
       exporters.supersedeOthers(id);
       lose(Counter.EXPORTER_ARRIVALS);
     }
+    if (exporter.carriesTraffic) {
+      checkTiming(exporter);
+    }
+  }
+
+  /** A datagram may have lain in the socket ever since that was last drained. */
+  private long earliestArrivalMs() {
+    return Math.min(drainedMs, nowMs);
+  }
+
+  /** Takes what the datagram's header and its arrival show of how far its stream has come. */
+  private void checkTiming(Exporter stream) {
+    boolean byArrival = settings.stampByArrival() || !stream.carriesFlows;
+    if (!headerAgrees(byArrival ? stream.clockLagMs : 0)) {
+      lose(byArrival ? Counter.EXPORTER_STALLS : Counter.EXPORTER_CLOCK_WRONG);
+      stream.stalls.mistimed(nowMs);
+      stream.clockLagMs = nowMs - exportMs - HEADER_ERROR_MS / 2;
+    } else if (byArrival && stream.stalls.isBacklogOfEarlierEpoch()) {
+      lose(Counter.EXPORTER_STALLS);
+    } else if (!stream.carriesFlows
+        && !settings.trustSilence()
+        && stream.stalls.endsSamplerSilence()) {
+      lose(Counter.EXPORTER_STALLS);
+    }
+    stream.passedMs =
+        byArrival || exportMs == 0
+            ? stream.heardMs
+            : Math.min(stream.heardMs, exportMs + HEADER_ERROR_MS);
+  }
+
+  /** Whether the datagram can have arrived this long after its header's time, if it has one. */
+  private boolean headerAgrees(long lagMs) {
+    long sentMs = exportMs + lagMs;
+    return exportMs == 0
+        || (sentMs - MAX_SKEW_MS <= nowMs
+            && sentMs + HEADER_ERROR_MS + MAX_SKEW_MS >= earliestArrivalMs());
   }
 
   private void note(Counter why) {
@@ -246,28 +376,39 @@ public final class Collector {
   /** What was lost could have belonged to any epoch that is not yet finalized. */
   private void lose(Counter why) {
     note(why);
+    if (repeatedStarts != null && why != Counter.RECORDS_WITHOUT_START) {
+      repeatedStarts.missed(nowMs);
+    }
     long latestMs = nowMs + (settings.stampByArrival() ? 0 : MAX_SKEW_MS);
     losses.markIncomplete(openEpoch, Math.max(openEpoch, Epochs.at(latestMs)), why);
   }
 
-  /** Waits longer from now on, if it may, for an exporter that holds traffic for this long. */
-  private void extendDelayFor(long ageMs) {
+  /**
+   * Waits longer from now on, if it may, for an exporter that holds traffic for this long.
+   *
+   * @param habitual nothing but its timeouts can explain it, so the wait stays with the stream
+   */
+  private void extendDelayFor(long ageMs, boolean habitual) {
     long neededMs = ageMs + MAX_SKEW_MS;
     if (neededMs > settings.delayMs() && neededMs <= settings.longestDelayMs()) {
       delayMs = Math.max(delayMs, neededMs);
-      raisedUntilMs = nowMs + RAISED_DELAY_MS;
+      if (habitual) {
+        requireNonNull(exporter).shownHoldMs = Math.max(exporter.shownHoldMs, ageMs);
+      } else {
+        raisedUntilMs = nowMs + RAISED_DELAY_MS;
+      }
     }
   }
 
   /**
    * The exporter holds traffic for longer than it can be waited for. Flows that it holds now will
-   * come as late, so no epoch is complete until twice that time has passed without another.
+   * come as late, so no epoch is complete until the absence has passed without another.
    */
-  private void rejectLateExporter(long ageMs) {
+  private void rejectLateExporter(long ageMs, long absenceMs) {
     requireNonNull(exporter).showedTimeout = false;
     counters.add(Counter.RECORDS_LATE);
     log.note(Counter.RECORDS_LATE, nowMs, () -> lateAdvice(ageMs));
-    long untilMs = nowMs + Math.min(2 * ageMs, LONGEST_ABSENCE_MS);
+    long untilMs = nowMs + Math.min(absenceMs, LONGEST_ABSENCE_MS);
     losses.markIncompleteThrough(Epochs.at(untilMs), Counter.RECORDS_LATE);
   }
 
@@ -289,33 +430,53 @@ public final class Collector {
     return nowMs;
   }
 
+  private int rateOf(int statedRate) {
+    return statedRate == ExportSink.UNSTATED_RATE ? settings.samplingRate() : statedRate;
+  }
+
   private void take(RecordBatch one, long endMs, long durationMs, int statedRate) {
-    int rate = statedRate == ExportSink.UNSTATED_RATE ? settings.samplingRate() : statedRate;
+    int rate = rateOf(statedRate);
     Counter fault = fault(one, endMs, rate);
     if (fault != null) {
-      if (fault == Counter.RECORDS_SAMPLING_NOT_ALLOWED) {
-        log.noteSamplingNotAllowed(sender, rate, nowMs);
-      }
-      lose(fault);
+      refuse(fault, rate);
       if (fault == Counter.RECORDS_EARLY && endMs - nowMs < Exporters.GONE_AFTER_MS) {
         losses.markIncomplete(Epochs.at(endMs), Epochs.at(endMs), fault);
       }
       return;
     }
     long startMs = endMs - durationMs;
-    extendDelayFor(nowMs - startMs);
-    if (!requireNonNull(exporter).showedTimeout && nowMs - startMs <= delayMs) {
-      exporter.showedTimeout = exporter.detector.observe(one, startMs, endMs);
+    Exporter stream = requireNonNull(exporter);
+    if (startMs < stream.rateChangedMs) {
+      losses.markIncomplete(openEpoch, Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
-    if (Epochs.at(startMs) < openEpoch) {
-      if (nowMs - startMs > delayMs) {
-        rejectLateExporter(nowMs - startMs);
-      } else {
-        counters.add(Counter.RECORDS_LATE);
-        losses.markIncompleteThrough(openEpoch - 1, Counter.RECORDS_LATE);
-      }
-    }
+    checkAge(stream, one, startMs, endMs);
+    keptAny = true;
     spread(one, startMs, endMs, rate);
+  }
+
+  /** Takes what the record shows of how long its exporter holds traffic. */
+  private void checkAge(Exporter stream, RecordBatch one, long startMs, long endMs) {
+    long ageMs = earliestArrivalMs() - startMs;
+    boolean heldUp = !settings.trustSilence() && stream.stalls.heldUp(startMs, ageMs, delayMs);
+    boolean showsTimeout =
+        (!stream.showedTimeout || ageMs + MAX_SKEW_MS > settings.delayMs())
+            && ageMs <= Math.max(delayMs, settings.longestDelayMs() - MAX_SKEW_MS)
+            && stream.detector.observe(one, startMs, endMs, endReason);
+    stream.showedTimeout |= showsTimeout;
+    if (showsTimeout || !heldUp) {
+      extendDelayFor(ageMs, showsTimeout || stream.stalls.wasAudibleSince(startMs));
+    }
+    boolean finalized = Epochs.at(startMs) < openEpoch;
+    if (heldUp) {
+      lose(Counter.EXPORTER_STALLS);
+    } else if (ageMs > (finalized ? delayMs : SourceOptions.MAX_EXPORT_DELAY_MS)) {
+      rejectLateExporter(ageMs, 2 * ageMs);
+    } else if (finalized) {
+      counters.add(Counter.RECORDS_LATE);
+    }
+    if (finalized) {
+      losses.markIncompleteThrough(openEpoch - 1, Counter.RECORDS_LATE);
+    }
   }
 
   private @Nullable Counter fault(RecordBatch one, long endMs, int rate) {
@@ -325,20 +486,31 @@ public final class Collector {
     if (endMs > nowMs + MAX_SKEW_MS) {
       return Counter.RECORDS_EARLY;
     }
-    if (rate < 1) {
-      return Counter.RECORDS_UNKNOWN_RATE;
-    }
-    if (rate > 1 && settings.samplingRate() == 1) {
-      return Counter.RECORDS_UNEXPECTEDLY_SAMPLED;
-    }
-    if (rate > settings.maxSamplingRate()) {
-      return Counter.RECORDS_SAMPLING_NOT_ALLOWED;
+    if (rateFault(rate) != null) {
+      return rateFault(rate);
     }
     long packets = one.packets[0];
     boolean oversized =
         packets > (Long.MAX_VALUE >> 16) / rate
             || (rate > 1 && one.bytes[0] > packets * settings.largestPacketBytes());
     return oversized ? Counter.RECORDS_OVERSIZED : null;
+  }
+
+  private @Nullable Counter rateFault(int rate) {
+    if (rate < 1) {
+      return Counter.RECORDS_UNKNOWN_RATE;
+    }
+    if (rate > 1 && settings.samplingRate() == 1) {
+      return Counter.RECORDS_UNEXPECTEDLY_SAMPLED;
+    }
+    return rate > settings.maxSamplingRate() ? Counter.RECORDS_SAMPLING_NOT_ALLOWED : null;
+  }
+
+  private void refuse(Counter fault, int rate) {
+    if (fault == Counter.RECORDS_SAMPLING_NOT_ALLOWED) {
+      log.noteSamplingNotAllowed(sender, rate, nowMs);
+    }
+    lose(fault);
   }
 
   /** Gives each unfinalized epoch its part. The parts are whole numbers that add up exactly. */
@@ -388,10 +560,73 @@ public final class Collector {
         lose(Counter.RECORDS_WITHOUT_START);
         return;
       }
+      if (!settings.stampByArrival() && !headerAgrees(0)) {
+        // Its times show nothing, and the header spoils every epoch that it could belong to.
+        return;
+      }
       long endMs = settings.stampByArrival() ? arrivalMs() : one.timeMs[0];
-      long longestMs =
-          settings.longestRecordMs() > 0 ? settings.longestRecordMs() : LONGEST_ABSENCE_MS;
-      take(one, endMs, Math.max(0, Math.min(durationMs, longestMs)), statedRate);
+      long spanMs = Math.max(0, durationMs);
+      if (repeatedStarts != null && endMs >= 0) {
+        long flow = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), startStamp);
+        spanMs = repeatedStarts.spanMs(flow, endMs, spanMs, earliestArrivalMs());
+      }
+      if (spanMs == RepeatedStarts.UNKNOWN) {
+        lose(Counter.RECORDS_WITHOUT_START);
+        return;
+      }
+      take(one, endMs, Math.min(spanMs, LONGEST_ABSENCE_MS), statedRate);
+    }
+
+    @Override
+    public void describeFlow(long stamp, int reason) {
+      startStamp = stamp;
+      endReason = reason;
+    }
+
+    @Override
+    public void exported(long headerMs) {
+      exportMs = headerMs;
+    }
+
+    /** Until the edge gives a record of its own, it is taken to be sampled as the rest is. */
+    @Override
+    public void skipped(int statedRate) {
+      if (keptAny || settings.samplingRate() == 1) {
+        return;
+      }
+      int rate = rateOf(statedRate);
+      Counter fault = rateFault(rate);
+      if (fault == null) {
+        losses.sampler(openEpoch, rate);
+      } else {
+        refuse(fault, rate);
+      }
+    }
+
+    @Override
+    public void samples(int rate) {
+      if (rateFault(rate) == null) {
+        losses.sampler(openEpoch, rate);
+      }
+    }
+
+    @Override
+    public void rateChanged(int before, int after) {
+      // Records without a usable rate have spoilt their epochs already.
+      if (rateOf(before) > 0 && rateOf(before) != rateOf(after)) {
+        requireNonNull(exporter).rateChangedMs = nowMs;
+        lose(Counter.EXPORTER_RATE_CHANGES);
+      }
+    }
+
+    @Override
+    public long earliestArrivalMs() {
+      return Collector.this.earliestArrivalMs();
+    }
+
+    @Override
+    public long latestArrivalMs() {
+      return nowMs;
     }
 
     @Override
@@ -415,9 +650,12 @@ public final class Collector {
     @Override
     public void timeout(long timeoutMs, boolean includesActive) {
       requireNonNull(exporter).statedTimeout = includesActive;
-      extendDelayFor(timeoutMs);
+      exporter.statedHoldMs = timeoutMs;
+      if (timeoutMs > 0) {
+        extendDelayFor(timeoutMs, false);
+      }
       if (timeoutMs > delayMs) {
-        rejectLateExporter(timeoutMs);
+        rejectLateExporter(timeoutMs, timeoutMs + SILENCE_GRACE_MS);
       }
     }
   }

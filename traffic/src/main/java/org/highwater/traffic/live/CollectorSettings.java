@@ -11,7 +11,8 @@ import org.highwater.traffic.export.Protocol;
  * @param delayMs how long after an epoch's close its records may still come
  * @param longestDelayMs up to this, the delay follows an exporter that turns out to be slower
  * @param timeoutStated whether the operator has said how long the exporters hold a flow
- * @param longestRecordMs no record is taken to span more; 0 to believe every record's start
+ * @param longestRecordMs the active timeout, if records repeat their flow's first start; 0 to
+ *     believe every record's start
  * @param samplingRate for records whose exporter states none, or 0
  * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
  */

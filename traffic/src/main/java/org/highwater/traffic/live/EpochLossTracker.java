@@ -77,6 +77,13 @@ public final class EpochLossTracker {
     lastRate = rate;
   }
 
+  /** Notes a sampler that runs in this epoch, whether or not it picks anything. */
+  void sampler(long epoch, int rate) {
+    Entry entry = entry(epoch);
+    entry.rate = Math.max(entry.rate, rate);
+    lastRate = Math.max(lastRate, rate);
+  }
+
   void loseSamples(long first, long last, long samples, Counter why) {
     for (long epoch = Math.max(first, last - REMEMBERED_EPOCHS); epoch <= last; epoch++) {
       Entry entry = entry(epoch);

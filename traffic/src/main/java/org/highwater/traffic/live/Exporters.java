@@ -4,21 +4,47 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.StreamId;
 import org.jspecify.annotations.Nullable;
 
-/** The streams that a listener hears, and when it last heard each. */
+/**
+ * The streams that a listener hears, and what each has shown. One that has carried traffic is
+ * waited for until another takes its place, since a dead line card sounds like an idle one.
+ */
 final class Exporters {
   /** Chosen, not measured: a large router has a few streams for each of about 20 line cards. */
   static final int MAX_STREAMS = 64;
 
-  /** One silent for this long is taken to be gone. It is four times the longest usual timeout. */
+  /**
+   * One that is not waited for makes room after this. It is four times the longest usual timeout.
+   */
   static final int GONE_AFTER_MS = 60_000;
 
   static final class Exporter {
+    final StreamId id;
     final ExportStream stream;
+
+    /** Its last datagram arrived no earlier than this, though it may have been read much later. */
     long heardMs;
+
+    /** All that it had sent by this time has been read or is known to be lost. */
+    long passedMs = Long.MIN_VALUE;
+
+    /** The longest that it has been seen to hold traffic when nothing was wrong. */
+    long shownHoldMs;
+
+    /** The longest timeout that its options records state at present. */
+    long statedHoldMs;
+
+    /** Flows that began before this may have been sampled at an earlier rate. */
+    long rateChangedMs = Long.MIN_VALUE;
+
+    /** How far its headers' times trail their arrival, if its records are stamped by arrival. */
+    long clockLagMs;
+
+    final StallDetector stalls = new StallDetector();
 
     /** A stream of nothing but options or counters is not waited for. */
     boolean carriesTraffic;
@@ -37,19 +63,23 @@ final class Exporters {
     /** Whether it has been silent since its domain began to export from another port. */
     boolean superseded;
 
-    private Exporter(ExportStream stream) {
+    private Exporter(StreamId id, ExportStream stream) {
+      this.id = id;
       this.stream = stream;
     }
 
-    private boolean isAwaitedAt(long timeMs) {
-      return carriesTraffic && !superseded && heardMs > timeMs - GONE_AFTER_MS;
+    private boolean isAwaited() {
+      return carriesTraffic && !superseded;
     }
   }
 
   private final Map<StreamId, Exporter> byId = new HashMap<>();
   private final Function<StreamId, ExportStream> newStream;
 
-  Exporters(Function<StreamId, ExportStream> newStream) {
+  private final boolean trustSilence;
+
+  Exporters(Function<StreamId, ExportStream> newStream, boolean trustSilence) {
+    this.trustSilence = trustSilence;
     this.newStream = newStream;
   }
 
@@ -57,7 +87,7 @@ final class Exporters {
   @Nullable Exporter find(StreamId id, long nowMs) {
     Exporter exporter = byId.get(id);
     if (exporter == null && (byId.size() < MAX_STREAMS || evictGone(nowMs))) {
-      exporter = new Exporter(newStream.apply(id));
+      exporter = new Exporter(id, newStream.apply(id));
       byId.put(id, exporter);
     }
     return exporter;
@@ -71,42 +101,34 @@ final class Exporters {
     byId.forEach((id, exporter) -> exporter.superseded |= id.differsOnlyInPort(successor));
   }
 
-  /** A stream heard after this time that may hold a flow for any length of time; null if none. */
-  @Nullable StreamId withUnknownTimeout(long afterMs) {
-    for (Map.Entry<StreamId, Exporter> entry : byId.entrySet()) {
-      Exporter each = entry.getValue();
-      boolean counts = each.carriesFlows && !each.superseded;
-      if (counts && each.heardMs > afterMs && !each.statedTimeout && !each.showedTimeout) {
-        return entry.getKey();
+  /** A stream that is waited for and meets the condition; null if there is none. */
+  @Nullable Exporter awaited(Predicate<Exporter> condition) {
+    for (Exporter each : byId.values()) {
+      if (each.isAwaited() && condition.test(each)) {
+        return each;
       }
     }
     return null;
   }
 
-  boolean anyCarriedTraffic() {
-    return byId.values().stream().anyMatch(exporter -> exporter.carriesTraffic);
-  }
-
-  /** Whether there are exporters of traffic, and each has been heard at or after this time. */
-  boolean allHeardSince(long sinceMs) {
-    boolean any = false;
-    for (Exporter exporter : byId.values()) {
-      if (exporter.isAwaitedAt(sinceMs)) {
-        if (exporter.heardMs < sinceMs) {
-          return false;
-        }
-        any = true;
+  /** The longest that any stream is known to hold traffic, of the times that are at most this. */
+  long longestHoldMs(long atMostMs) {
+    long longestMs = 0;
+    for (Exporter each : byId.values()) {
+      if (!each.superseded) {
+        longestMs = Math.max(longestMs, each.shownHoldMs);
+        longestMs = Math.max(longestMs, each.statedHoldMs <= atMostMs ? each.statedHoldMs : 0);
       }
     }
-    return any;
+    return longestMs;
   }
 
   private boolean evictGone(long nowMs) {
-    Map.Entry<StreamId, Exporter> quietest =
-        byId.entrySet().stream()
-            .min(Comparator.comparingLong(entry -> entry.getValue().heardMs))
-            .orElseThrow();
-    return quietest.getValue().heardMs <= nowMs - GONE_AFTER_MS
-        && byId.remove(quietest.getKey()) != null;
+    return byId.values().stream()
+        .filter(each -> trustSilence || !each.isAwaited())
+        .filter(each -> each.heardMs <= nowMs - GONE_AFTER_MS)
+        .min(Comparator.comparingLong(each -> each.heardMs))
+        .map(quietest -> byId.remove(quietest.id))
+        .isPresent();
   }
 }

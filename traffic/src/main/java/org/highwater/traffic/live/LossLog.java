@@ -70,7 +70,21 @@ public final class LossLog {
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
-      case EXPORTER_SILENCES -> "not heard after an epoch's end; see trust_silence";
+      case EXPORTER_SILENCES ->
+          "not heard after an epoch's end; see trust_silence, or restart the switch if this stream"
+              + " is gone for good";
+      case EXPORTER_STALLS -> "the exporter was held up, so it may have lost or delayed traffic";
+      case EXPORTER_CLOCK_WRONG ->
+          "its datagrams' times are over a second from their arrival; set its clock and this"
+              + " host's, or set stamp_by_arrival";
+      case EXPORTER_RATE_CHANGES -> "the sampling rate changed, at a moment that is not known";
+      case EXPORTER_RATE_UNCONFIRMED ->
+          "the sampling rate was not stated again after an epoch's end; have the exporter repeat"
+              + " its options every 10 s, or promise the rate as sampling_rate";
+      case RECORDS_UNKNOWN_DIRECTION ->
+          "traffic may have been seen leaving, and would count twice; export one-way flows from"
+              + " ingress only, or set edge_interfaces to leave out those from egress";
+      case LISTENER_CLOCK_STEPS -> "this host's clock was stepped; have it slewed instead";
       case EXPORTER_ARRIVALS -> "the input has just begun; epochs count from its first whole one";
       case EXPORTER_TIMEOUT_UNKNOWN ->
           "the exporter has neither stated its active timeout nor been seen to apply one, so it may"
