@@ -41,11 +41,14 @@ export async function ask(origin, path, { headers, ...options }) {
 }
 
 /**
- * @param once for a change that is not safe to repeat when its outcome is unknown
+ * All attempts at a change share an idempotency key, so it happens at most once. Each names the last change that it
+ * may follow, and only a request that is still being sent learns of newer ones, so one that was given up undoes nothing.
+ *
  * @param rounds how often to go round the coordinators, which outlasts an election by default
  */
-export async function request(method, path, { body, headers, signal, once, rounds = ROUNDS } = {}) {
-  const options = { method, body: JSON.stringify(body), headers: { ...headers, ...(body && { 'Content-Type': 'application/json' }) } };
+export async function request(method, path, { body, headers, signal, rounds = ROUNDS } = {}) {
+  const ofChange = method !== 'GET' && { 'Idempotency-Key': newIdempotencyKey(), 'Highwater-Last-Change': 0 };
+  const options = { method, body: JSON.stringify(body), headers: { ...ofChange, ...headers, ...(body && { 'Content-Type': 'application/json' }) } };
   let failure = new Problem({ code: 'unavailable', detail: 'no coordinator can be reached' });
   for (let attempt = 1; ; attempt++) {
     const origin = current;
@@ -54,11 +57,16 @@ export async function request(method, path, { body, headers, signal, once, round
       const response = await ask(origin, path, { ...options, signal: signal ? AbortSignal.any([signal, timeout]) : timeout });
       return await response.json();
     } catch (error) {
+      if (error.status === 412 && error.last_change > options.headers['Highwater-Last-Change']) {
+        options.headers['Highwater-Last-Change'] = error.last_change;
+        attempt--;
+        continue;
+      }
       if (signal?.aborted || error.status <= 500) throw error;
       if (error instanceof Problem) failure = error;
     }
     leave(origin);
-    if (once || attempt >= rounds * members.length) throw failure;
+    if (attempt >= rounds * members.length) throw failure;
     if (attempt % members.length === 0) await pause(PAUSE_BETWEEN_ROUNDS_MS);
   }
 }

@@ -11,7 +11,7 @@ const DAY_SECONDS = 86_400;
 function IssueToken({ onIssued }) {
   const issue = ({ owner, role, queries, share, days }) => {
     const body = { owner, role, max_queries: Number(queries), max_share: share / 100, expires_in_seconds: days ? days * DAY_SECONDS : undefined };
-    return request('POST', '/v1/tokens', { body, once: true }).then(onIssued);
+    return request('POST', '/v1/tokens', { body }).then(onIssued);
   };
   return html`
     <${FormButton} label="Issue a token" small onSubmit=${issue}>

@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a request to one coordinator after another, until one gives a definite reply. Between
  * rounds it waits, with exponential backoff and jitter.
+ *
+ * <p>An attempt that is given up may still arrive later. It then has no effect if another attempt
+ * had one, since all share an idempotency key. Nor does it undo a later request, since it names the
+ * last change that it may follow, and only a request that is still being sent learns of newer ones.
  */
 final class Failover {
   /** Keeps a retry prompt after an election. Chosen by judgement. */
@@ -52,6 +56,7 @@ final class Failover {
     long deadlineMs = nowMs() + settings.totalTimeout().toMillis();
     Map<URI, String> failures = new LinkedHashMap<>();
     int first = preferred;
+    long lastChange = 0;
     for (int round = 0; ; round++) {
       long timeoutMs = settings.attemptTimeout().toMillis() << Math.min(round, 4);
       long pauseMs = pauseMs(round);
@@ -65,8 +70,14 @@ final class Failover {
         }
         try {
           HttpResponse<byte[]> response =
-              attempt(coordinator, request, Math.min(timeoutMs, leftMs));
+              attempt(coordinator, request, lastChange, Math.min(timeoutMs, leftMs));
           Reply reply = new Reply(coordinator, response.statusCode(), response.body());
+          while (reply.status() == 412 && reply.json().path("last_change").asLong() > lastChange) {
+            lastChange = reply.json().path("last_change").asLong();
+            leftMs = Math.max(0, deadlineMs - nowMs());
+            response = attempt(coordinator, request, lastChange, Math.min(timeoutMs, leftMs));
+            reply = new Reply(coordinator, response.statusCode(), response.body());
+          }
           long retryAfterMs = reply.status() == 429 ? retryAfterMs(response) : -1;
           if (retryAfterMs >= 0 && nowMs() + retryAfterMs + pauseMs < deadlineMs) {
             failures.put(coordinator, reply.problem().getMessage());
@@ -93,8 +104,13 @@ final class Failover {
     }
   }
 
-  /** The timeout covers the body too, which the one in {@link HttpRequest} does not. */
-  HttpResponse<byte[]> attempt(URI coordinator, Request request, long timeoutMs) {
+  /**
+   * The timeout covers the body too, which the one in {@link HttpRequest} does not.
+   *
+   * @param lastChange null leaves it to the coordinator, for as long as the connection is open
+   */
+  HttpResponse<byte[]> attempt(
+      URI coordinator, Request request, @Nullable Long lastChange, long timeoutMs) {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(coordinator + request.path()))
             .header("Authorization", "Bearer " + settings.token());
@@ -106,6 +122,9 @@ final class Failover {
     }
     if (request.idempotencyKey() != null) {
       builder.header("Idempotency-Key", request.idempotencyKey());
+      if (lastChange != null) {
+        builder.header("Highwater-Last-Change", lastChange.toString());
+      }
     }
     CompletableFuture<HttpResponse<byte[]>> response =
         http.sendAsync(builder.build(), BodyHandlers.ofByteArray());

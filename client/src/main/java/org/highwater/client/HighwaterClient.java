@@ -152,7 +152,8 @@ public final class HighwaterClient implements AutoCloseable {
 
   /** One attempt at one coordinator, whatever its status. */
   public Reply sendTo(URI coordinator, Request request) {
-    var response = failover.attempt(coordinator, request, settings.attemptTimeout().toMillis());
+    var response =
+        failover.attempt(coordinator, request, null, settings.attemptTimeout().toMillis());
     return new Reply(coordinator, response.statusCode(), response.body());
   }
 

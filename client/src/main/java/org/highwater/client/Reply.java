@@ -1,5 +1,7 @@
 package org.highwater.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -8,7 +10,13 @@ import java.net.URI;
 
 /** What one coordinator replied. */
 public record Reply(URI coordinator, int status, byte[] body) {
-  private static final JsonMapper JSON = new JsonMapper();
+  /** A backup is one string, which can be longer than Jackson allows by default. */
+  private static final JsonMapper JSON =
+      new JsonMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+              .build());
 
   public boolean isSuccess() {
     return status / 100 == 2;

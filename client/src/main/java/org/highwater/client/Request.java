@@ -12,17 +12,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path from {@code /}, with its query string
  * @param body null for none
- * @param idempotencyKey null for none
+ * @param idempotencyKey all attempts share it. A change that is given none gets a fresh one
  */
 public record Request(
     String method, String path, @Nullable JsonNode body, @Nullable String idempotencyKey) {
+  public Request {
+    if (idempotencyKey == null && !method.equals("GET")) {
+      idempotencyKey = UUID.randomUUID().toString();
+    }
+  }
+
   public static Request get(String path) {
     return new Request("GET", path, null, null);
   }
 
-  /** With a fresh idempotency key, which all attempts of this request share. */
   public static Request post(String path, JsonNode body) {
-    return new Request("POST", path, body, UUID.randomUUID().toString());
+    return new Request("POST", path, body, null);
   }
 
   public static Request put(String path, @Nullable JsonNode body) {

@@ -82,6 +82,29 @@ class HighwaterClientTest {
   }
 
   @Test
+  void everyChangeKeepsItsKeyAndAsksAgainAfterTheChangeThatCameFirst() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    List<String> stamps = new CopyOnWriteArrayList<>();
+    URI server =
+        serve(
+            exchange -> {
+              keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+              stamps.add(exchange.getRequestHeaders().getFirst("Highwater-Last-Change"));
+              int status = List.of(200, 503, 412).get(keys.size() % 3);
+              begin(exchange, status, "{\"last_change\": 7}").close();
+            });
+    try (var client = HighwaterClient.connect(List.of(server), "t")) {
+      for (String method : List.of("PUT", "DELETE", "POST", "PATCH")) {
+        keys.clear();
+        stamps.clear();
+        client.call(new Request(method, "/v1/devices", null, null));
+        assertThat(keys).doesNotContainNull().containsOnly(keys.get(0));
+        assertThat(stamps).containsExactly("0", "0", "7");
+      }
+    }
+  }
+
+  @Test
   void aRefusalIsFinalButARateLimitIsWaitedOut() throws IOException {
     AtomicInteger requests = new AtomicInteger();
     URI server =

@@ -74,8 +74,11 @@ export function ComposePage({ me, status, queries, params }) {
         noteQuery({ ...saved, state: 'standing' });
         go(`queries/${saved.id}`);
       } catch (error) {
-        if (error.status === 422) setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' } });
-        else if (error.status === 400) setAssessment({ draft, error });
+        if (error.status === 422) {
+          // A refusal is final for its key, and room may be freed before the next try.
+          idempotencyKeys.delete(json);
+          setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' } });
+        } else if (error.status === 400) setAssessment({ draft, error });
         else throw error;
       }
     });

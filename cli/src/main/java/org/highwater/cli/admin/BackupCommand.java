@@ -68,10 +68,13 @@ public final class BackupCommand {
     protected int run(HighwaterClient client, Output output) throws IOException {
       JsonNode reply = client.call(Request.post("/v1/restore", read()));
       output.done(
-          "Restored %s, answered from epoch %s on."
+          "Restored %s, answered from epoch %s on.%s"
               .formatted(
                   Figures.count(reply.path("queries").asLong(), "query", "queries"),
-                  reply.path("first_epoch")),
+                  reply.path("first_epoch"),
+                  reply.has("revoked_token")
+                      ? " The backup lists your token as revoked, so use another from now on."
+                      : ""),
           reply,
           Column.number("QUERIES", "queries"),
           Column.number("FIRST EPOCH", "first_epoch"));

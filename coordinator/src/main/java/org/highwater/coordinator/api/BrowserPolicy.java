@@ -52,7 +52,7 @@ final class BrowserPolicy implements Handler<RoutingContext> {
           .putHeader("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
           .putHeader(
               "Access-Control-Allow-Headers",
-              "Authorization, Content-Type, Idempotency-Key, Last-Event-ID")
+              "Authorization, Content-Type, Idempotency-Key, Highwater-Last-Change, Last-Event-ID")
           .putHeader("Access-Control-Max-Age", "600")
           .setStatusCode(204)
           .end();

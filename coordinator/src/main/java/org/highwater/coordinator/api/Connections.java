@@ -171,6 +171,10 @@ final class Connections {
       }
     }
 
+    boolean isOpen() {
+      return socket.isOpen();
+    }
+
     FairShare.Claim hold(long bytes) {
       return heldBytes.claim(holder, bytes, () -> evict("too_many_bytes"));
     }

@@ -115,7 +115,14 @@ final class Dispatcher {
                           exchange,
                           endpoint,
                           body ->
-                              new Call(token, address, path, parameters, request.headers(), body));
+                              new Call(
+                                  token,
+                                  address,
+                                  path,
+                                  parameters,
+                                  request.headers(),
+                                  body,
+                                  exchange::clientWaits));
                     }));
   }
 

@@ -7,6 +7,8 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.wire.link.FairShare;
@@ -62,6 +64,27 @@ final class Exchange {
             step.run();
           }
         });
+  }
+
+  /**
+   * Whether the connection was open at some moment after this call began. It blocks its worker
+   * thread until the event loop has looked at the socket twice, since a request that waited out a
+   * pause is read in one turn, and the close behind it in the next.
+   */
+  boolean clientWaits() {
+    CompletableFuture<Boolean> open = new CompletableFuture<>();
+    Runnable look = () -> open.complete(client.isOpen());
+    loop.runOnContext(nothing -> afterNextPoll(() -> afterNextPoll(look)));
+    try {
+      return open.get();
+    } catch (InterruptedException | ExecutionException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private void afterNextPoll(Runnable step) {
+    loop.owner().setTimer(1, timer -> step.run());
   }
 
   /** Reads the body itself: Vert.x's own reader would decode what curl labels as a form. */

@@ -73,6 +73,7 @@ public final class PeriodicCommands implements Runnable {
       tickedEpoch = epoch;
       command.setTick(
           Tick.newBuilder()
+              .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setRetentionMs(retention.ms(state.answers().oldestEpoch(), nowMs))
               .setCorrectsTime(true));
     } else if (state.isFormed() && rotation.isDue(epoch)) {

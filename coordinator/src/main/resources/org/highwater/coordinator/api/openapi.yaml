@@ -5,7 +5,8 @@ info:
   description: >-
     Standing threshold queries over a whole network's traffic, answered every 5-second epoch.
     Every coordinator serves all of this. After a 503, ask another. x-role is the least role that
-    may call an operation. Later versions may add fields to any reply.
+    may call an operation. Every change takes the headers that components.parameters describes as
+    IdempotencyKey and LastChange. Later versions may add fields to any reply.
 security: [{bearer: []}]
 
 paths:
@@ -547,7 +548,10 @@ paths:
               schema:
                 type: object
                 required: [queries, first_epoch]
-                properties: {queries: {type: integer}, first_epoch: {type: integer}}
+                properties:
+                  queries: {type: integer}
+                  first_epoch: {type: integer}
+                  revoked_token: {type: string, description: "The caller's own token, if the backup revoked it."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/status:
@@ -590,6 +594,16 @@ components:
     bearer: {type: http, scheme: bearer}
 
   parameters:
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A retry with the same token and key has the first attempt's outcome, and no effect.
+      schema: {type: string, maxLength: 255}
+    LastChange:
+      name: Highwater-Last-Change
+      in: header
+      description: Start with 0. A 412 means that nothing was saved, and gives the number with which to ask again.
+      schema: {type: integer, minimum: 0}
     Id: {name: id, in: path, required: true, schema: {type: string}}
     Top:
       name: top
@@ -1036,7 +1050,7 @@ components:
         status: {type: integer}
         code:
           enum: [malformed, unauthenticated, forbidden, over_quota, not_found, method_not_allowed, conflict, gone,
-                 too_large, does_not_fit, rate_limited, too_many_streams, internal, unavailable, overloaded]
+                 superseded, too_large, does_not_fit, rate_limited, too_many_streams, internal, unavailable, overloaded]
         detail: {type: string}
         field: {type: string, description: "In a 400: the one at fault."}
         line: {type: integer, description: "This and the next four: for a mistake in query text."}
@@ -1045,6 +1059,7 @@ components:
         mistake: {type: string}
         suggestion: {type: string}
         oldest_epoch: {type: integer, description: In a 410.}
+        last_change: {type: integer, description: "In a 412: the Highwater-Last-Change with which to ask again."}
         budget: {type: string, description: "This and what follows: in a 422."}
         unit: {type: string}
         needed: {type: number}

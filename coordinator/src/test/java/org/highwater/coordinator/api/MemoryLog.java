@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.highwater.consensus.ReplicatedLog;
@@ -23,6 +24,9 @@ final class MemoryLog implements ReplicatedLog {
   /** This many appends commit, and then report failure. */
   volatile int repliesToLose;
 
+  /** May block, as a coordinator may stall with a command in its hands. */
+  volatile Callable<?> beforeAppend = () -> null;
+
   MemoryLog(List<byte[]> committed, ReplicatedState state) {
     this.committed = committed;
     this.state = state;
@@ -32,6 +36,11 @@ final class MemoryLog implements ReplicatedLog {
   public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
     if (cutOff) {
       return CompletableFuture.failedFuture(new TimeoutException());
+    }
+    try {
+      beforeAppend.call();
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
     }
     synchronized (committed) {
       committed.add(command);

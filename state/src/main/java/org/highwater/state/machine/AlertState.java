@@ -3,6 +3,7 @@ package org.highwater.state.machine;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -63,6 +64,10 @@ public final class AlertState {
   /** By number, with removed ones that still have alerts to resolve. */
   public List<AlertRule> rules() {
     return List.copyOf(rules.values());
+  }
+
+  Optional<AlertRule> find(long number) {
+    return Optional.ofNullable(rules.get(number));
   }
 
   public long firingCount() {

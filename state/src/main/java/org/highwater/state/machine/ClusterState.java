@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterState implements ReplicatedState {
   public static final int BACKUP_FORMAT = 1;
 
+  /** The edition of the rules for requests that every new one names. */
+  public static final int RULES = 1;
+
   /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
 
@@ -110,6 +113,14 @@ public final class ClusterState implements ReplicatedState {
     return parts.alerts;
   }
 
+  public Outcomes outcomes() {
+    return parts.outcomes;
+  }
+
+  public ChangeStamps stamps() {
+    return parts.stamps;
+  }
+
   /** Why commands cannot be applied, if they cannot. */
   public Optional<String> writeError() {
     return store.writeError();
@@ -173,7 +184,7 @@ public final class ClusterState implements ReplicatedState {
         if (command.getTick().getCorrectsTime()) {
           parts.correctTime(command.getTimestampMs());
         }
-        parts.tick(command.getTimestampMs(), command.getTick().getRetentionMs());
+        parts.tick(command.getTimestampMs(), command.getTick());
         refreshCatalog();
       }
       case RAISE_ENVELOPES -> {

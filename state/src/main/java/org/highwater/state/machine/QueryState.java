@@ -33,6 +33,7 @@ import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.QuotaUse;
 import org.highwater.state.model.StoredQuery;
+import org.jspecify.annotations.Nullable;
 
 /** The queries, and the plan that follows from them. Any thread may call the public methods. */
 public final class QueryState {
@@ -43,14 +44,11 @@ public final class QueryState {
    */
   private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
 
-  /** Bounds the memory for idempotency keys that got a 422. Chosen by hand. */
+  /** How many idempotency keys with a 422 the first release kept. */
   private static final int MAX_REFUSED_KEYS = 10_000;
 
   /** The contract's 10 s from an acknowledgement to the first epoch, less a margin for clocks. */
   private static final long LATEST_START_MS = 9_500;
-
-  /** Thousands of ordinary queries, or dozens with the longest filters. Chosen by hand. */
-  private static final long MAX_BYTES_PER_OWNER = 4 << 20;
 
   private record RetryKey(String owner, String idempotencyKey) {
     static RetryKey of(Receipt receipt) {
@@ -61,7 +59,7 @@ public final class QueryState {
   private final Map<Long, StoredQuery> byNumber = new ConcurrentSkipListMap<>();
   private final Map<RetryKey, Long> byRetryKey = new ConcurrentHashMap<>();
 
-  /** An earlier attempt may still be on its way, as in a paused coordinator's socket. */
+  /** The first release's refusals. Later ones are among the {@link Outcomes}. */
   private final Map<RetryKey, Receipt> refused = new LinkedHashMap<>();
 
   public final SecretRotation rotation;
@@ -149,8 +147,19 @@ public final class QueryState {
     return Collections.unmodifiableMap(keys);
   }
 
-  /** Returns the earlier query if this is a retry. */
-  StoredQuery submit(Submit submit, Token token, long firstEpoch, long nowMs) {
+  /** Whether the first release saved this key or refused it, or a later one saved it. */
+  boolean knows(String owner, String idempotencyKey) {
+    RetryKey key = new RetryKey(owner, idempotencyKey);
+    return byRetryKey.containsKey(key) || refused.containsKey(key);
+  }
+
+  /**
+   * Returns the earlier query if this is a retry.
+   *
+   * @param limits null for a command of the first release
+   */
+  StoredQuery submit(
+      Submit submit, Token token, long firstEpoch, long nowMs, @Nullable SizeLimits limits) {
     Query query = QueryJson.parse(submit.getQueryJson().toByteArray());
     Receipt receipt =
         submit.getReceipt().toBuilder().setOwner(token.getOwner()).setSubmittedAtMs(nowMs).build();
@@ -167,30 +176,24 @@ public final class QueryState {
       if (hasFreedCapacitySince(submit.getAssessedPlanVersion())) {
         throw new CommandRejectedException(Code.CAPACITY_CHANGED, "room has been freed");
       }
-      refused.put(RetryKey.of(receipt), receipt);
+      if (limits == null) {
+        refused.put(RetryKey.of(receipt), receipt);
+      }
       if (refused.size() > MAX_REFUSED_KEYS) {
         refused.remove(refused.keySet().iterator().next());
       }
     }
     if (submit.getRefused() || refusedBefore) {
-      throw new CommandRejectedException(
-          Outcome.newBuilder()
-              .setCode(Code.REFUSED)
-              .setDetail(
-                  "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
-              .setExceededBudget(
-                  requireNonNull(refused.get(RetryKey.of(receipt))).getExceededBudget())
-              .build());
+      throw refusedBefore(refused.getOrDefault(RetryKey.of(receipt), receipt).getExceededBudget());
     }
     Optional<String> violation = quotaViolation(token, receipt.getShare());
     if (violation.isPresent()) {
       throw new CommandRejectedException(Code.OVER_QUOTA, violation.get());
     }
-    if (!token.getUnlimited() && bytesKeptFor(token.getOwner()) > MAX_BYTES_PER_OWNER) {
-      throw new CommandRejectedException(
-          Code.OVER_QUOTA,
-          token.getOwner()
-              + " has too many queries on record: cancelled ones count until their answers expire");
+    if (limits == null
+        && !token.getUnlimited()
+        && firstReleaseBytesOf(token.getOwner()) > SizeLimits.MAX_MEMORY_PER_OWNER_BYTES) {
+      throw SizeLimits.overQuota(token);
     }
     if (!AdmissionCodec.of(submit)
         .holds(plan, other -> requireNonNull(byNumber.get(other)).cost())) {
@@ -198,7 +201,7 @@ public final class QueryState {
     }
     long listsFromEpoch = listsInForceFrom(query, firstEpoch, nowMs);
     long number = lastNumber + 1;
-    raiseVersion(nowMs);
+    long addedVersion = nextVersion(nowMs);
     PlannedQuery planned =
         new PlannedQuery(
             number,
@@ -218,9 +221,13 @@ public final class QueryState {
                     submit.getFromReserve()),
             Math.max(listsFromEpoch, validFromEpoch),
             PlannedQuery.STANDING,
-            version,
-            version);
+            addedVersion,
+            addedVersion);
     StoredQuery stored = new StoredQuery(planned, receipt, 0);
+    if (limits != null) {
+      limits.requireRoomFor(stored, token);
+    }
+    version = addedVersion;
     put(stored);
     // Only now, or a reader could take the new query for a forgotten one.
     lastNumber = number;
@@ -228,6 +235,16 @@ public final class QueryState {
     queries.add(planned);
     setPlan(queries);
     return stored;
+  }
+
+  static CommandRejectedException refusedBefore(String budget) {
+    return new CommandRejectedException(
+        Outcome.newBuilder()
+            .setCode(Code.REFUSED)
+            .setDetail(
+                "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
+            .setExceededBudget(budget)
+            .build());
   }
 
   /**
@@ -269,10 +286,10 @@ public final class QueryState {
     replan();
   }
 
-  private long bytesKeptFor(String owner) {
+  private long firstReleaseBytesOf(String owner) {
     return byNumber.values().stream()
         .filter(query -> query.receipt().getOwner().equals(owner))
-        .mapToLong(StoredQuery::approximateBytes)
+        .mapToLong(StoredQuery::firstReleaseBytes)
         .sum();
   }
 

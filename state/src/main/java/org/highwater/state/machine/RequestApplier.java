@@ -17,6 +17,7 @@ import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.RequestIds;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.BadFrameException;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,13 @@ final class RequestApplier {
           Command.KindCase.REVOKE_CERTIFICATE,
           Command.KindCase.RESTORE);
 
+  /** What these do is for good, so their idempotency keys need no room, and they never lack it. */
+  private static final Set<Command.KindCase> HARMLESS_TO_REPEAT =
+      EnumSet.of(
+          Command.KindCase.CANCEL,
+          Command.KindCase.REVOKE_TOKEN,
+          Command.KindCase.REVOKE_CERTIFICATE);
+
   private final StateParts parts;
 
   RequestApplier(StateParts parts) {
@@ -74,14 +82,23 @@ final class RequestApplier {
 
   private Outcome decide(Command command) {
     Caller caller = command.getCaller();
-    Outcome outcome = parts.outcomeOf(caller.getRequest());
+    Outcome outcome = parts.outcomes.of(caller.getRequest());
     if (outcome != null) {
       return outcome;
     }
     Token token = parts.tokens.withId(caller.getToken()).orElse(null);
+    boolean keep = false;
     try {
       authorise(token, command);
-      outcome = carryOut(command, requireNonNull(token));
+      requireNonNull(token);
+      if (caller.getBodyDigest() != 0 && !HARMLESS_TO_REPEAT.contains(command.getKindCase())) {
+        parts.outcomes.requireRoomFor(token);
+        keep = true;
+      }
+      outcome =
+          caller.getRules() == 0
+              ? carryOut(command, token, null)
+              : carryOutWithinLimits(command, token);
     } catch (CommandRejectedException refusal) {
       outcome = refusal.outcome();
     } catch (IllegalArgumentException | BadFrameException e) {
@@ -90,8 +107,20 @@ final class RequestApplier {
           new CommandRejectedException(Code.CONFLICT, "not a valid command: " + e.getMessage())
               .outcome();
     }
-    outcome = outcome.toBuilder().setRequest(caller.getRequest()).build();
-    parts.remember(outcome);
+    outcome =
+        outcome.toBuilder()
+            .setRequest(caller.getRequest())
+            .setBodyDigest(caller.getBodyDigest())
+            .build();
+    if (outcome.getCode() == Code.SUPERSEDED || outcome.getCode() == Code.TOO_MANY_KEYS) {
+      // Nothing was decided, and the same request may come again.
+      return outcome;
+    }
+    if (keep) {
+      parts.outcomes.keep(outcome, requireNonNull(token));
+    } else {
+      parts.outcomes.remember(outcome);
+    }
     if (outcome.getCode() != Code.CAPACITY_CHANGED && outcome.getCode() != Code.REFUSED) {
       parts.audit.add(
           AuditEntry.newBuilder()
@@ -123,11 +152,61 @@ final class RequestApplier {
     }
   }
 
-  private Outcome carryOut(Command command, Token token) {
+  private Outcome carryOutWithinLimits(Command command, Token token) {
+    SizeLimits limits = new SizeLimits(parts);
+    if (command.hasSubmit()) {
+      return submitUnlessRefusedBefore(command, token, limits);
+    }
+    String subject = ChangeStamps.subjectOf(command, token, parts.alerts);
+    if (subject != null) {
+      parts.stamps.requireUnchangedSince(command.getCaller().getLastChange(), subject);
+    }
+    limits.requireRoomFor(command);
+    Outcome outcome = carryOut(command, token, limits);
+    if (command.hasRestore()) {
+      parts.tokens.restoreRevocations(command.getRestore().getTokensList());
+    }
+    if (subject != null) {
+      parts.stamps.changed(subject, parts.timeMs);
+    }
+    return outcome.toBuilder().setTokenSalt(command.getIssueToken().getSalt()).build();
+  }
+
+  /**
+   * A refusal is final for its key, since an earlier attempt may still be on its way, as in a
+   * paused coordinator's socket. A key that is saved stays with its query instead.
+   */
+  private Outcome submitUnlessRefusedBefore(Command command, Token token, SizeLimits limits) {
+    String key = command.getSubmit().getReceipt().getIdempotencyKey();
+    if (key.isEmpty() || parts.queries.knows(token.getOwner(), key)) {
+      return carryOut(command, token, limits);
+    }
+    String request = RequestIds.of("refused", token.getOwner(), key);
+    Outcome earlier = parts.outcomes.of(request);
+    if (earlier != null) {
+      throw QueryState.refusedBefore(earlier.getExceededBudget());
+    }
+    try {
+      return carryOut(command, token, limits);
+    } catch (CommandRejectedException refusal) {
+      if (refusal.outcome().getCode() == Code.REFUSED) {
+        parts.outcomes.requireRoomFor(token);
+        parts.outcomes.keep(
+            refusal.outcome().toBuilder().setRequest(request).clearDetail().build(), token);
+      }
+      throw refusal;
+    }
+  }
+
+  /**
+   * @param limits null for a command of the first release
+   */
+  private Outcome carryOut(Command command, Token token, @Nullable SizeLimits limits) {
     long nowMs = parts.timeMs;
     switch (command.getKindCase()) {
       case SUBMIT -> {
-        return about(parts.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs));
+        return about(
+            parts.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs, limits));
       }
       case CANCEL -> {
         return about(parts.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));

@@ -1,28 +1,19 @@
 package org.highwater.state.machine;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Form;
-import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.message.SavedQueries;
 import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Tick;
 import org.highwater.state.message.Token;
 import org.highwater.state.store.Tables;
-import org.jspecify.annotations.Nullable;
 
 /** The whole of the replicated state. Loading a snapshot replaces this object. */
 final class StateParts {
-
-  /**
-   * Copies of a command follow it within seconds, and this many requests take far longer. Chosen by
-   * hand.
-   */
-  private static final int OUTCOMES_KEPT = 20_000;
 
   /** A tick is sent for 2 s at most, so one that is further behind than this was not just slow. */
   private static final long MAX_TICK_AGE_MS = Epochs.LENGTH_MS;
@@ -33,7 +24,8 @@ final class StateParts {
   final TokenState tokens;
   final AuditLog audit;
   final AlertState alerts;
-  private final Map<String, Outcome> outcomes = new LinkedHashMap<>();
+  final Outcomes outcomes;
+  final ChangeStamps stamps;
 
   /** The latest timestamp of any command, unless a tick has shown that one to be wrong. */
   long timeMs;
@@ -46,7 +38,8 @@ final class StateParts {
     tokens = new TokenState(saved.getTokensList());
     audit = new AuditLog(store, saved.getAuditSequence());
     alerts = new AlertState(saved.getAlerts());
-    saved.getOutcomesList().forEach(this::remember);
+    outcomes = new Outcomes(saved);
+    stamps = new ChangeStamps(saved.getStamps());
   }
 
   static StateParts formed(Form form, long timestampMs, Tables store) {
@@ -80,18 +73,6 @@ final class StateParts {
     return queries.plan().version() != 0;
   }
 
-  /** Null if this request is new. */
-  @Nullable Outcome outcomeOf(String request) {
-    return outcomes.get(request);
-  }
-
-  void remember(Outcome outcome) {
-    outcomes.put(outcome.getRequest(), outcome);
-    if (outcomes.size() > OUTCOMES_KEPT) {
-      outcomes.remove(outcomes.keySet().iterator().next());
-    }
-  }
-
   /** Undoes a timestamp from a clock that was far ahead. */
   void correctTime(long tickMs) {
     // Published answers show that their epoch has closed, even if the tick's sender was paused.
@@ -101,21 +82,24 @@ final class StateParts {
     }
   }
 
-  void tick(long nowMs, long retentionMs) {
+  void tick(long nowMs, Tick tick) {
     answers.finalizeEpochs(queries.plan(), nowMs);
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
-    answers.expire(nowMs - retentionMs);
-    queries.forget(answers.oldestEpoch(), nowMs - retentionMs);
+    answers.expire(nowMs - tick.getRetentionMs());
+    long keyRetentionMs = Math.max(tick.getRetentionMs(), tick.getKeyRetentionMs());
+    queries.forget(answers.oldestEpoch(), nowMs - keyRetentionMs);
+    outcomes.tick(nowMs, keyRetentionMs);
   }
 
   Snapshot save() {
-    return Snapshot.newBuilder()
+    return outcomes
+        .addTo(Snapshot.newBuilder())
         .setTimeMs(timeMs)
         .setCluster(cluster.save())
         .setQueries(queries.save())
         .setAnswers(answers.save())
         .addAllTokens(tokens.all())
-        .addAllOutcomes(outcomes.values())
+        .setStamps(stamps.save())
         .setAlerts(alerts.save())
         .setAuditSequence(audit.lastSequence())
         .build();
@@ -131,6 +115,7 @@ final class StateParts {
         .setQueries(
             saved.toBuilder()
                 .clearSecrets()
+                .clearRefused()
                 .clearLists()
                 .addAllLists(
                     saved.getListsList().stream()

@@ -13,6 +13,7 @@ import org.highwater.state.message.Token;
 public final class TokenState {
   private final Map<String, Token> byId = new ConcurrentHashMap<>();
   private final Map<String, Token> byHash = new ConcurrentHashMap<>();
+  private long savedBytes;
 
   TokenState(List<Token> saved) {
     saved.forEach(this::put);
@@ -49,7 +50,7 @@ public final class TokenState {
       throw new CommandRejectedException(
           Code.CONFLICT, "there is already a token " + token.getId());
     }
-    put(token);
+    put(token.toBuilder().clearSalt().build());
   }
 
   void revoke(String id, long nowMs) {
@@ -71,6 +72,28 @@ public final class TokenState {
     saved.stream().filter(token -> !byId.containsKey(token.getId())).forEach(this::put);
   }
 
+  /**
+   * A new cluster is often formed with the old one's first token, which may have leaked since. It
+   * stays valid only if nobody could administer the cluster without it.
+   */
+  void restoreRevocations(List<Token> saved) {
+    for (Token token : saved) {
+      Token present = byId.get(token.getId());
+      if (token.getRevokedAtMs() != 0
+          && present != null
+          && present.getRevokedAtMs() == 0
+          && byId.values().stream()
+              .anyMatch(other -> !other.equals(present) && isLastingAdministrator(other))) {
+        put(present.toBuilder().setRevokedAtMs(token.getRevokedAtMs()).build());
+      }
+    }
+  }
+
+  /** The most that they take in a backup, even once revoked. */
+  long savedBytes() {
+    return savedBytes;
+  }
+
   private static boolean isLastingAdministrator(Token token) {
     return token.getRole() == Role.ADMINISTRATOR
         && token.getRevokedAtMs() == 0
@@ -78,7 +101,9 @@ public final class TokenState {
   }
 
   private void put(Token token) {
-    byId.put(token.getId(), token);
+    if (byId.put(token.getId(), token) == null) {
+      savedBytes += SizeLimits.bytesOf(token.toBuilder().clearRevokedAtMs().build());
+    }
     byHash.put(token.getSha256(), token);
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.state.model;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import org.highwater.core.budget.Cost;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
@@ -13,8 +15,24 @@ import org.highwater.wire.codec.PlanCodec;
  * An acknowledged query.
  *
  * @param cancelledAtMs 0 while it stands
+ * @param savedBytes the most that it takes in a backup, which is more than it takes in the plan
+ * @param memoryBytes about what it takes of the heap
  */
-public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledAtMs) {
+public record StoredQuery(
+    PlannedQuery planned, Receipt receipt, long cancelledAtMs, long savedBytes, long memoryBytes) {
+
+  /** Tags, lengths, and the numbers that a cancel, a restore or a larger envelope adds. */
+  private static final int GROWTH_BYTES = 96;
+
+  public StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledAtMs) {
+    this(
+        planned,
+        receipt,
+        cancelledAtMs,
+        save(planned, receipt, cancelledAtMs).getSerializedSize() + (long) GROWTH_BYTES,
+        memoryBytes(planned.query(), receipt));
+  }
+
   public long number() {
     return planned.number();
   }
@@ -71,15 +89,34 @@ public record StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledA
         cancelledAtMs);
   }
 
-  /** About how much memory it takes: a fixed part, and a part for each value of its filter. */
-  public long approximateBytes() {
-    Filter filter = planned.query().filter();
+  /** What the first release took for its memory, which left out much of a filter. */
+  public long firstReleaseBytes() {
+    return fixedAndPlainValueBytes(planned.query().filter());
+  }
+
+  private static long fixedAndPlainValueBytes(Filter filter) {
     int values = filter.srcIp().size() + filter.dstIp().size();
     values += filter.srcPort().size() + filter.dstPort().size() + filter.proto().size();
     return 600 + 40L * values;
   }
 
+  private static long memoryBytes(Query query, Receipt receipt) {
+    Filter filter = query.filter();
+    return fixedAndPlainValueBytes(filter)
+        + 40L * (filter.device().size() + filter.inIf().size())
+        + filter.lists().stream()
+            .flatMap(condition -> condition.labels().stream())
+            .mapToLong(label -> 48L + label.getBytes(UTF_8).length)
+            .sum()
+        + query.name().length()
+        + receipt.getIdempotencyKey().length();
+  }
+
   public SavedQuery save() {
+    return save(planned, receipt, cancelledAtMs);
+  }
+
+  private static SavedQuery save(PlannedQuery planned, Receipt receipt, long cancelledAtMs) {
     return SavedQuery.newBuilder()
         .setPlanned(PlanCodec.encode(planned))
         .setName(planned.query().name())

@@ -14,14 +14,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Submits the API's commands to the log, and retries them. Each has a random id, so the state
- * machine applies it at most once (Ongaro's thesis, 6.3). Every future here fails with {@link
+ * Submits the API's commands to the log, and retries them. Each has an id, so the state machine
+ * applies it at most once (Ongaro's thesis, 6.3). Every future here fails with {@link
  * NoQuorumException} alone.
  */
 public final class CommandSubmitter {
@@ -78,13 +79,16 @@ public final class CommandSubmitter {
             .register(metrics);
   }
 
-  /** Has a person's command applied at most once, however often it has to be sent. */
-  public CompletableFuture<Outcome> request(Command.Builder command, String token, String address) {
-    command.setCaller(
-        Caller.newBuilder()
-            .setRequest(UUID.randomUUID().toString())
-            .setToken(token)
-            .setAddress(address));
+  /**
+   * Has a person's command applied at most once, however often it has to be sent.
+   *
+   * @param caller gets a random id, unless it has one from an idempotency key
+   */
+  public CompletableFuture<Outcome> request(Command.Builder command, Caller.Builder caller) {
+    if (caller.getRequest().isEmpty()) {
+      caller.setRequest(UUID.randomUUID().toString());
+    }
+    command.setCaller(caller.setRules(ClusterState.RULES));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     attempt(command, outcome, 0, 0);
     return outcome;

@@ -21,8 +21,10 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
+import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.Tick;
+import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Store;
@@ -37,6 +39,7 @@ public final class Replica implements AutoCloseable {
   public final ClusterState state;
   private final Store store;
   public long nowMs = START_MS;
+  long retentionMs = RETENTION_MS;
 
   public Replica(Path directory) throws IOException {
     store = new Store(directory, new SimpleMeterRegistry());
@@ -68,11 +71,27 @@ public final class Replica implements AutoCloseable {
   }
 
   Outcome request(Command.Builder command) {
-    return apply(
-        command.setCaller(
-            Caller.newBuilder()
-                .setRequest("r" + commands.size())
-                .setToken(TokenState.idFor(ADMIN_HASH))));
+    return apply(command.setCaller(administrator()));
+  }
+
+  /** For a new request, from a client that has seen every change. */
+  Caller.Builder administrator() {
+    return Caller.newBuilder()
+        .setRules(ClusterState.RULES)
+        .setLastChange(state.stamps().last())
+        .setRequest("r" + commands.size())
+        .setToken(TokenState.idFor(ADMIN_HASH));
+  }
+
+  /** Issues an operator's token if there is none. */
+  Caller.Builder operator(String owner) {
+    String id = "t-" + owner;
+    if (state.tokens().withId(id).isEmpty()) {
+      Token.Builder token = Token.newBuilder().setId(id).setOwner(owner).setSha256(owner);
+      token.setRole(Role.OPERATOR).setMaxQueries(50).setMaxShare(1);
+      request(Command.newBuilder().setIssueToken(token));
+    }
+    return administrator().setToken(id);
   }
 
   /** Assessed against the present plan, at a cost of 10 counters. */
@@ -113,7 +132,7 @@ public final class Replica implements AutoCloseable {
   void tick() {
     apply(
         Command.newBuilder()
-            .setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS).setCorrectsTime(true)));
+            .setTick(Tick.newBuilder().setRetentionMs(retentionMs).setCorrectsTime(true)));
   }
 
   /** Lets epochs close, each with its answers and its tick. */

@@ -10,8 +10,10 @@ import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
+import org.highwater.state.model.RequestIds;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.NoQuorumException;
 
@@ -24,6 +26,13 @@ public record Backend(
     Fleet fleet,
     Admission admission,
     PrometheusMeterRegistry metrics) {
+
+  private static final String LAST_CHANGE = "Highwater-Last-Change";
+
+  /**
+   * Each lost race means that another change got in. Every worker of three coordinators may race.
+   */
+  private static final int RACES = 200;
 
   /**
    * Whether the replicated state has caught up since the start. It may have fallen behind again.
@@ -93,14 +102,68 @@ public record Backend(
             });
   }
 
-  /** Blocks until the log has decided, or says 503. */
+  /**
+   * Blocks until the log has decided, or says 503. The command itself must hold the idempotency
+   * key, as a submission does.
+   */
   public Outcome request(Call call, Command.Builder command) {
-    return await(submitter.request(command, call.token().getId(), call.address()));
+    return send(call, command, Caller.newBuilder());
   }
 
-  /** As {@link #request}, with a refusal thrown as a problem. */
+  /**
+   * As {@link #request}, with a refusal thrown as a problem. All requests with one idempotency key
+   * have the first one's outcome.
+   */
   public Outcome change(Call call, Command.Builder command) {
-    return Problem.unlessDone(request(call, command));
+    Caller.Builder caller = Caller.newBuilder();
+    if (!call.idempotencyKey().isEmpty()) {
+      caller
+          .setBodyDigest(RequestIds.digestOf(call.body()))
+          .setRequest(
+              RequestIds.of(
+                  call.token().getId(),
+                  command.getKindCase().name(),
+                  String.join("/", call.path().values()),
+                  call.idempotencyKey()));
+    }
+    Outcome outcome =
+        state.outcomes().kept(caller.getRequest()).orElseGet(() -> inTurn(call, command, caller));
+    if (outcome.getBodyDigest() != caller.getBodyDigest()) {
+      throw new Problem(
+          Problem.Kind.CONFLICT, "this Idempotency-Key was used for a different request");
+    }
+    return Problem.unlessDone(outcome);
+  }
+
+  /**
+   * A client that names a stamp renews it by itself. For any other, the open connection shows that
+   * it still waited when the stamp had been given out. {@link
+   * org.highwater.state.machine.ChangeStamps} says why that matters.
+   */
+  private Outcome inTurn(Call call, Command.Builder command, Caller.Builder caller) {
+    String named = call.headers().get(LAST_CHANGE);
+    if (named != null) {
+      return send(call, command, caller.setLastChange(Call.wholeNumber(LAST_CHANGE, named)));
+    }
+    caller.setLastChange(state.stamps().last());
+    for (int race = 0; race < RACES; race++) {
+      Outcome outcome = send(call, command, caller);
+      if (outcome.getCode() != Outcome.Code.SUPERSEDED) {
+        return outcome;
+      }
+      caller.setLastChange(outcome.getLastChange());
+    }
+    throw new Problem(
+        Problem.Kind.UNAVAILABLE, "other changes to the same thing kept coming first");
+  }
+
+  private Outcome send(Call call, Command.Builder command, Caller.Builder caller) {
+    if (!call.clientWaits().getAsBoolean()) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "the client has given up");
+    }
+    return await(
+        submitter.request(
+            command, caller.setToken(call.token().getId()).setAddress(call.address())));
   }
 
   private static <T> T await(CompletableFuture<T> future) {

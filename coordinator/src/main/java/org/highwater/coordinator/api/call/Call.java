@@ -6,7 +6,9 @@ import io.vertx.core.MultiMap;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Token;
 
@@ -15,6 +17,7 @@ import org.highwater.state.message.Token;
  *
  * @param token null on an endpoint that needs none
  * @param address the client's, for the audit log
+ * @param clientWaits whether the connection is still open; it blocks for a moment to be sure
  */
 public record Call(
     Token token,
@@ -22,7 +25,20 @@ public record Call(
     Map<String, String> path,
     MultiMap parameters,
     MultiMap headers,
-    byte[] body) {
+    byte[] body,
+    BooleanSupplier clientWaits) {
+
+  /** The limit that other APIs with idempotency keys commonly have. */
+  private static final int MAX_KEY_CHARS = 255;
+
+  /** Empty for none. */
+  public String idempotencyKey() {
+    String key = Optional.ofNullable(headers.get("Idempotency-Key")).orElse("");
+    if (key.length() > MAX_KEY_CHARS) {
+      throw Problem.malformed("Idempotency-Key", "at most " + MAX_KEY_CHARS + " characters");
+    }
+    return key;
+  }
 
   /** Returns a part of the path that the endpoint names, as in {@code /v1/queries/:id}. */
   public String pathParameter(String name) {

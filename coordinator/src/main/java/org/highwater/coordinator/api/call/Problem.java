@@ -20,6 +20,7 @@ public final class Problem extends RuntimeException implements Reply {
     METHOD_NOT_ALLOWED(405, "Method not allowed"),
     CONFLICT(409, "The request conflicts with the saved state"),
     GONE(410, "Past retention"),
+    SUPERSEDED(412, "Another change came first"),
     TOO_LARGE(413, "The request is too large"),
     DOES_NOT_FIT(422, "The request does not fit the budgets"),
     RATE_LIMITED(429, "Too many requests"),
@@ -72,6 +73,10 @@ public final class Problem extends RuntimeException implements Reply {
           case CONFLICT -> Kind.CONFLICT;
           case OVER_QUOTA -> Kind.OVER_QUOTA;
           case REFUSED -> Kind.DOES_NOT_FIT;
+          case SUPERSEDED ->
+              throw new Problem(Kind.SUPERSEDED, outcome.getDetail())
+                  .with(Json.object().put("last_change", outcome.getLastChange()));
+          case TOO_MANY_KEYS -> Kind.RATE_LIMITED;
           case CAPACITY_CHANGED, UNRECOGNIZED -> Kind.UNAVAILABLE;
         };
     if (kind != null) {

@@ -1,22 +1,32 @@
 package org.highwater.coordinator.api.endpoint;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
-import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.machine.SizeLimits;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 
 /** The saved state as one JSON document, and back. */
 public final class Backups {
-  /** Prefix lists can be half of it. */
-  public static final int MAX_BYTES = 16 << 20;
+  /** A backup of the first release also holds up to 10,000 refused keys, of under 400 bytes. */
+  private static final int FORMER_REFUSALS_BYTES = 4_000_000;
+
+  /** Of a request: the largest backup in Base64, and its other fields. */
+  public static final int MAX_BYTES =
+      (SizeLimits.MAX_BACKUP_BYTES + FORMER_REFUSALS_BYTES) / 3 * 4 + 1_024;
 
   private final Backend backend;
 
@@ -27,6 +37,7 @@ public final class Backups {
   Reply take(Call call) {
     backend.catchUp();
     Backup backup = backend.state().backup();
+    requireRestorable(backup, Problem.Kind.CONFLICT);
     String data = Base64.getEncoder().encodeToString(backup.toByteArray());
     String file = "highwater-backup-" + backup.getTakenAtMs() + ".json";
     return Reply.json(
@@ -39,21 +50,54 @@ public final class Backups {
   }
 
   Reply restore(Call call) {
-    Backup backup = parse(RequestBody.of(call, "taken_at_ms", "queries", "sha256", "data"));
+    Backup whole = parse(call);
+    Backup backup =
+        whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
+    requireRestorable(backup, Problem.Kind.TOO_LARGE);
     backend.change(call, Command.newBuilder().setRestore(backup));
     backend.catchUp();
-    return Reply.json(
+    ObjectNode json =
         Json.object()
             .put("queries", backup.getQueries().getQueriesCount())
-            .put("first_epoch", backend.state().answers().oldestEpoch()));
+            .put("first_epoch", backend.state().answers().oldestEpoch());
+    boolean callerRevoked =
+        backend.state().tokens().withId(call.token().getId()).orElseThrow().getRevokedAtMs() != 0;
+    return Reply.json(callerRevoked ? json.put("revoked_token", call.token().getId()) : json);
   }
 
-  private static Backup parse(RequestBody body) {
-    if (!Secrets.sha256(body.text("data")).equals(body.text("sha256"))) {
+  /** The state refuses to grow this far, but it may have done so before it had that limit. */
+  private static void requireRestorable(Backup backup, Problem.Kind otherwise) {
+    if (backup.getSerializedSize() > SizeLimits.MAX_BACKUP_BYTES) {
+      throw new Problem(
+          otherwise,
+          String.format(
+              Locale.ROOT,
+              "the saved state takes %,d bytes, and only %,d can be restored",
+              backup.getSerializedSize(),
+              SizeLimits.MAX_BACKUP_BYTES));
+    }
+  }
+
+  private static Backup parse(Call call) {
+    Map<String, String> fields = new HashMap<>();
+    LargeBody.read(
+        call,
+        List.of("taken_at_ms", "queries", "sha256", "data"),
+        (field, value) -> {
+          if (!value.currentToken().isScalarValue()) {
+            throw Problem.malformed(field, "must be a string or a number");
+          }
+          fields.put(field, value.getText());
+        });
+    String data = fields.get("data");
+    if (data == null) {
+      throw Problem.malformed("data", "must be a string");
+    }
+    if (!Secrets.sha256(data).equals(fields.get("sha256"))) {
       throw Problem.malformed("data", "does not match its checksum: the backup is damaged");
     }
     try {
-      Backup backup = Backup.parseFrom(Base64.getDecoder().decode(body.text("data")));
+      Backup backup = Backup.parseFrom(Base64.getDecoder().decode(data));
       if (backup.getFormat() != ClusterState.BACKUP_FORMAT) {
         throw Problem.malformed("data", "is in format " + backup.getFormat() + ", not known here");
       }

@@ -2,9 +2,11 @@ package org.highwater.coordinator.api.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -12,9 +14,9 @@ import java.util.TreeMap;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
-import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ListLimits;
@@ -76,8 +78,7 @@ public final class PrefixLists {
 
   Reply put(Call call) {
     String name = name(call);
-    PrefixList content =
-        PrefixList.of(entries(RequestBody.of(call, "entries").json().path("entries")));
+    PrefixList content = parse(call);
     ByteString encoded = ByteString.copyFrom(content.encoded());
     if (encoded.size() > ListLimits.MAX_BYTES) {
       throw new Problem(
@@ -125,39 +126,52 @@ public final class PrefixLists {
     return Reply.json(Json.object().put("name", name(call)));
   }
 
-  private static Map<Prefix, String> entries(JsonNode json) {
-    if (!json.isObject()) {
-      throw Problem.malformed(
-          "entries", "must be an object such as {\"203.0.113.0/24\": \"acme\"}");
+  /** One at a time, since the largest takes some 50 MB while it is read. */
+  private static synchronized PrefixList parse(Call call) {
+    List<Map<Prefix, String>> read = new ArrayList<>();
+    LargeBody.read(call, List.of("entries"), (field, json) -> read.add(entries(json)));
+    if (read.isEmpty()) {
+      throw notAnObject();
     }
-    if (json.size() > PrefixList.MAX_PREFIXES) {
-      throw Problem.malformed(
-          "entries", "has " + json.size() + " prefixes, and may have " + PrefixList.MAX_PREFIXES);
+    return PrefixList.of(read.get(0));
+  }
+
+  private static Map<Prefix, String> entries(JsonParser json) throws IOException {
+    if (!json.isExpectedStartObjectToken()) {
+      throw notAnObject();
     }
     Map<Prefix, String> entries = new TreeMap<>(Prefix.WIDEST_FIRST_BY_ADDRESS);
-    for (var entry : json.properties()) {
+    for (int count = 1; json.nextFieldName() != null; count++) {
+      if (count > PrefixList.MAX_PREFIXES) {
+        throw Problem.malformed(
+            "entries", "has too many prefixes, and may have " + PrefixList.MAX_PREFIXES);
+      }
+      String text = json.currentName();
       Prefix prefix =
-          Prefixes.parse(entry.getKey())
+          Prefixes.parse(text)
               .orElseThrow(
                   () ->
                       malformed(
-                          entry.getKey(),
+                          text,
                           "is not an address or prefix such as 192.0.2.0/24 or 2001:db8::/32"));
-      String label = entry.getValue().textValue();
+      String label = json.nextTextValue();
       if (label == null || !PrefixList.isLabel(label)) {
         throw malformed(
-            entry.getKey(),
+            text,
             "must have a label: a string of 1 to "
                 + PrefixList.MAX_LABEL_BYTES
                 + " bytes without control characters");
       }
       String other = entries.put(prefix, label);
       if (other != null && !other.equals(label)) {
-        throw malformed(
-            entry.getKey(), "is " + prefix + ", which has the label " + other + " already");
+        throw malformed(text, "is " + prefix + ", which has the label " + other + " already");
       }
     }
     return entries;
+  }
+
+  private static Problem notAnObject() {
+    return Problem.malformed("entries", "must be an object such as {\"203.0.113.0/24\": \"acme\"}");
   }
 
   private static Problem malformed(String prefix, String problem) {

@@ -29,9 +29,6 @@ final class Submissions {
   /** Each lost race means that another query got in, so only the last few to fit lose several. */
   private static final int ASSESSMENTS = 12;
 
-  /** The limit that other APIs with idempotency keys commonly have. */
-  private static final int MAX_KEY_CHARS = 255;
-
   private final Backend backend;
   private final Counter reassessed;
 
@@ -49,7 +46,7 @@ final class Submissions {
    */
   Reply submit(Call call) {
     Query query = parse(call);
-    String key = idempotencyKey(call);
+    String key = call.idempotencyKey();
     for (int round = 0; round < ASSESSMENTS; round++) {
       Catalog catalog = backend.state().catalog();
       Optional<StoredQuery> earlier =
@@ -192,13 +189,5 @@ final class Submissions {
     return Reply.json(QueryViews.admitted(stored))
         .withStatus(201)
         .withHeader("Location", "/v1/queries/" + QueryIds.of(stored.number()));
-  }
-
-  private static String idempotencyKey(Call call) {
-    String key = Optional.ofNullable(call.headers().get("Idempotency-Key")).orElse("");
-    if (key.length() > MAX_KEY_CHARS) {
-      throw Problem.malformed("Idempotency-Key", "at most " + MAX_KEY_CHARS + " characters");
-    }
-    return key;
   }
 }

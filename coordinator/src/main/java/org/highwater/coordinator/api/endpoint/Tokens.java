@@ -54,7 +54,11 @@ public final class Tokens {
     return Reply.json(json);
   }
 
-  /** The secret is in this reply and nowhere else: only its hash goes to the log. */
+  /**
+   * The secret is in this reply and nowhere else: only its hash goes to the log. So that a retry
+   * can be given it too, it is derived from the caller's own secret, the idempotency key and a salt
+   * in the log.
+   */
   Reply issue(Call call) {
     RequestBody body =
         RequestBody.of(
@@ -62,7 +66,8 @@ public final class Tokens {
     if (!body.text("owner").matches("[\\w.@+-]{1,64}")) {
       throw Problem.malformed("owner", "must be up to 64 letters, digits and . @ + - _");
     }
-    String secret = Secrets.newToken();
+    String salt = call.idempotencyKey().isEmpty() ? "" : Secrets.sha256(Secrets.newToken());
+    String secret = salt.isEmpty() ? Secrets.newToken() : derivedSecret(call, salt);
     String hash = Secrets.sha256(secret);
     long nowMs = backend.fleet().clusterTimeMs();
     int lifeSeconds = body.count("expires_in_seconds", 0);
@@ -70,6 +75,7 @@ public final class Tokens {
         Token.newBuilder()
             .setId(TokenState.idFor(hash))
             .setSha256(hash)
+            .setSalt(salt)
             .setOwner(body.text("owner"))
             .setRole(role(body.text("role")))
             .setUnlimited(body.flag("unlimited", false))
@@ -78,8 +84,19 @@ public final class Tokens {
             .setCreatedAtMs(nowMs)
             .setExpiresAtMs(lifeSeconds == 0 ? 0 : nowMs + lifeSeconds * 1000L)
             .build();
-    backend.change(call, Command.newBuilder().setIssueToken(token));
+    String firstSalt =
+        backend.change(call, Command.newBuilder().setIssueToken(token)).getTokenSalt();
+    if (!firstSalt.equals(salt)) {
+      secret = derivedSecret(call, firstSalt);
+      String firstHash = Secrets.sha256(secret);
+      token = backend.lookUp(() -> backend.state().tokens().withHash(firstHash)).orElseThrow();
+    }
     return Reply.json(view(token).put("token", secret)).withStatus(201);
+  }
+
+  private static String derivedSecret(Call call, String salt) {
+    String callersSecret = call.headers().get("Authorization").substring("Bearer".length()).strip();
+    return Secrets.derivedToken(callersSecret, salt + call.idempotencyKey());
   }
 
   Reply revoke(Call call) {

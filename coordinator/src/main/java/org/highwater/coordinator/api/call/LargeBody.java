@@ -1,0 +1,62 @@
+package org.highwater.coordinator.api.call;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Reads a request's JSON object a value at a time. A tree can take fifty times its text, which is
+ * too much for a body of megabytes. Whatever is wrong is a 400 that names the field.
+ */
+public final class LargeBody {
+  private static final JsonFactory STRICT =
+      JsonFactory.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          // Names are data here, and a table of them would outlive the request.
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+          // The limit on the body bounds its strings.
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+          .build();
+
+  /** Reads one field's value, from its first token to its last, or throws a {@link Problem}. */
+  public interface FieldReader {
+    void read(String field, JsonParser value) throws IOException;
+  }
+
+  private LargeBody() {}
+
+  public static void read(Call call, List<String> fields, FieldReader reader) {
+    try (JsonParser json = STRICT.createParser(call.body())) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw Problem.malformed("body", "must be a JSON object");
+      }
+      for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
+        if (!fields.contains(field)) {
+          throw Problem.malformed(field, "unknown field; known: " + String.join(", ", fields));
+        }
+        json.nextToken();
+        reader.read(field, json);
+      }
+      if (json.nextToken() != null) {
+        throw Problem.malformed("body", "has more after its JSON object");
+      }
+    } catch (JsonProcessingException e) {
+      JsonLocation at = e.getLocation();
+      throw Problem.malformed(
+          "body",
+          "not valid JSON"
+              + (at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr())
+              + ": "
+              + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw Problem.malformed("body", "not valid JSON: " + e.getMessage());
+    }
+  }
+}

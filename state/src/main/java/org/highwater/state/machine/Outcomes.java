@@ -1,0 +1,152 @@
+package org.highwater.state.machine;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.KeptOutcome;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.SavedKeys;
+import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of earlier requests, so that a copy of one has no effect (Ongaro's thesis, 6.3). An
+ * outcome with an idempotency key is kept for the whole retention. When there is no room for
+ * another, the new request is refused, and no old one is forgotten. Each takes about 250 bytes. Any
+ * thread may call the public method.
+ */
+public final class Outcomes {
+
+  /**
+   * Of commands that only their coordinator repeats, or that are harmless to repeat. Copies follow
+   * within seconds, and this many requests take far longer. Chosen by hand.
+   */
+  private static final int RECENT = 20_000;
+
+  /** Chosen by hand: 25 MB of memory, and 27 changes or refusals a second for an hour. */
+  static final int MAX_KEYS = 100_000;
+
+  /** Owners with a quota cannot take the room that unlimited tokens need. */
+  private static final int MAX_KEYS_WITH_QUOTA = MAX_KEYS / 2;
+
+  static final int MAX_KEYS_PER_OWNER = MAX_KEYS / 10;
+
+  /** A detail may quote the request. The longest of our own sentences is shorter. */
+  private static final int MAX_DETAIL_CHARS = 250;
+
+  /**
+   * Keys age by ticks, and by at most this with each. So neither an outage nor a wrong clock uses
+   * up their time.
+   */
+  private static final long MAX_STEP_MS = 2 * Epochs.LENGTH_MS;
+
+  private final Map<String, Outcome> recent = new LinkedHashMap<>();
+  private final Map<String, KeptOutcome> kept = new ConcurrentHashMap<>();
+  private final Queue<KeptOutcome> oldestFirst = new ArrayDeque<>();
+  private final Map<String, Integer> keptByOwner = new HashMap<>();
+  private long clockMs;
+  private long lastTickMs;
+
+  Outcomes(Snapshot saved) {
+    saved.getOutcomesList().forEach(this::remember);
+    saved.getKeys().getOutcomesList().forEach(this::add);
+    clockMs = saved.getKeys().getClockMs();
+    lastTickMs = saved.getKeys().getLastTickMs();
+  }
+
+  /** The outcome of the request that has this digest of an idempotency key. */
+  public Optional<Outcome> kept(String request) {
+    KeptOutcome found = kept.get(request);
+    try {
+      return found == null ? Optional.empty() : Optional.of(Outcome.parseFrom(found.getOutcome()));
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Null if this request is new. */
+  @Nullable Outcome of(String request) {
+    return kept(request).orElse(recent.get(request));
+  }
+
+  /** Holds on to it for a while. */
+  void remember(Outcome outcome) {
+    recent.put(outcome.getRequest(), shortened(outcome));
+    if (recent.size() > RECENT) {
+      recent.remove(recent.keySet().iterator().next());
+    }
+  }
+
+  void requireRoomFor(Token token) {
+    if (!token.getUnlimited()
+        && keptByOwner.getOrDefault(token.getOwner(), 0) >= MAX_KEYS_PER_OWNER) {
+      throw full(token.getOwner());
+    }
+    if (kept.size() >= (token.getUnlimited() ? MAX_KEYS : MAX_KEYS_WITH_QUOTA)) {
+      throw full("the cluster");
+    }
+  }
+
+  /** Holds on to it for the retention. Call {@link #requireRoomFor} first. */
+  void keep(Outcome outcome, Token token) {
+    add(
+        KeptOutcome.newBuilder()
+            .setRequest(outcome.getRequest())
+            .setOwner(token.getOwner())
+            .setKeptAtMs(clockMs)
+            .setOutcome(shortened(outcome).toBuilder().clearRequest().build().toByteString())
+            .build());
+  }
+
+  void tick(long nowMs, long retentionMs) {
+    clockMs += Math.max(0, Math.min(MAX_STEP_MS, nowMs - lastTickMs));
+    lastTickMs = nowMs;
+    // An outcome bears the time of the tick before it, which is up to a step too early.
+    long beforeMs = clockMs - retentionMs - MAX_STEP_MS;
+    while (!oldestFirst.isEmpty() && oldestFirst.element().getKeptAtMs() < beforeMs) {
+      KeptOutcome expired = oldestFirst.remove();
+      kept.remove(expired.getRequest());
+      keptByOwner.computeIfPresent(expired.getOwner(), (owner, n) -> n == 1 ? null : n - 1);
+    }
+  }
+
+  Snapshot.Builder addTo(Snapshot.Builder snapshot) {
+    return snapshot
+        .addAllOutcomes(recent.values())
+        .setKeys(
+            SavedKeys.newBuilder()
+                .setClockMs(clockMs)
+                .setLastTickMs(lastTickMs)
+                .addAllOutcomes(oldestFirst));
+  }
+
+  private void add(KeptOutcome outcome) {
+    kept.put(outcome.getRequest(), outcome);
+    oldestFirst.add(outcome);
+    keptByOwner.merge(outcome.getOwner(), 1, Integer::sum);
+  }
+
+  private static Outcome shortened(Outcome outcome) {
+    String detail = outcome.getDetail();
+    return detail.codePointCount(0, detail.length()) <= MAX_DETAIL_CHARS
+        ? outcome
+        : outcome.toBuilder()
+            .setDetail(detail.substring(0, detail.offsetByCodePoints(0, MAX_DETAIL_CHARS)))
+            .build();
+  }
+
+  private static CommandRejectedException full(String holder) {
+    return new CommandRejectedException(
+        Code.TOO_MANY_KEYS,
+        holder + " has too many idempotency keys on record: try again when some have expired");
+  }
+}

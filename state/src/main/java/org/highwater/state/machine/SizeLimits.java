@@ -1,0 +1,159 @@
+package org.highwater.state.machine;
+
+import com.google.protobuf.MessageLite;
+import java.util.List;
+import java.util.Locale;
+import org.highwater.consensus.supervisor.RatisLog;
+import org.highwater.core.budget.Budget;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.Token;
+import org.highwater.state.model.StoredList;
+import org.highwater.state.model.StoredQuery;
+import org.highwater.wire.codec.Messages;
+
+/**
+ * Refuses whatever would make the state too large for something that has to carry it: the plan for
+ * a message to a switch, a backup for an entry of the log, and the queries on record for the heap.
+ * Only additions are refused. So a state that is over a limit still loads, and can be made smaller.
+ */
+public final class SizeLimits {
+
+  /** A restore is one entry of the log, which also names its caller. */
+  public static final int MAX_BACKUP_BYTES = RatisLog.MAX_COMMAND_BYTES - 1_024;
+
+  /** Revocations are never refused. Chosen by hand: room for 20,000 of them. */
+  private static final int KEPT_FOR_REVOCATIONS_BYTES = 512 << 10;
+
+  /**
+   * Of the plan's queries, with those that were cancelled in about the last minute. The plan's
+   * other parts are small. With the prefix lists, this leaves administrators 1.8 MB of a backup.
+   */
+  static final int MAX_PLAN_BYTES = Messages.MAX_BYTES / 2;
+
+  /** Thousands of ordinary queries, or a dozen with the longest filters. Chosen by hand. */
+  static final long MAX_MEMORY_PER_OWNER_BYTES = 4 << 20;
+
+  /** Chosen by hand: 100,000 ordinary queries, and a sixteenth of the smallest usual heap. */
+  static final long MAX_MEMORY_BYTES = 64 << 20;
+
+  /** Owners with a quota cannot take the room that unlimited tokens need. */
+  private static final long MAX_MEMORY_WITH_QUOTA_BYTES = MAX_MEMORY_BYTES * 3 / 4;
+
+  /** At most a tag, a length, and the numbers that the state adds to an item or changes later. */
+  private static final int ITEM_BYTES = 48;
+
+  /** An alert rule with its query's outline, whose name may be 200 escaped characters. */
+  private static final int RULE_BYTES = 4_096;
+
+  /** The name and the owner in a list's head. */
+  private static final int NAMES_BYTES = 256;
+
+  private final StateParts parts;
+
+  SizeLimits(StateParts parts) {
+    this.parts = parts;
+  }
+
+  void requireRoomFor(StoredQuery added, Token token) {
+    long ownersMemory = added.memoryBytes();
+    long memory = added.memoryBytes();
+    long plan = added.savedBytes();
+    long validFromEpoch = parts.queries.plan().validFromEpoch();
+    for (StoredQuery query : parts.queries.all()) {
+      memory += query.memoryBytes();
+      ownersMemory += query.receipt().getOwner().equals(token.getOwner()) ? query.memoryBytes() : 0;
+      plan += query.planned().lastEpoch() >= validFromEpoch ? query.savedBytes() : 0;
+    }
+    if (!token.getUnlimited() && ownersMemory > MAX_MEMORY_PER_OWNER_BYTES) {
+      throw overQuota(token);
+    }
+    requireAtMost(
+        plan,
+        MAX_PLAN_BYTES,
+        "The plan would take %,d bytes, and may take %,d. A cancelled query leaves it after about a minute.");
+    requireAtMost(
+        memory,
+        token.getUnlimited() ? MAX_MEMORY_BYTES : MAX_MEMORY_WITH_QUOTA_BYTES,
+        "The queries on record would take %,d bytes, and may take %,d. Cancelled ones count until their answers expire.");
+    requireRoomInBackup(added.savedBytes());
+  }
+
+  /** Of every command but a submission. */
+  void requireRoomFor(Command command) {
+    long added =
+        switch (command.getKindCase()) {
+          case PUT_LIST ->
+              bytesOf(command.getPutList())
+                  + NAMES_BYTES
+                  - parts
+                      .queries
+                      .lists()
+                      .find(command.getPutList().getName())
+                      .map(SizeLimits::bytesOf)
+                      .orElse(0L);
+          case ISSUE_TOKEN -> bytesOf(command.getIssueToken());
+          case ADD_ALERT_RULE -> RULE_BYTES;
+          case PUT_DESTINATION -> bytesOf(command.getPutDestination());
+          case ENROL -> command.getEnrol().length();
+          case NAME_DEVICES ->
+              command.getNameDevices().getNamesList().stream()
+                  .filter(name -> !name.getName().isEmpty())
+                  .mapToLong(name -> name.getSerializedSize() + 4)
+                  .sum();
+          default -> 0;
+        };
+    if (added > 0) {
+      requireRoomInBackup(added);
+    }
+  }
+
+  static CommandRejectedException overQuota(Token token) {
+    return new CommandRejectedException(
+        Code.OVER_QUOTA,
+        token.getOwner()
+            + " has too many queries on record: cancelled ones count until their answers expire");
+  }
+
+  private void requireRoomInBackup(long addedBytes) {
+    long bytes =
+        addedBytes
+            + bytesOf(parts.cluster.save())
+            + parts.tokens.savedBytes()
+            + bytesOf(parts.alerts.destinations())
+            + bytesOf(parts.alerts.rules())
+            + parts.queries.lists().all().stream().mapToLong(SizeLimits::bytesOf).sum()
+            + parts.queries.all().stream()
+                .filter(StoredQuery::isStanding)
+                .mapToLong(StoredQuery::savedBytes)
+                .sum();
+    requireAtMost(
+        bytes,
+        MAX_BACKUP_BYTES - KEPT_FOR_REVOCATIONS_BYTES,
+        "A backup would take %,d bytes, and may take %,d. Remove queries, lists, alert rules or destinations.");
+  }
+
+  private static long bytesOf(StoredList list) {
+    return ITEM_BYTES + NAMES_BYTES + (long) list.version().bytes();
+  }
+
+  private static long bytesOf(List<? extends MessageLite> items) {
+    return items.stream().mapToLong(SizeLimits::bytesOf).sum();
+  }
+
+  static long bytesOf(MessageLite item) {
+    return ITEM_BYTES + (long) item.getSerializedSize();
+  }
+
+  private static void requireAtMost(long amount, long limit, String sentence) {
+    if (amount > limit) {
+      throw new CommandRejectedException(
+          Outcome.newBuilder()
+              .setCode(Code.REFUSED)
+              .setDetail(String.format(Locale.ROOT, sentence, amount, limit))
+              .setExceededBudget(Budget.PLAN_ENTRIES.label())
+              .build());
+    }
+  }
+}
