@@ -17,6 +17,7 @@ A rule keeps an outline of its query. Destinations in Alertmanager's format need
 ## Test
 
 `AlertsTest.aNewLeaderResolvesAnAlertWhoseAnswerIsPastRetention` and `anAlertIsResolvedThoughItsQueryHasBeenForgotten`. Both failed before the fix.
+The first case was run again on real processes, with a retention of 60 s: all 57 incidents were resolved.
 
 ## Cost
 

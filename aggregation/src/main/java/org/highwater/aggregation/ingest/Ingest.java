@@ -270,11 +270,31 @@ public final class Ingest implements Connection.Listener {
     if (message.hasStats()) {
       TrafficStatsCodec.check(message.getStats());
       tuner.onStats(session.device, message.getStats());
+      if (!message.getStats().getForecast()) {
+        session.toldClockOffsetMs = session.clockOffsetMs;
+        session.clockToldMs = session.heardMs;
+      }
       session.busy = message.getStats().getRecords() >= TrafficStats.BUSY_RECORDS;
       recentStats.accept(
           withAllowedSampling(session, message.getStats())
               .setDevice(session.device)
               .setCertificateSerial(ByteString.copyFrom(session.identity.serial().toByteArray()))
+              .setClockOffsetMs(session.clockOffsetMs)
+              .build());
+    }
+  }
+
+  /** An offset travels with statistics, which a switch whose clock is far off may never send. */
+  private void tellWrongClock(SwitchSession session) {
+    long worstMs = Math.max(Math.abs(session.clockOffsetMs), Math.abs(session.toldClockOffsetMs));
+    if (worstMs > TimeBudget.CLOCK_ERROR_MS
+        && session.heardMs - session.clockToldMs > 2 * Epochs.LENGTH_MS) {
+      session.toldClockOffsetMs = session.clockOffsetMs;
+      session.clockToldMs = session.heardMs;
+      recentStats.accept(
+          StatsMessage.newBuilder()
+              .setClockOnly(true)
+              .setDevice(session.device)
               .setClockOffsetMs(session.clockOffsetMs)
               .build());
     }
@@ -290,6 +310,9 @@ public final class Ingest implements Connection.Listener {
     lookAtMs.set(session.place, Long.MIN_VALUE);
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
+    if (status.getHome()) {
+      tellWrongClock(session);
+    }
     // A status may be older than the plan that was last sent, and must not undo that.
     if (!news && status.getPlanBaseVersion() == session.planBaseVersion) {
       session.planVersion = Math.max(session.planVersion, status.getPlanVersion());

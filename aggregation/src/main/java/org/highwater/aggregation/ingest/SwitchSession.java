@@ -21,6 +21,11 @@ final class SwitchSession {
 
   long heardMs;
   long clockOffsetMs;
+
+  /** The offset that the other coordinators were last told, and when. */
+  long toldClockOffsetMs;
+
+  long clockToldMs = Long.MIN_VALUE / 2;
   long dueMs;
   long planVersion;
   long planBaseVersion;

@@ -137,7 +137,7 @@ final class FleetRegistry implements Fleet {
         id,
         home != null,
         home,
-        heard.last().getClockOffsetMs(),
+        recentStats.clockOffsetMs(id),
         heard.last().getCountersPeakEver(),
         heard.last().getUpstreamBitsPerSecondPeak(),
         heard.last().getUpstreamBytesTotal(),

@@ -65,11 +65,18 @@ final class TrafficStatsHistory {
   }
 
   private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
   private Set<BigInteger> revokedSerials = Set.of();
 
   void add(StatsMessage sent) {
     StatsMessage stats = printable(sent);
     if (isRevoked(stats.getCertificateSerial())) {
+      return;
+    }
+    if (!stats.getForecast()) {
+      clockOffsetsMs.put(stats.getDevice(), stats.getClockOffsetMs());
+    }
+    if (stats.getClockOnly()) {
       return;
     }
     Heard before = of(stats.getDevice());
@@ -107,6 +114,11 @@ final class TrafficStatsHistory {
     return cleaned.build();
   }
 
+  /** Its clock less the cluster's; 0 until its home has told of it. */
+  long clockOffsetMs(int device) {
+    return clockOffsetsMs.getOrDefault(device, 0L);
+  }
+
   Heard of(int device) {
     return bySwitch.getOrDefault(device, Heard.NOTHING);
   }
@@ -123,6 +135,7 @@ final class TrafficStatsHistory {
   void keepOnly(DeviceSet enrolled, Set<BigInteger> revoked) {
     revokedSerials = revoked;
     bySwitch.keySet().removeIf(device -> !enrolled.contains(device));
+    clockOffsetsMs.keySet().removeIf(device -> !enrolled.contains(device));
     bySwitch.values().removeIf(heard -> isRevoked(heard.serial()));
   }
 

@@ -18,7 +18,11 @@ final class TrafficStatsQueue {
   private final Map<Integer, StatsMessage> waiting = new LinkedHashMap<>();
 
   void add(StatsMessage stats) {
-    waiting.put(key(stats), stats);
+    if (stats.getClockOnly()) {
+      addUnlessWaiting(stats);
+    } else {
+      waiting.put(key(stats), stats);
+    }
   }
 
   /** For one that is told again, which must not take a newer one's place. */

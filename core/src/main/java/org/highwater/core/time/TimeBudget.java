@@ -66,7 +66,7 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   public static final int UPLINK_WINDOW_MS = 1_060;
 
   /** The contract's tolerance for clocks. */
-  static final int CLOCK_ERROR_MS = 250;
+  public static final int CLOCK_ERROR_MS = 250;
 
   /** From the close by a switch's clock until it has built its last frame. */
   static final int SEAL_MS = 100;

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.highwater.aggregation.report.ReportNode;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
@@ -121,6 +123,10 @@ public final class CoordinatorProcess {
 
   private long timeMs() {
     return requireNonNull(node).fleet().clusterTimeMs();
+  }
+
+  List<Fleet.Device> devices() {
+    return requireNonNull(node).fleet().devices();
   }
 
   /** The switches whose home it is, as far as it knows. */

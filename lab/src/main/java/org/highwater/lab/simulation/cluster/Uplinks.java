@@ -91,6 +91,7 @@ public final class Uplinks implements Network.Tap {
   public final List<Arrival> arrivals = new ArrayList<>();
   private final Timeline timeline;
   private final Map<Host, Use> uses = new HashMap<>();
+  private final Map<Host, Use> arrived = new HashMap<>();
   private final Map<Connection, Long> incarnations = new HashMap<>();
   private final Map<Connection, FrameFragments> fragments = new HashMap<>();
   private final Map<Run, Received> runs = new HashMap<>();
@@ -101,6 +102,11 @@ public final class Uplinks implements Network.Tap {
 
   public Use of(Host device) {
     return uses.computeIfAbsent(device, unused -> new Use());
+  }
+
+  /** Its messages alone, by when they were read, which is later if they waited in a socket. */
+  public Use arrivedFrom(Host device) {
+    return arrived.computeIfAbsent(device, unused -> new Use());
   }
 
   private static boolean isSwitch(Host host) {
@@ -126,6 +132,9 @@ public final class Uplinks implements Network.Tap {
 
   @Override
   public void read(Host from, Host to, Connection socket, byte[] part) {
+    if (isSwitch(from)) {
+      arrivedFrom(from).add(timeline.nowMs(), part.length);
+    }
     byte[] message =
         isSwitch(from)
             ? fragments.computeIfAbsent(socket, unused -> new FrameFragments()).reassemble(part)

@@ -1,0 +1,80 @@
+package org.highwater.admission.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.highwater.core.budget.Budget;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An envelope must cover the present traffic, and what is reserved must cover the envelope. */
+class HeadroomTest {
+  private static final Query PACKETS =
+      QueryText.parse("SELECT dst_ip HAVING SUM(packets) > 5% WITHIN 20%");
+  private static final long CALM = 10_000;
+  private static final int EXPORT_DELAY_MS = 17_000;
+
+  @Test
+  void anEnvelopeCoversAStormThatEverySwitchHasReported() {
+    TestNetwork network = new TestNetwork().carry(CALM).carry(3 * CALM);
+
+    assertThat(network.assess(PACKETS).envelope().total())
+        .isGreaterThanOrEqualTo(3.0 * CALM * TestNetwork.SWITCHES);
+  }
+
+  /** Traffic has tripled everywhere, but most switches still describe the epochs before that. */
+  @Test
+  @ExpectedToFail("PF-6: the statistics of switches that wait for exports are taken as current")
+  void anEnvelopeCoversAStormThatOnlyThePromptSwitchesHaveReported() {
+    TestNetwork network = new TestNetwork();
+    for (long records : new long[] {CALM, CALM, CALM, 3 * CALM}) {
+      network.carry(
+          id -> id < 2 ? network.stats(id, records, 0, 1) : delayed(network.stats(id, CALM, 0, 1)));
+    }
+
+    assertThat(network.assess(PACKETS).envelope().total())
+        .isGreaterThanOrEqualTo(3.0 * CALM * TestNetwork.SWITCHES);
+  }
+
+  @Test
+  @ExpectedToFail("K-16: processor time is reserved for the present traffic, not for the envelope")
+  void aSwitchHasTheProcessorTimeForTrafficInsideTheEnvelopes() {
+    long records = 30_000_000;
+    TestNetwork network = new TestNetwork().carry(records);
+    for (int n = 0; n < 500; n++) {
+      network.submit(
+          QueryText.parse(
+              "SELECT proto WHERE src_port > " + n + " HAVING SUM(packets) > 20% WITHIN 20%"));
+    }
+    assertThat(network.envelope().busiestSwitch()).isGreaterThan(1.9 * records);
+
+    network.carry(records * 19 / 10);
+
+    assertThat(network.use(Budget.PROCESSOR).reserved())
+        .isLessThanOrEqualTo(network.use(Budget.PROCESSOR).limit());
+  }
+
+  private static TrafficStats delayed(TrafficStats stats) {
+    return new TrafficStats(
+        stats.device(),
+        stats.epoch() - 3,
+        stats.planVersion(),
+        stats.records(),
+        stats.packets(),
+        stats.bytes(),
+        stats.sample(),
+        stats.flowSample(),
+        stats.flows(),
+        stats.addressPairs(),
+        stats.countersPeak(),
+        stats.countersNeeded(),
+        stats.reportBytes(),
+        stats.sampledPairs(),
+        stats.throttled(),
+        new TrafficStats.Input(stats.input().sampling(), EXPORT_DELAY_MS, 0, 0),
+        stats.helpers(),
+        stats.forecast());
+  }
+}

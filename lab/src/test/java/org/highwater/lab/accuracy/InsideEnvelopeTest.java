@@ -1,0 +1,209 @@
+package org.highwater.lab.accuracy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.decision.AdmissionPolicy;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.aggregation.merge.LocalMerge;
+import org.highwater.aggregation.tune.Tuner;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.accuracy.Pipeline.Row;
+import org.highwater.language.QueryText;
+import org.highwater.traffic.InputQuality;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Tuning;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Queries are admitted on real meters' statistics of calm traffic. The traffic then changes, but
+ * stays inside the envelopes that they were given, so every answer must be {@code ok}.
+ */
+class InsideEnvelopeTest {
+  private static final int STEPS = 10;
+  private static final long EPOCH = Pipeline.EPOCH;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final PlanCompiler compiler = new PlanCompiler();
+  private final List<PlannedQuery> admitted = new ArrayList<>();
+  private final List<Meter> meters = new ArrayList<>();
+  private final Tuner tuner = new Tuner();
+  private LocalMerge merge;
+  private int switches;
+  private long epoch = EPOCH;
+
+  @Test
+  void theSameTrafficIsAnsweredAsAsked() {
+    admit(4, this::fewSources, sourcesAboveAShare());
+
+    assertThat(admitted).isNotEmpty();
+    assertThat(degradedInside(this::fewSources, 4)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Q-8: only the keys of today's traffic are reserved")
+  void theSamePacketsFromForgedSourcesAreAnsweredAsAsked() {
+    admit(4, this::fewSources, sourcesAboveAShare());
+
+    assertThat(degradedInside(id -> rows(20_000, () -> Row.v4(anyAddress(), 7, 500)), 4)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Q-9: switches of a large fleet count on each other's traffic")
+  void sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost() {
+    IntFunction<List<Row>> calm =
+        id ->
+            rows(
+                id < 20 ? 1_000 : 8_000,
+                () -> Row.v4(anyAddress(), anyAddress(), random.nextInt(40, 1_500)));
+    admit(
+        120,
+        calm,
+        Stream.of("src_ip", "dst_ip/24")
+            .map(key -> "SELECT " + key + " HAVING SUM(bytes) > 0.5% WITHIN 10%"));
+
+    assertThat(degradedInside(calm, 20)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("K-12: an envelope limits bytes, and counters are spent on keys")
+  void aFloodOfSmallPacketsThatAddsFewBytesIsAnsweredAsAsked() {
+    IntFunction<List<Row>> calm = id -> rows(100_000, () -> Row.v4(1, random.nextLong(10), 1_500));
+    admit(4, calm, Stream.of("SELECT dst_ip HAVING SUM(bytes) > 1000 WITHIN 10%"));
+    IntFunction<List<Row>> flooded =
+        id ->
+            id > 0
+                ? calm.apply(id)
+                : rows(
+                    300_000,
+                    () ->
+                        random.nextInt(3) == 0
+                            ? Row.v4(1, random.nextLong(10), 1_500)
+                            : Row.v4(anyAddress(), anyAddress(), random.nextInt(40, 160)));
+
+    assertThat(degradedInside(flooded, 4)).isEmpty();
+  }
+
+  private List<Row> fewSources(int id) {
+    return rows(20_000, () -> Row.v4((id + 1L << 24) + random.nextInt(200), 7, 500));
+  }
+
+  /** Each has a filter of its own, which all traffic passes. */
+  private static Stream<String> sourcesAboveAShare() {
+    return IntStream.range(3, 103)
+        .mapToObj(
+            n -> "SELECT src_ip WHERE src_port < " + n + " HAVING SUM(packets) > 0.1% WITHIN 5%");
+  }
+
+  private long anyAddress() {
+    return random.nextLong(1L << 32);
+  }
+
+  private static List<Row> rows(int count, Supplier<Row> each) {
+    return Stream.generate(each).limit(count).toList();
+  }
+
+  /** Offers the queries after one calm epoch, and runs another with those that fit. */
+  private void admit(int fleet, IntFunction<List<Row>> calm, Stream<String> queries) {
+    switches = fleet;
+    for (int id = 0; id < fleet; id++) {
+      int device = id;
+      meters.add(
+          new Meter(id, (unused, frame, last) -> merge.add(device, frame), random.split(), false));
+    }
+    run(calm, fleet);
+    List<TrafficStats> stats =
+        IntStream.range(0, fleet)
+            .mapToObj(id -> TrafficStatsCodec.decode(meters.get(id).stats().setDevice(id).build()))
+            .toList();
+    AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
+    policy.refresh(stats, catalog());
+    for (Query query : queries.map(QueryText::parse).toList()) {
+      if (policy.assess(query, catalog()) instanceof Verdict.Admitted verdict) {
+        long number = admitted.size() + 1L;
+        Plan sharing = verdict.ownMeasurement() ? Plan.NONE : catalog().plan();
+        admitted.add(
+            new PlannedQuery(
+                number,
+                query,
+                Planner.measurementFor(query, number, sharing),
+                verdict.envelope(),
+                epoch,
+                PlannedQuery.STANDING,
+                number + 1,
+                number + 1));
+      }
+    }
+    run(calm, fleet);
+  }
+
+  private Catalog catalog() {
+    Plan plan = new Plan(admitted.size() + 1L, 1, 0, 7, switches, admitted);
+    return new Catalog(plan, DeviceSet.parse("0-" + (switches - 1)), List.of(), Set.of());
+  }
+
+  private List<String> degradedInside(IntFunction<List<Row>> traffic, int survivors) {
+    run(traffic, survivors);
+    List<Answer> answers = merge.merge();
+    assertThat(answers).hasSameSizeAs(admitted).allMatch(this::isInside);
+    return answers.stream()
+        .filter(answer -> answer.status() != Answer.Status.OK)
+        .map(answer -> "epsilon " + answer.epsilon() + ": " + answer.reason())
+        .toList();
+  }
+
+  private boolean isInside(Answer answer) {
+    Envelope envelope = admitted.get((int) answer.query() - 1).envelope();
+    return answer.traffic().total() <= envelope.total()
+        && answer.traffic().busiestSwitch() <= envelope.busiestSwitch();
+  }
+
+  /** One epoch, at whose close all but the first so many switches die. */
+  private void run(IntFunction<List<Row>> traffic, int survivors) {
+    Catalog catalog = catalog();
+    merge = new LocalMerge(epoch, catalog, 2, 1);
+    List<List<Row>> rows = IntStream.range(0, switches).mapToObj(traffic).toList();
+    for (int id = 0; id < switches; id++) {
+      meters.get(id).open(epoch, catalog.plan(), compiler.compile(catalog.plan(), epoch, id));
+    }
+    for (int step = 0; step < STEPS; step++) {
+      Tuning tuning = tuner.tuning(Epochs.startMs(epoch) + step * Epochs.LENGTH_MS / STEPS);
+      int elapsedMs = (step + 1) * Epochs.LENGTH_MS / STEPS - 1;
+      for (int id = 0; id < switches; id++) {
+        Meter meter = meters.get(id);
+        int size = rows.get(id).size();
+        meter.tune(tuning);
+        Pipeline.measure(
+            meter, rows.get(id).subList(step * size / STEPS, (step + 1) * size / STEPS), null);
+        meter.observe(elapsedMs, 0);
+        Progress progress = meter.progress(elapsedMs);
+        if (progress != null) {
+          tuner.hearSwitch(id, progress);
+        }
+      }
+    }
+    meters.subList(0, survivors).forEach(meter -> meter.seal(InputQuality.EXACT));
+    epoch++;
+  }
+}

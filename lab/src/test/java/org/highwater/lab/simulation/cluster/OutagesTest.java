@@ -1,0 +1,233 @@
+package org.highwater.lab.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.message.Submit;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What becomes of healthy switches' reports while three coordinators restart or are away. */
+class OutagesTest {
+  private static final long FIRST = Epochs.at(Timeline.START_MS);
+  private static final long EPOCH = FIRST + 3;
+
+  private Timeline timeline;
+  private SimulatedCluster cluster;
+  private int requests;
+
+  @Test
+  void aLateReportIsRevisedAfterOneRestart() {
+    assertThat(missingAfterRestarts(1)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("PF-2: each restart loses a copy of the epochs that are open to revision")
+  void aLateReportIsRevisedAfterARollingRestart() {
+    assertThat(missingAfterRestarts(3)).isEmpty();
+  }
+
+  @Test
+  void aListThatWasReplacedWellBeforeAnOutageCostsNoSwitch() {
+    assertThat(missingAfterOutage(1_500, () -> putList("acme"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("PF-3: a list's version takes effect whether or not the switches have it")
+  void aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch() {
+    assertThat(missingAfterOutage(0, () -> putList("acme"))).isEmpty();
+  }
+
+  @Test
+  void aQueryThatWasSavedWellBeforeAnOutageHasEverySwitch() {
+    assertThat(missingAfterOutage(1_500, () -> submit("dst_ip"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("K-13: a query's first epoch is fixed whether or not the switches have it")
+  void aQueryThatWasSavedJustBeforeAnOutageHasEverySwitch() {
+    assertThat(missingAfterOutage(0, () -> submit("dst_ip"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("PF-5: switches send nothing without a majority, and their buffers overflow")
+  void aBusySwitchLosesNoEpochWhileItsCoordinatorsCannotReachEachOther() {
+    start(Scenario.FULL_UPLINKS);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), 1);
+    timeline.runUntil(timeline.nowMs() + 60_000);
+    cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), -1);
+    timeline.runUntil(timeline.nowMs() + 120_000);
+
+    assertThat(missingFrom(EPOCH + 1, EPOCH + 12)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("K-11: an epoch closes to revisions while there is no majority to publish them")
+  void aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) - 500);
+    cluster.switches.get(0).pause(6_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 4_000);
+    cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), 1);
+    timeline.runUntil(timeline.nowMs() + 60_000);
+    cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), -1);
+    timeline.runUntil(timeline.nowMs() + 60_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @Test
+  void aFullUplinkKeepsWithinItsBudgetOnTheWire() {
+    assertThat(fullestSecondWithCutsOf(0))
+        .isBetween(200_000L, (long) Budgets.UPLINK_BYTES_PER_SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("PF-7: bytes are charged when they are written, and leave the socket later")
+  void whatWaitedInASocketKeepsWithinTheBudgetOnTheWire() {
+    assertThat(fullestSecondWithCutsOf(300)).isLessThanOrEqualTo(Budgets.UPLINK_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void aSwitchWhoseClockIsHoursSlowIsShownWithItsOffset() {
+    start(Scenario.STANDARD);
+    Host slow = cluster.switches.get(0);
+    cluster.network.crash(slow, false);
+    slow.stepClock(-7_200_000);
+    slow.start();
+    timeline.runUntil(timeline.nowMs() + 20_000);
+
+    for (CoordinatorProcess coordinator : cluster.coordinators) {
+      assertThat(coordinator.devices().get(0).clockOffsetMs()).isBetween(-7_200_500L, -7_199_500L);
+      assertThat(coordinator.devices().get(1).clockOffsetMs()).isBetween(-500L, 500L);
+    }
+  }
+
+  /** One switch reports 19 s after the close, as one that waits for flow exports does. */
+  private List<String> missingAfterRestarts(int restarts) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) - 1_000);
+    cluster.switches.get(0).pause(20_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_500);
+    for (Host host : cluster.coordinatorHosts().subList(0, restarts)) {
+      cluster.network.crash(host, false);
+      timeline.after(500, host::start);
+      timeline.runUntil(timeline.nowMs() + 5_000);
+    }
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 60_000);
+    return missingFrom(EPOCH, EPOCH);
+  }
+
+  /** All coordinators pause for 18 s, this long after the change. */
+  private List<String> missingAfterOutage(int afterMs, Runnable change) {
+    start(Scenario.STANDARD);
+    putList("zenith");
+    submit("src_ip@customers");
+    timeline.runUntil(Epochs.startMs(EPOCH) + 1_500);
+    change.run();
+    timeline.runUntil(timeline.nowMs() + afterMs);
+    cluster.coordinatorHosts().forEach(host -> host.pause(18_000));
+    timeline.runUntil(timeline.nowMs() + 80_000);
+    return missingFrom(EPOCH + 1, EPOCH + 3);
+  }
+
+  /** A busy switch's path stalls once in every epoch of a storm, too briefly for a failover. */
+  private long fullestSecondWithCutsOf(int cutMs) {
+    start(Scenario.FULL_UPLINKS);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
+    List<Host> busy = cluster.switches.subList(0, 1);
+    for (int n = 0; n < 4; n++) {
+      timeline.runUntil(Epochs.startMs(FIRST + 2 + n) + 1_500 + 500L * n);
+      cut(busy, cluster.coordinatorHosts(), 1);
+      timeline.runUntil(timeline.nowMs() + cutMs);
+      cut(busy, cluster.coordinatorHosts(), -1);
+    }
+    timeline.runUntil(timeline.nowMs() + 5_000);
+    return cluster.seen.uplinks.arrivedFrom(busy.get(0)).peakBytesPerSecond();
+  }
+
+  /** Describes the answers of these epochs whose last revision lacks a switch. */
+  private List<String> missingFrom(long firstEpoch, long lastEpoch) {
+    LongStream.rangeClosed(firstEpoch, lastEpoch)
+        .forEach(epoch -> assertThat(cluster.seen.revisions(1, epoch)).isNotEmpty());
+    return cluster.seen.answers.values().stream()
+        .map(revisions -> revisions.get(revisions.size() - 1).answer())
+        .filter(last -> last.epoch() >= firstEpoch && last.epoch() <= lastEpoch)
+        .filter(last -> !last.missing().isEmpty())
+        .map(OutagesTest::describe)
+        .toList();
+  }
+
+  private static String describe(Answer answer) {
+    return new Observations.Slot(answer.query(), answer.epoch()) + " lacks " + answer.missing();
+  }
+
+  /** Takes the first seed with three coordinators, and no busy switch but the scenario's. */
+  private void start(Scenario scenario) {
+    long seed = 0;
+    do {
+      timeline = new Timeline(null);
+      cluster = new SimulatedCluster(scenario, timeline, new SplittableRandom(++seed));
+    } while (cluster.coordinators.size() != 3
+        || (scenario == Scenario.STANDARD
+            && cluster.enrolled().stream().anyMatch(cluster.traffic::isBusy)));
+    timeline.runUntil(Timeline.START_MS + 2_000);
+  }
+
+  private void cut(List<Host> senders, List<Host> receivers, int by) {
+    for (Host from : senders) {
+      receivers.stream()
+          .filter(to -> to != from)
+          .forEach(to -> cluster.network.way(from, to).cuts += by);
+    }
+  }
+
+  private void putList(String label) {
+    PrefixList list = PrefixList.of(Map.of(Prefixes.parse("0.0.0.0/0").orElseThrow(), label));
+    commit(
+        Command.newBuilder()
+            .setPutList(
+                SavedList.newBuilder()
+                    .setName("customers")
+                    .setContent(ByteString.copyFrom(list.encoded()))));
+  }
+
+  private void submit(String key) {
+    String json =
+        "{'key': ['%s'], 'measure': 'bytes', 'threshold': {'share': 0.1}, 'epsilon': 0.1}"
+            .formatted(key);
+    commit(
+        Command.newBuilder()
+            .setSubmit(
+                Submit.newBuilder()
+                    .setQueryJson(ByteString.copyFromUtf8(json.replace('\'', '"')))
+                    .setAssessedPlanVersion(Timeline.START_MS)
+                    .setEnvelopeTotal(1e9)
+                    .setEnvelopeBusiestSwitch(1e9)));
+  }
+
+  private void commit(Command.Builder command) {
+    Caller.Builder caller =
+        Caller.newBuilder().setRequest("request-" + requests++).setToken(cluster.seen.tokenId());
+    cluster.consensus.commit(
+        command.setCaller(caller).setTimestampMs(timeline.nowMs()).build().toByteArray());
+  }
+}
