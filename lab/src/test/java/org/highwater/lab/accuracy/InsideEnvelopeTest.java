@@ -33,6 +33,7 @@ import org.highwater.traffic.InputQuality;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.Tuning;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -40,6 +41,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * Queries are admitted on real meters' statistics of calm traffic. The traffic then changes, but
  * stays inside the envelopes that they were given, so every answer must be {@code ok}.
  */
+@Tag("slow")
 class InsideEnvelopeTest {
   private static final int STEPS = 10;
   private static final long EPOCH = Pipeline.EPOCH;
@@ -106,7 +108,7 @@ class InsideEnvelopeTest {
   }
 
   private List<Row> fewSources(int id) {
-    return rows(20_000, () -> Row.v4((id + 1L << 24) + random.nextInt(200), 7, 500));
+    return rows(20_000, () -> Row.v4(((id + 1L) << 24) + random.nextInt(200), 7, 500));
   }
 
   /** Each has a filter of its own, which all traffic passes. */

@@ -18,10 +18,12 @@ import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of healthy switches' reports while three coordinators restart or are away. */
+@Tag("slow")
 class OutagesTest {
   private static final long FIRST = Epochs.at(Timeline.START_MS);
   private static final long EPOCH = FIRST + 3;
