@@ -16,7 +16,7 @@ None has been tried yet. Count senders for each key and coupon while scanning, a
 
 ## Test
 
-`SpreadFloodTest` is marked as expected to fail.
+`SpreadFloodTest` is marked as expected to fail. On a fast processor its longest task took 1,308 ms against a limit of 1,230, so it could have passed by chance. It now also asks that no task has over an eighth of the work.
 
 ## Cost
 
