@@ -6,6 +6,7 @@ import org.highwater.cli.admin.MembersCommand;
 import org.highwater.cli.admin.TokenCommand;
 import org.highwater.cli.alert.AlertCommand;
 import org.highwater.cli.cert.CertCommand;
+import org.highwater.cli.exit.CheckedOutput;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;
 import org.highwater.cli.fleet.StatusCommand;
@@ -60,6 +61,7 @@ public final class Highwater {
     ErrorLine errors = new ErrorLine();
     return commands
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionStrategy(new CheckedOutput())
         .setExecutionExceptionHandler(errors)
         .setParameterExceptionHandler(errors);
   }

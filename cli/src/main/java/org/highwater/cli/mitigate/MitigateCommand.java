@@ -1,23 +1,17 @@
 package org.highwater.cli.mitigate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
@@ -37,11 +31,9 @@ import picocli.CommandLine.Option;
 public final class MitigateCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
 
-  /** This and the next three limits were chosen by judgement. */
-  private static final int MAX_BODY_BYTES = 4 << 20;
-
+  /** This and the next were chosen by judgement. */
   private static final int MIN_TOKEN_CHARS = 16;
-  private static final int THREADS = 8;
+
   private static final int EXPIRE_EVERY_MS = 1_000;
 
   @Option(names = "--action", required = true, description = "blackhole or flowspec.")
@@ -117,18 +109,13 @@ public final class MitigateCommand implements Callable<Integer> {
     RouteLeases leases =
         new RouteLeases(policy, mostRoutes, dryRun ? Speaker.SILENT : speaker, this::log);
 
-    // The JDK's server would otherwise let a slow sender keep one of its threads for ever.
-    System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    System.setProperty("jdk.httpserver.maxConnections", "256");
     // Bound first, so that a second copy fails before it withdraws the routes of the first.
     InetSocketAddress address = Addresses.resolve(listen);
-    HttpServer server = HttpServer.create(address, 0);
+    AlertPort server = new AlertPort(address, token, body -> accept(body, leases));
     if (!dryRun) {
       withdrawAll(speaker, policy);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, leases)));
     }
-    server.setExecutor(Executors.newFixedThreadPool(THREADS));
-    server.createContext("/api/v2/alerts", exchange -> serve(exchange, token, leases));
     server.start();
     log("listening on " + listen + " for the alerts of " + owner);
     while (true) {
@@ -173,8 +160,8 @@ public final class MitigateCommand implements Callable<Integer> {
     }
   }
 
-  private void stop(HttpServer server, RouteLeases leases) {
-    server.stop(0);
+  private void stop(AlertPort server, RouteLeases leases) {
+    server.close();
     expire(leases, Instant.MAX);
   }
 
@@ -183,17 +170,6 @@ public final class MitigateCommand implements Callable<Integer> {
       leases.expire(now);
     } catch (IOException e) {
       log("could not withdraw a route: " + e.getMessage());
-    }
-  }
-
-  private void serve(HttpExchange exchange, String token, RouteLeases leases) throws IOException {
-    try (exchange) {
-      String given = String.valueOf(exchange.getRequestHeaders().getFirst("Authorization"));
-      boolean known =
-          MessageDigest.isEqual(given.getBytes(UTF_8), ("Bearer " + token).getBytes(UTF_8));
-      int status =
-          known ? accept(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES), leases) : 401;
-      exchange.sendResponseHeaders(status, -1);
     }
   }
 

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +18,7 @@ import org.highwater.client.AnswerEvent;
 import org.highwater.client.AnswerListener;
 import org.highwater.client.AnswerStream;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.client.StreamStart;
 import org.highwater.client.UnavailableException;
@@ -28,11 +31,42 @@ final class Watch implements AnswerListener {
    */
   private static final long RECHECK_SECONDS = 6;
 
+  /** The epochs whose first answer has yet to come. After an outage the newest comes first. */
+  private static final class Owed {
+    private final NavigableSet<Long> cameEarly = new TreeSet<>();
+    private long first;
+
+    Owed(long first) {
+      this.first = first;
+    }
+
+    synchronized long first() {
+      return first;
+    }
+
+    synchronized boolean hasGap() {
+      return !cameEarly.isEmpty();
+    }
+
+    synchronized void came(long epoch) {
+      cameEarly.add(epoch);
+      skipTo(first);
+    }
+
+    synchronized void skipTo(long epoch) {
+      first = Math.max(first, epoch);
+      cameEarly.headSet(first).clear();
+      while (cameEarly.remove(first)) {
+        first++;
+      }
+    }
+  }
+
   private final HighwaterClient client;
   private final Output output;
   private final AnswerPrinter printer;
   private final Map<String, SavedQuery> queries = new ConcurrentHashMap<>();
-  private final Map<String, Long> nextEpochs = new ConcurrentHashMap<>();
+  private final Map<String, Owed> owed = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private long lastEpoch;
   private boolean interrupted;
@@ -46,7 +80,7 @@ final class Watch implements AnswerListener {
 
   void run(long fromEpoch, long toEpoch) {
     lastEpoch = toEpoch;
-    queries.forEach((id, query) -> nextEpochs.put(id, Math.max(fromEpoch, query.firstEpoch())));
+    queries.forEach((id, query) -> owed.put(id, new Owed(Math.max(fromEpoch, query.firstEpoch()))));
     StreamStart start = StreamStart.fromEpoch(fromEpoch).onlyQuery(ids());
     try (AnswerStream stream = client.follow(start, this)) {
       while (!isComplete() && !await(CompletableFuture.anyOf(done, stream.ended()))) {
@@ -62,7 +96,9 @@ final class Watch implements AnswerListener {
     long epoch = answer.path("epoch").asLong();
     if (epoch <= lastEpoch && !done.isDone()) {
       printer.print(queries.get(id), answer);
-      nextEpochs.merge(id, epoch + 1, Math::max);
+      if (answer.path("revision").asInt() == 0) {
+        requireNonNull(owed.get(id)).came(epoch);
+      }
     }
     if (isComplete() || output.isClosed()) {
       done.complete(null);
@@ -89,7 +125,7 @@ final class Watch implements AnswerListener {
     return queries.values().stream()
         .allMatch(
             query ->
-                requireNonNull(nextEpochs.get(query.id()))
+                requireNonNull(owed.get(query.id())).first()
                     > Math.min(lastEpoch, query.json().path("last_epoch").asLong(lastEpoch)));
   }
 
@@ -101,8 +137,22 @@ final class Watch implements AnswerListener {
     try {
       List<SavedQuery> fresh = queries.size() == 1 ? List.of(client.query(ids())) : client.list();
       fresh.forEach(query -> queries.replace(query.id(), query));
+      if (owed.values().stream().anyMatch(Owed::hasGap)) {
+        giveUpWhatIsPastRetention();
+      }
     } catch (UnavailableException e) {
       output.note("Still waiting: " + e.getMessage());
+    }
+  }
+
+  /** The oldest epoch can expire between the command's start and its stream's. */
+  private void giveUpWhatIsPastRetention() {
+    long oldest = client.call(Request.get("/v1/status")).path("oldest_epoch").asLong();
+    List<Owed> expired =
+        owed.values().stream().filter(one -> one.hasGap() && one.first() < oldest).toList();
+    if (!expired.isEmpty()) {
+      output.note(HistoryCommand.pastRetention(oldest));
+      expired.forEach(one -> one.skipTo(oldest));
     }
   }
 

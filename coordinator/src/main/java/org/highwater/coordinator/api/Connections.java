@@ -242,6 +242,18 @@ final class Connections {
       }
     }
 
+    /**
+     * Vert.x stops reading while requests wait behind another. It would then not see the close, and
+     * would serve them to nobody. What they may hold is bounded here instead.
+     */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      context.fireChannelReadComplete();
+      if (pipelined > 0 && !closing) {
+        socket.config().setAutoRead(true);
+      }
+    }
+
     private void releaseWaitingBytes() {
       waitingBytes.forEach(FairShare.Claim::release);
       waitingBytes.clear();

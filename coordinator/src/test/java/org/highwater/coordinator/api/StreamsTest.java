@@ -114,6 +114,20 @@ class StreamsTest extends TwoNodes {
     }
   }
 
+  @Test
+  void aCoordinatorThatCatchesUpSendsARevokedTokenNothingFromAfterTheRevocation()
+      throws IOException {
+    Node.Response eve = a.issue("\"owner\": \"eve\", \"role\": \"viewer\"");
+    try (Follower follower = new Follower(b, eve.text("token"), "", null)) {
+      a.send(ADMIN, "DELETE", "/v1/tokens/" + eve.text("id"), null);
+      publish(first, 1);
+      b.log().applyAll();
+      for (String line = follower.line(); line != null; line = follower.line()) {
+        assertThat(line).doesNotStartWith("data:");
+      }
+    }
+  }
+
   private int resumeAfter(long position) throws IOException {
     try (Follower follower = new Follower(a, ADMIN, "", position)) {
       return follower.status;

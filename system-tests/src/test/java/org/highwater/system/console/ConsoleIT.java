@@ -80,6 +80,31 @@ class ConsoleIT extends ConsoleLab {
     client.cancel(shownQuery().id());
   }
 
+  /** A refusal is final for its key, so only a new one can be admitted once there is room. */
+  @Test
+  void aRefusedQueryIsSubmittedAgainWithANewKey() {
+    browser.go("new");
+    browser.run(
+        """
+        const send = window.fetch;
+        window.submissionKeys = [];
+        window.fetch = (url, options) => {
+          if (options?.method !== 'POST' || !url.endsWith('/v1/queries')) return send(url, options);
+          return send(url, options).then((reply) => {
+            if (reply.status === 422) window.submissionKeys.push(options.headers['Idempotency-Key']);
+            return reply;
+          });
+        };""");
+    browser.type("textarea", "SELECT src_ip, dst_ip, dst_port HAVING bytes > 0.00001% WITHIN 1%");
+    browser.awaitText(".verdict[aria-busy=false]", "Does not fit");
+    for (long tries = 1; tries <= 2; tries++) {
+      Long refusals = tries;
+      browser.clickButton("Submit");
+      browser.await("a 422", () -> refusals.equals(browser.run("return submissionKeys.length")));
+    }
+    assertThat(browser.run("return new Set(submissionKeys).size")).isEqualTo(2L);
+  }
+
   @Test
   void followsLiveAnswersAndGoesBackToPastOnes() {
     browser.awaitText(".queries", "× threshold");

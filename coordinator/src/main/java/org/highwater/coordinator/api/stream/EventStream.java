@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.AnswerState.Page;
 import org.highwater.state.machine.ClusterState;
@@ -37,6 +38,7 @@ final class EventStream {
   private final StreamMeters meters;
   private final AnswerState.Selection selection;
   private final AnswerExcerpt excerpt;
+  private final BooleanSupplier tokenIsValid;
 
   @SuppressWarnings("NullAway.Init")
   private Runnable onEnd;
@@ -56,7 +58,8 @@ final class EventStream {
       StreamMeters meters,
       long position,
       AnswerState.Selection selection,
-      AnswerExcerpt excerpt) {
+      AnswerExcerpt excerpt,
+      BooleanSupplier tokenIsValid) {
     this.response = response;
     this.loop = loop;
     this.state = state;
@@ -65,6 +68,7 @@ final class EventStream {
     this.position = position;
     this.selection = selection;
     this.excerpt = excerpt;
+    this.tokenIsValid = tokenIsValid;
   }
 
   void start(Runnable whenEnded) {
@@ -140,6 +144,11 @@ final class EventStream {
 
   private void send(Page page) {
     if (ended) {
+      return;
+    }
+    // Only after the page was read: a revocation that came before any of it has then been applied.
+    if (!tokenIsValid.getAsBoolean()) {
+      drop();
       return;
     }
     position = page.throughPosition();

@@ -4,7 +4,6 @@ import io.vertx.core.Context;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -64,7 +63,15 @@ public final class Streams {
     }
     EventStream stream =
         new EventStream(
-            response, loop, backend.state(), diskReaders, meters, position, selection, excerpt);
+            response,
+            loop,
+            backend.state(),
+            diskReaders,
+            meters,
+            position,
+            selection,
+            excerpt,
+            () -> isValid(token));
     Open entry = new Open(stream, token);
     open.add(entry);
     meters.open().incrementAndGet();
@@ -94,12 +101,17 @@ public final class Streams {
     }
   }
 
+  /** By the state as it is now, since the token is as it was when its stream was opened. */
+  private boolean isValid(Token token) {
+    return TokenState.isValid(
+        backend.state().tokens().withHash(token.getSha256()).orElse(token),
+        backend.fleet().clusterTimeMs());
+  }
+
   private void beat() {
     boolean ready = backend.isReady();
-    long nowMs = backend.fleet().clusterTimeMs();
     for (Open entry : List.copyOf(open)) {
-      Optional<Token> token = backend.state().tokens().withHash(entry.token().getSha256());
-      if (token.isPresent() && !TokenState.isValid(token.get(), nowMs)) {
+      if (!isValid(entry.token())) {
         entry.stream().drop();
       } else if (ready) {
         entry.stream().beat();
