@@ -284,6 +284,23 @@ final class HelperThreads {
         });
   }
 
+  /** Has the source begin again, and gives up what was read ahead. False if it cannot. */
+  boolean rewind() {
+    boolean rewound =
+        locked(
+            () -> {
+              boolean done = source.rewind();
+              if (done) {
+                dry = true;
+              }
+              return done;
+            });
+    while (rewound && taken < filled) {
+      next();
+    }
+    return rewound;
+  }
+
   InputQuality quality(long epoch) {
     return locked(() -> source.quality(epoch));
   }

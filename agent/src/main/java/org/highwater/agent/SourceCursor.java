@@ -52,6 +52,18 @@ final class SourceCursor {
     readUntilMs = unixMs;
   }
 
+  /** Has the source begin again, and drops the records in hand. False if it cannot. */
+  boolean rewind() {
+    if (!source.rewind()) {
+      return false;
+    }
+    slot = source.first();
+    batch = slot.batch;
+    batch.size = 0;
+    row = 0;
+    return true;
+  }
+
   /** Lets the records from before the start be looked at. */
   void showTo(StartupSample startupSample, long nowMs) {
     row = startupSample.read(batch, row, nowMs);

@@ -13,6 +13,7 @@ import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
 import org.highwater.agent.uplink.EventCounters;
 import org.highwater.agent.uplink.Uplink;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
@@ -90,14 +91,20 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final Uplink uplink;
   private final Meter meter;
   private final TrafficStatsReporter stats;
-  private final long incarnation;
+  private final ClockSteps clockSteps;
 
+  private long incarnation;
   private @Nullable Tuning tuning;
   private int helpers;
   private long epoch;
   private boolean open;
   private long observedMs;
   private long restUntilMs;
+
+  /** A live source's epochs up to this one were touched by a step of the clock. */
+  private long steppedEpoch = Long.MIN_VALUE;
+
+  private boolean rewindDue;
 
   /** When it could have opened the epoch, had it not waited for the plan. */
   private long readyMs = Long.MAX_VALUE;
@@ -119,6 +126,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     live = source.isLive();
     this.random = random;
     this.clock = clock;
+    clockSteps = new ClockSteps(clock);
     plan = new PlanCache(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
@@ -144,9 +152,46 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** Does what is due, and returns the milliseconds until it should be called again. */
   public long poll() {
     plan.notePoll();
+    watchClock();
+    if (rewindDue) {
+      rewindDue = false;
+      rewind();
+    }
     long pause = measure(clock.unixMs());
     stats.sendDue(clock.unixMs(), this::addCounters);
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
+  }
+
+  private void watchClock() {
+    long stepMs = clockSteps.takeStepMs();
+    if (stepMs != 0) {
+      events.count("clock_steps");
+      steppedEpoch = Math.max(steppedEpoch, Epochs.at(clock.unixMs() + Math.max(0, -stepMs)));
+      rewindDue |= stepMs < -Epochs.LENGTH_MS;
+    }
+  }
+
+  /**
+   * Begins again as after a restart, where it would otherwise wait for the clock to return to the
+   * open epoch. Coordinators keep the frames of the two incarnations apart.
+   */
+  private void rewind() {
+    if (!cursor.rewind()) {
+      return;
+    }
+    if (open) {
+      meter.seal(new InputQuality(false, InputSampling.NONE));
+    }
+    uplink.restart();
+    incarnation = random.nextLong();
+    open = false;
+    readyMs = Long.MAX_VALUE;
+    restUntilMs = 0;
+    observedMs = 0;
+    long now = clock.unixMs();
+    steppedEpoch = Epochs.at(now);
+    skipTo(steppedEpoch + 1);
+    source.skipTo(now);
   }
 
   private long measure(long now) {
@@ -289,12 +334,19 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void seal() {
     InputQuality quality = source.quality(epoch);
+    String problem = quality.complete() ? "" : source.problem();
+    // Only now, since the source's own thread may have seen a step that came during this poll.
+    watchClock();
+    if (live && epoch <= steppedEpoch) {
+      quality = new InputQuality(false, quality.sampling());
+      problem = "clock_steps: its clock stepped, so the traffic's times cannot be trusted";
+    }
     meter.seal(quality);
     events.count("epochs_incomplete", quality.complete() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;
     stats.sealed(
         TrafficStatsCodec.put(quality.sampling(), meter.stats())
-            .setProblem(quality.complete() ? "" : source.problem())
+            .setProblem(problem)
             .setSourceDelayMs((int) sourceDelayMs));
     pollSchedule.sealed(meter.records());
     open = false;

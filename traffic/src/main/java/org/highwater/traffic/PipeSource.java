@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
@@ -16,7 +18,6 @@ import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.live.Collector;
-import org.highwater.traffic.live.EpochLossTracker;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.PipeInput;
 import org.highwater.traffic.live.RecordQueue;
@@ -26,7 +27,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A trace that is still being written, as by {@code tcpdump -U -w -}. Its records are in time
- * order, so nothing is held back, and a full queue makes the writer wait rather than lose any.
+ * order, so nothing is held back, and a full queue makes the writer wait.
+ *
+ * <p>An epoch is whole only on evidence that the writer has passed its end: a later record or
+ * frame, or a {@link LocalCapture} that is waiting for packets. An empty pipe is none, unless the
+ * operator trusts silence, since a stalled writer leaves it empty too. The writer must also have
+ * lost nothing, as far as its stream and the {@link CaptureBacklog} show.
  *
  * <p>Unless its times are shifted, as for a replay, it is live: a record from the future is
  * dropped, because the switch would take it as proof that every epoch before it was idle.
@@ -37,9 +43,32 @@ final class PipeSource implements RecordSource {
   /** A capture from several queues has packets out of order by less than this. */
   private static final int DISORDER_MS = 10;
 
+  /** So long after its close an epoch is given up, just before no revision would take it. */
+  private static final int GIVE_UP_MS = Epochs.LATE_REPORT_MS - 2_000;
+
+  /**
+   * A writer that was behind may have more to come, so its silence is trusted only once it has
+   * lasted so long. Chosen by judgement: a busy host runs a process within it, and the first answer
+   * is still in reach.
+   */
+  private static final int CATCH_UP_MS = 1_000;
+
   /** Opening a named pipe waits for its writer, so the reading thread does it. */
   interface Opener {
     InputStream open() throws IOException;
+  }
+
+  /** What the reading thread has decoded, and not yet passed on. */
+  private static final class Decoded {
+    final RecordBatch batch = new RecordBatch();
+
+    /** The times of captured frames, with or without a record. */
+    final long[] frameMs = new long[RecordBatch.CAPACITY];
+
+    int frames;
+
+    /** The time of the last frame that gave no record. */
+    long skippedMs;
   }
 
   private final String name;
@@ -48,10 +77,12 @@ final class PipeSource implements RecordSource {
   private final Clock clock;
   private final Counters counters = new Counters();
   private final RecordQueue queue;
-  private final EpochLossTracker losses = new EpochLossTracker(Long.MIN_VALUE);
+  private final IncompleteEpochs losses = new IncompleteEpochs();
   private final LossLog log = new LossLog();
 
   private @Nullable PipeInput input;
+  private BooleanSupplier writerIsIdle = () -> false;
+  private CaptureBacklog backlog;
   private @Nullable TraceException failure;
   private boolean closed;
 
@@ -59,18 +90,42 @@ final class PipeSource implements RecordSource {
   private long firstEpoch = Long.MAX_VALUE;
   private long lastEpoch = Long.MAX_VALUE;
 
+  /** The time of the latest record. */
   private long latestMs;
+
+  /** The writer has passed this time, by other evidence than a record. */
+  private long passedMs;
+
   private long promisedMs;
-  private long skippedSets;
+  private boolean behind;
+
+  /** Something of an unknown time was skipped, and the writer has not shown its time since. */
+  private @Nullable Counter openGap;
+
   private long sealedEpoch;
 
+  /** For a pipe whose writer cannot be seen. */
   PipeSource(String name, Opener opener, SourceOptions options, int delayMs, Clock clock) {
+    this(name, opener, () -> () -> false, options, delayMs, clock);
+  }
+
+  /**
+   * @param findWriter asked once the writer has begun, for a check that it has nothing to write
+   */
+  PipeSource(
+      String name,
+      Opener opener,
+      Supplier<BooleanSupplier> findWriter,
+      SourceOptions options,
+      int delayMs,
+      Clock clock) {
     this.name = name;
     this.options = options;
     this.delayMs = delayMs;
     this.clock = clock;
     this.queue = new RecordQueue(options.queueRecords());
-    Thread reader = new Thread(() -> run(opener), "traffic-pipe");
+    backlog = new CaptureBacklog(delayMs);
+    Thread reader = new Thread(() -> run(opener, findWriter), "traffic-pipe");
     // A read of a pipe cannot be interrupted.
     reader.setDaemon(true);
     reader.start();
@@ -94,16 +149,67 @@ final class PipeSource implements RecordSource {
   public synchronized long completeUntilMs(long nowMs) {
     if (queue.isEmpty()) {
       boolean capturing = input != null && lastEpoch == Long.MAX_VALUE;
-      promisedMs =
-          Math.max(
-              promisedMs, (capturing ? requireNonNull(input).drainedMs(nowMs) : nowMs) - delayMs);
+      promisedMs = Math.max(promisedMs, capturing ? capturedUntilMs(nowMs) : nowMs - delayMs);
     }
     return promisedMs;
+  }
+
+  private long capturedUntilMs(long nowMs) {
+    PipeInput pipe = requireNonNull(input);
+    long quietMs = nowMs - delayMs;
+    long closeMs = Epochs.closeMs(Epochs.at(reachedMs()));
+    if (!pipe.isDrainedFor(0)) {
+      return passedMs;
+    }
+    if (quietMs < closeMs) {
+      // This seals nothing, and keeps the switch of a quiet link from seeming to be behind.
+      return Math.max(passedMs, quietMs);
+    }
+    if ((options.exports().trustSilence() && pipe.isDrainedFor(behind ? CATCH_UP_MS : 0))
+        || pipe.isDrainedWhile(writerIsIdle)) {
+      checkBacklog(nowMs);
+      backlog = new CaptureBacklog(delayMs);
+      passTo(quietMs);
+    } else if (nowMs - GIVE_UP_MS >= closeMs) {
+      long lostUntilMs = Epochs.startMs(Epochs.at(nowMs - GIVE_UP_MS));
+      counters.add(Counter.PIPE_SILENCES);
+      lose(Counter.PIPE_SILENCES, closeMs - 1, lostUntilMs - 1);
+      return lostUntilMs;
+    }
+    return Math.max(passedMs, closeMs - 1);
+  }
+
+  private long reachedMs() {
+    return Math.max(Math.max(latestMs, passedMs), promisedMs);
+  }
+
+  private void passTo(long timeMs) {
+    closeGap(timeMs);
+    passedMs = Math.max(passedMs, timeMs);
+  }
+
+  /** A replay's records cannot be had again. */
+  @Override
+  public synchronized boolean rewind() {
+    if (options.shiftMs() != 0) {
+      return false;
+    }
+    queue.clear();
+    losses.clear();
+    backlog = new CaptureBacklog(delayMs);
+    latestMs = 0;
+    passedMs = 0;
+    promisedMs = 0;
+    firstEpoch = input == null ? Long.MAX_VALUE : Epochs.at(clock.unixMs());
+    lastEpoch = lastEpoch == Long.MAX_VALUE ? lastEpoch : Long.MIN_VALUE;
+    notifyAll();
+    return true;
   }
 
   @Override
   public synchronized InputQuality quality(long epoch) {
     sealedEpoch = epoch;
+    losses.forgetBefore(epoch);
     boolean complete = epoch > firstEpoch && epoch < lastEpoch && losses.gap(epoch) == null;
     return new InputQuality(complete, InputSampling.NONE);
   }
@@ -125,14 +231,14 @@ final class PipeSource implements RecordSource {
     notifyAll();
   }
 
-  private void run(Opener opener) {
-    RecordBatch batch = new RecordBatch();
+  private void run(Opener opener, Supplier<BooleanSupplier> findWriter) {
+    Decoded decoded = new Decoded();
     TraceException problem = null;
     try (PipeInput pipe = new PipeInput(opener.open(), clock)) {
       try {
-        decode(pipe, batch);
+        decode(pipe, findWriter, decoded);
       } finally {
-        pass(batch);
+        pass(decoded, pipe.readMs());
       }
     } catch (MalformedInputException damage) {
       problem = new TraceException(name, damage.offset(), damage.getMessage());
@@ -142,77 +248,150 @@ final class PipeSource implements RecordSource {
     end(problem);
   }
 
-  private void decode(PipeInput pipe, RecordBatch batch) throws IOException {
+  private void decode(PipeInput pipe, Supplier<BooleanSupplier> findWriter, Decoded decoded)
+      throws IOException {
     ReadBuffer window = new ReadBuffer(pipe, Long.MAX_VALUE);
     EdgeInterfaces edges = options.edges();
     StreamDecoder decoder = Traces.decoder(window, counters, edges);
     if (decoder == null) {
       return;
     }
-    begin(pipe);
-    while (decoder.step(batch)) {
-      if ((batch.isFull() || !decoder.isStepBuffered()) && !pass(batch)) {
+    begin(pipe, findWriter.get());
+    RecordBatch batch = decoded.batch;
+    for (int before = 0; decoder.step(batch); before = batch.size) {
+      long frameMs = decoder.frameMs();
+      Counter gap = decoder.gap();
+      if (frameMs != StreamDecoder.NO_FRAME) {
+        decoded.frameMs[decoded.frames++] = frameMs + options.shiftMs();
+        decoded.skippedMs = batch.size == before ? frameMs + options.shiftMs() : decoded.skippedMs;
+        if (gap != null) {
+          loseFrame(gap, frameMs + options.shiftMs());
+        }
+      }
+      boolean full = batch.isFull() || decoded.frames == decoded.frameMs.length;
+      if ((full || gap != null || !decoder.isStepBuffered()) && !pass(decoded, pipe.readMs())) {
         return;
+      }
+      if (gap != null && frameMs == StreamDecoder.NO_FRAME) {
+        openGap(gap);
       }
     }
   }
 
-  private synchronized void begin(PipeInput pipe) {
+  private synchronized void begin(PipeInput pipe, BooleanSupplier idle) {
     input = pipe;
+    writerIsIdle = idle;
     firstEpoch = Epochs.at(clock.unixMs());
   }
 
+  private synchronized void loseFrame(Counter why, long timeMs) {
+    long untilMs = isEarly(timeMs, clock.unixMs()) ? clock.unixMs() : timeMs;
+    lose(why, why == Counter.CAPTURE_DROPS ? 0 : untilMs, untilMs);
+  }
+
+  private synchronized void openGap(Counter why) {
+    lose(why, why == Counter.CAPTURE_DROPS ? 0 : reachedMs(), reachedMs());
+    openGap = why;
+  }
+
+  private void closeGap(long timeMs) {
+    if (openGap != null) {
+      lose(openGap, reachedMs(), timeMs);
+      openGap = null;
+    }
+  }
+
   /** Returns false once the source is closed. */
-  private synchronized boolean pass(RecordBatch batch) {
+  private synchronized boolean pass(Decoded decoded, long readMs) {
     long nowMs = clock.unixMs();
-    for (int row = 0; row < batch.size && !closed; row++) {
-      long timeMs = batch.timeMs[row] += options.shiftMs();
-      if (options.shiftMs() == 0 && timeMs > nowMs + Collector.MAX_SKEW_MS) {
-        counters.add(Counter.RECORDS_EARLY);
-        lose(
-            Counter.RECORDS_EARLY,
-            nowMs,
-            "a record is stamped in the future; check the clock of whatever writes the pipe");
-      } else if (Epochs.at(timeMs) < Epochs.at(promisedMs)) {
-        // The writer buffers for longer than the delay, so the open epoch will be short too.
-        counters.add(Counter.RECORDS_LATE);
-        lose(
-            Counter.RECORDS_LATE,
-            promisedMs,
-            "the writer holds records back; raise export_delay_ms");
-      } else {
-        if (Epochs.at(timeMs) < Epochs.at(latestMs) && latestMs - timeMs > DISORDER_MS) {
-          lose(Counter.RECORDS_LATE, timeMs, "records are out of order across an epoch's close");
-          // The switch takes the record that is ahead as proof that all these epochs are over.
-          losses.markIncomplete(Epochs.at(timeMs), Epochs.at(latestMs) - 1, Counter.RECORDS_LATE);
-        }
-        latestMs = Math.max(latestMs, timeMs);
-        enqueue(batch, row);
+    for (int frame = 0; frame < decoded.frames && options.shiftMs() == 0; frame++) {
+      // The second test holds for what was read before the clock was set back.
+      if (!isEarly(decoded.frameMs[frame], nowMs) && !isEarly(readMs, nowMs)) {
+        checkBacklog(decoded.frameMs[frame]);
+        backlog.add(decoded.frameMs[frame], readMs);
       }
     }
-    batch.size = 0;
-    long skipped =
-        counters.get(Counter.SETS_UNUSABLE) + counters.get(Counter.SETS_WITHOUT_TEMPLATE);
-    if (skipped > skippedSets) {
-      skippedSets = skipped;
-      lose(
-          Counter.SETS_UNUSABLE,
-          Math.max(nowMs, latestMs),
-          "a set has no template, or lacks flowEndMilliseconds, addresses, the protocol or delta counts");
+    RecordBatch batch = decoded.batch;
+    for (int row = 0; row < batch.size && !closed; row++) {
+      if (queue.isFull()) {
+        awaitRoom();
+        nowMs = clock.unixMs();
+      }
+      batch.timeMs[row] += options.shiftMs();
+      if (!closed && admit(batch.timeMs[row], nowMs)) {
+        queue.add(batch, row);
+      }
     }
+    if (decoded.skippedMs > 0 && !isEarly(decoded.skippedMs, nowMs)) {
+      passTo(decoded.skippedMs - DISORDER_MS);
+    }
+    behind = nowMs - Math.max(latestMs, passedMs) > delayMs;
+    batch.size = 0;
+    decoded.frames = 0;
+    decoded.skippedMs = 0;
     return !closed;
   }
 
-  /** Gives up this time's epoch, and any earlier one that the capture has not left. */
-  private void lose(Counter why, long timeMs, String advice) {
-    long reachedMs = Math.max(latestMs, promisedMs);
-    long firstMs = reachedMs == 0 ? timeMs : Math.min(timeMs, reachedMs);
-    losses.markIncomplete(Epochs.at(firstMs), Epochs.at(timeMs), why);
-    log.note(why, clock.unixMs(), () -> name + ": " + advice);
+  private boolean isEarly(long timeMs, long nowMs) {
+    return options.shiftMs() == 0 && timeMs > nowMs + Collector.MAX_SKEW_MS;
   }
 
-  private void enqueue(RecordBatch batch, int row) {
-    while (!closed && !queue.offer(batch, row)) {
+  /** Marks what a record's time shows to be lost, and says whether to keep the record. */
+  private boolean admit(long timeMs, long nowMs) {
+    if (isEarly(timeMs, nowMs)) {
+      counters.add(Counter.RECORDS_EARLY);
+      lose(Counter.RECORDS_EARLY, Math.min(reachedMs(), nowMs), nowMs);
+      return false;
+    }
+    if (Epochs.at(timeMs) < Epochs.at(promisedMs)) {
+      // The writer buffers for longer than the delay, so the open epoch will be short too.
+      counters.add(Counter.RECORDS_LATE);
+      lose(Counter.RECORDS_LATE, timeMs, promisedMs);
+      return false;
+    }
+    if (Epochs.at(timeMs) < Epochs.at(latestMs) && latestMs - timeMs > DISORDER_MS) {
+      // The switch takes the record that is ahead as proof that all these epochs are over.
+      lose(Counter.RECORDS_LATE, timeMs, Epochs.startMs(Epochs.at(latestMs)) - 1);
+    }
+    closeGap(timeMs);
+    latestMs = Math.max(latestMs, timeMs);
+    return true;
+  }
+
+  /** The capture has no frame between its last one and this time. */
+  private void checkBacklog(long nextMs) {
+    if (backlog.mayHaveDroppedBefore(nextMs)) {
+      counters.add(Counter.CAPTURE_BACKLOGS);
+      lose(Counter.CAPTURE_BACKLOGS, backlog.lastMs(), Math.min(nextMs, backlog.lastReadMs()));
+    }
+  }
+
+  private void lose(Counter why, long fromMs, long untilMs) {
+    losses.mark(fromMs, untilMs, why);
+    log.note(why, clock.unixMs(), () -> name + ": " + advice(why));
+  }
+
+  private static String advice(Counter why) {
+    return switch (why) {
+      case RECORDS_EARLY ->
+          "a record is stamped in the future; check the clock of whatever writes the pipe";
+      case RECORDS_LATE ->
+          "records are out of order across an epoch's close, or the writer holds them back; raise export_delay_ms";
+      case PIPE_SILENCES ->
+          "nothing shows that the writer has passed the epoch's end. It has stalled, or the link is quiet; see trust_silence";
+      case CAPTURE_BACKLOGS ->
+          "the capture was held up for so long that its buffer may have overflowed";
+      case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
+      case FRAMES_DAMAGED -> "frames are cut short within their headers; capture 160 bytes of each";
+      case FRAMES_UNKNOWN_LINK ->
+          "an interface's link type cannot be read; leave it out of the capture or of edge_interfaces";
+      case FRAMES_WITHOUT_TIME -> "simple packet blocks have no time; write enhanced ones";
+      default -> TraceSource.SKIPPED_SETS;
+    };
+  }
+
+  private void awaitRoom() {
+    while (!closed && queue.isFull()) {
       try {
         wait();
       } catch (InterruptedException e) {
@@ -224,7 +403,7 @@ final class PipeSource implements RecordSource {
   /** A capture that has stopped is not an idle link. */
   private synchronized void end(@Nullable TraceException problem) {
     failure = problem;
-    lastEpoch = Epochs.at(Math.max(latestMs, promisedMs));
+    lastEpoch = Epochs.at(reachedMs());
     if (problem == null && !closed) {
       LOG.warn("{} has ended; this switch contributes to no further epoch", name);
     }

@@ -39,6 +39,15 @@ public interface RecordSource extends AutoCloseable {
   /** A hint that records stamped before this are of no use and may be skipped. */
   default void skipTo(long unixMs) {}
 
+  /**
+   * Begins again after the clock was set back, as if it had just been opened.
+   *
+   * @return false, with nothing changed, if it cannot
+   */
+  default boolean rewind() {
+    return false;
+  }
+
   /** How faithful the records of an epoch were. Asked once, when all of them have been read. */
   default InputQuality quality(long epoch) {
     return InputQuality.EXACT;

@@ -34,12 +34,12 @@ public record SourceOptions(
       new SourceOptions(0, List.of(), null, DEFAULT_QUEUE_RECORDS, Exports.DEFAULTS);
 
   /**
-   * The options that only a UDP listener has.
+   * The options that only a UDP listener has, except that a pipe may trust silence too.
    *
    * @param exporters the addresses or prefixes that it accepts datagrams from; none means this host
    *     alone
    * @param stampByArrival takes a flow to have ended when its export arrives
-   * @param trustSilence takes a silent exporter to be idle, rather than lost
+   * @param trustSilence takes a silent exporter or pipe to be idle, rather than lost
    * @param samplingRate n, for flows sampled 1 in n whose exporter does not say so; 1 promises that
    *     none is sampled; 0 if it is not known
    * @param activeTimeoutMs the exporters' active timeout; 0 if they must state or show it
@@ -72,6 +72,18 @@ public record SourceOptions(
           maxPacketBytes >= InputSampling.STANDARD_PACKET_BYTES && maxPacketBytes <= 65_535,
           "the largest packet must have from 1500 to 65535 bytes");
       require(bufferMegabytes >= 1, "the buffer must have at least 1 MB");
+    }
+
+    Exports withTrustSilence(boolean trust) {
+      return new Exports(
+          exporters,
+          stampByArrival,
+          trust,
+          samplingRate,
+          activeTimeoutMs,
+          repeatsFlowStart,
+          maxPacketBytes,
+          bufferMegabytes);
     }
   }
 

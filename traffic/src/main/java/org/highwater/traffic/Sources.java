@@ -64,17 +64,29 @@ public final class Sources {
       return listen(spec, options, maxSamplingRate);
     }
     require(
-        options.exports().equals(Exports.DEFAULTS),
-        "exporters, sampling, silence and stamping are settings of a UDP listener, not of " + spec);
+        options.exports().withTrustSilence(false).equals(Exports.DEFAULTS),
+        "exporters, sampling and stamping are settings of a UDP listener, not of " + spec);
     int delayMs = options.exportDelayMsOr(PIPE_DELAY_MS);
     if (spec.equals("-")) {
       return new PipeSource(
-          "standard input", () -> new FileInputStream(FileDescriptor.in), options, delayMs, clock);
+          "standard input",
+          () -> new FileInputStream(FileDescriptor.in),
+          () -> LocalCapture.writing(Path.of("/proc/self/fd/0")),
+          options,
+          delayMs,
+          clock);
     }
     Path path = Path.of(spec);
     if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
-      return new PipeSource(spec, () -> new FileInputStream(spec), options, delayMs, clock);
+      return new PipeSource(
+          spec,
+          () -> new FileInputStream(spec),
+          () -> LocalCapture.writing(path),
+          options,
+          delayMs,
+          clock);
     }
+    require(!options.exports().trustSilence(), "a file has no silence to trust: " + spec);
     return Traces.open(path, options.shiftMs(), options.edges());
   }
 

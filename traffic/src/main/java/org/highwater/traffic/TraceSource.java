@@ -3,7 +3,9 @@ package org.highwater.traffic;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
@@ -13,24 +15,54 @@ import org.highwater.traffic.decode.StreamDecoder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Replays a finished trace on its caller's thread. An empty batch means that it has ended. */
+/**
+ * Replays a finished trace on its caller's thread. An empty batch means that it has ended. A set of
+ * IP flows that cannot be read spoils the epochs from the record before it to the record after it.
+ */
 final class TraceSource implements RecordSource {
+  static final String SKIPPED_SETS =
+      "a set has no template, or lacks flowEndMilliseconds, addresses, the protocol or delta counts";
+
   private final String name;
-  private final InputStream input;
-  private final ReadBuffer window;
+  private final PipeSource.@Nullable Opener again;
+  private final long length;
   private final long shiftMs;
   private final EdgeInterfaces edges;
   private final Counters counters = new Counters();
+  private final IncompleteEpochs losses = new IncompleteEpochs();
+  private InputStream input;
+  private ReadBuffer window;
   private @Nullable StreamDecoder decoder;
   private long skipToMs = Long.MIN_VALUE;
   private boolean ended;
   private boolean warned;
   private @Nullable TraceException failure;
 
+  /** The time of the last record that was read, once shifted. */
+  private long lastMs;
+
+  /** A set was skipped after that record. */
+  private @Nullable Counter openGap;
+
+  private @Nullable Counter sealedGap;
+
+  /** For a stream that can be read only once. */
   TraceSource(String name, InputStream input, long length, long shiftMs, EdgeInterfaces edges) {
+    this(name, input, null, length, shiftMs, edges);
+  }
+
+  TraceSource(
+      String name,
+      InputStream input,
+      PipeSource.@Nullable Opener again,
+      long length,
+      long shiftMs,
+      EdgeInterfaces edges) {
     this.name = name;
     this.input = input;
-    this.window = new ReadBuffer(input, length);
+    this.again = again;
+    this.length = length;
+    window = new ReadBuffer(input, length);
     this.shiftMs = shiftMs;
     this.edges = edges;
   }
@@ -47,7 +79,6 @@ final class TraceSource implements RecordSource {
     } catch (IOException e) {
       fail(window.offset(), "cannot be read: " + e.getMessage());
     }
-    warnOfSkippedSets();
     if (batch.size == 0 && failure != null) {
       throw failure;
     }
@@ -59,6 +90,39 @@ final class TraceSource implements RecordSource {
   @Override
   public void skipTo(long unixMs) {
     skipToMs = unixMs;
+  }
+
+  @Override
+  public boolean rewind() {
+    if (again == null) {
+      return false;
+    }
+    close();
+    losses.clear();
+    lastMs = 0;
+    openGap = null;
+    decoder = null;
+    failure = null;
+    ended = false;
+    try {
+      input = again.open();
+      window = new ReadBuffer(input, length);
+    } catch (IOException e) {
+      fail(0, "cannot be read again: " + e.getMessage());
+    }
+    return true;
+  }
+
+  @Override
+  public InputQuality quality(long epoch) {
+    losses.forgetBefore(epoch);
+    sealedGap = openGap != null && epoch >= Epochs.at(lastMs) ? openGap : losses.gap(epoch);
+    return new InputQuality(sealedGap == null, InputSampling.NONE);
+  }
+
+  @Override
+  public String problem() {
+    return sealedGap == null ? "" : sealedGap.label() + ": " + SKIPPED_SETS;
   }
 
   @Override
@@ -88,22 +152,30 @@ final class TraceSource implements RecordSource {
       skipToMs = Long.MIN_VALUE;
     }
     while (!batch.isFull()) {
+      int before = batch.size;
       if (!decoder.step(batch)) {
         return false;
+      }
+      if (batch.size > before) {
+        if (openGap != null) {
+          losses.mark(lastMs, batch.timeMs[before] + shiftMs, openGap);
+          openGap = null;
+        }
+        lastMs = batch.timeMs[batch.size - 1] + shiftMs;
+      }
+      // A recording of frames is the traffic, whatever its capture left out.
+      if (decoder.skippedIpFlows()) {
+        openGap = decoder.gap();
+        warnOfSkippedSets();
       }
     }
     return true;
   }
 
-  /** A file whose every template lacks something would otherwise pass for an idle switch. */
   private void warnOfSkippedSets() {
-    if (!warned
-        && counters.get(Counter.SETS_UNUSABLE) + counters.get(Counter.SETS_WITHOUT_TEMPLATE) > 0) {
+    if (!warned) {
       warned = true;
-      LoggerFactory.getLogger(TraceSource.class)
-          .warn(
-              "{}: skipping records whose template is unknown, or lacks flowEndMilliseconds, addresses, the protocol or delta counts",
-              name);
+      LoggerFactory.getLogger(TraceSource.class).warn("{}: {}", name, SKIPPED_SETS);
     }
   }
 

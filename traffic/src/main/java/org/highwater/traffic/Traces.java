@@ -31,8 +31,14 @@ public final class Traces {
   static RecordSource open(Path file, long shiftMs, EdgeInterfaces edges) throws IOException {
     long length = Files.isRegularFile(file) ? Files.size(file) : Long.MAX_VALUE;
     // Not a channel, which an interrupt of the reading thread would close.
+    PipeSource.Opener opener = () -> new FileInputStream(file.toFile());
     return new TraceSource(
-        file.toString(), new FileInputStream(file.toFile()), length, shiftMs, edges);
+        file.toString(),
+        opener.open(),
+        length == Long.MAX_VALUE ? null : opener,
+        length,
+        shiftMs,
+        edges);
   }
 
   /** Chooses by the first bytes. Null for an empty stream. */

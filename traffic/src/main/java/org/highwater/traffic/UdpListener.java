@@ -98,19 +98,23 @@ final class UdpListener {
     try {
       // Linux keeps twice what it reports.
       long socketBytes = 2L * channel.getOption(StandardSocketOptions.SO_RCVBUF);
+      List<Collector> present = List.copyOf(collectors);
       long offsetMs = clock.unixMs() - clock.monotonicMs();
       while (!closed) {
+        // One that is added after the clock was set back must not hear of a time from before.
+        List<Collector> earlier = present;
+        present = List.copyOf(collectors);
         long beforeMs = clock.monotonicMs();
         long beganMs = clock.unixMs();
         long afterMs = clock.monotonicMs();
         // A pause between these readings is no step.
         long expectedMs = Math.max(beforeMs + offsetMs, Math.min(beganMs, afterMs + offsetMs));
         if (Math.abs(beganMs - expectedMs) > LARGEST_STEP_MS) {
-          collectors.forEach(collector -> collector.clockStepped(expectedMs, beganMs));
+          earlier.forEach(collector -> collector.clockStepped(expectedMs, beganMs));
         }
         offsetMs += beganMs - expectedMs;
         boolean empty = receive(datagram, socketBytes);
-        for (Collector collector : collectors) {
+        for (Collector collector : present) {
           collector.drained(beganMs);
         }
         if (empty) {

@@ -14,11 +14,15 @@ final class UdpSource implements RecordSource {
   private final UdpListener listener;
   private final boolean maySample;
   private final Counters counters = new Counters();
-  private final Collector collector;
+  private final CollectorSettings settings;
+  private final Clock clock;
+  private volatile Collector collector;
   private long lastEpoch;
 
   UdpSource(UdpListener listener, CollectorSettings settings, Clock clock) {
     this.listener = listener;
+    this.settings = settings;
+    this.clock = clock;
     maySample = settings.samplingRate() != 1 && settings.maxSamplingRate() > 1;
     collector = new Collector(settings, counters, clock.unixMs());
     listener.add(collector);
@@ -44,6 +48,15 @@ final class UdpSource implements RecordSource {
   @Override
   public long completeUntilMs(long nowMs) {
     return collector.completeUntilMs();
+  }
+
+  @Override
+  public boolean rewind() {
+    Collector old = collector;
+    collector = new Collector(settings, counters, clock.unixMs());
+    listener.add(collector);
+    listener.remove(old);
+    return true;
   }
 
   @Override

@@ -169,6 +169,35 @@ class IpfixTraceTest {
   }
 
   @Test
+  void flowsThatCannotBeReadSpoilTheEpochsBetweenTheRecordsAroundThem() {
+    byte[] noProtocol = template(257, 153, 8, 8, 4, 12, 4, 2, 4, 1, 4);
+    byte[] byMacAddress = template(258, 153, 8, 56, 6, 2, 4, 1, 4);
+    RecordSource source =
+        Row.trace(
+            message(
+                1,
+                0,
+                join(PLAIN, noProtocol, byMacAddress, optionsTemplate(259, 149, 4, 2, 4)),
+                join(set(256, plain(1_000, 0)), set(258, new byte[22]), set(259, new byte[8])),
+                join(set(256, plain(6_000, 0)), set(257, new byte[24])),
+                join(set(256, plain(11_000, 0), plain(21_000, 0)), set(260, new byte[24])),
+                set(256, plain(22_000, 0))));
+    assertThat(Row.drain(source)).hasSize(5);
+    assertThat(List.of(0, 1, 2, 3, 4, 5).stream().filter(epoch -> source.quality(epoch).complete()))
+        .containsExactly(0, 3, 5);
+  }
+
+  @Test
+  void aFileOfWhichNothingCanBeReadIsNoIdleSwitch() {
+    RecordSource source =
+        Row.trace(message(1, 0, template(256, 153, 8, 8, 4, 12, 4), set(256, new byte[16])));
+    assertThat(Row.drain(source)).isEmpty();
+    assertThat(source.quality(360_000_000).complete()).isFalse();
+    assertThat(source.problem()).startsWith("sets_unusable");
+    assertThat(Row.trace(new byte[0]).quality(360_000_000)).isEqualTo(InputQuality.EXACT);
+  }
+
+  @Test
   void aTemplateWithBothFamiliesGivesTheOneThatIsFilledIn() {
     byte[] both = template(256, 153, 8, 8, 4, 12, 4, 27, 16, 28, 16, 4, 1, 2, 1, 1, 1);
     Octets v4 = big().ints(8, 1).ints(4, 1, 2).add(new byte[32]).ints(1, 1, 1, 1);

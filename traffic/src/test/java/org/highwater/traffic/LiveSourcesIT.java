@@ -7,6 +7,7 @@ import static org.highwater.traffic.Frames.TCP_V4;
 import static org.highwater.traffic.Frames.pcapHeader;
 import static org.highwater.traffic.Frames.pcapPacket;
 import static org.highwater.traffic.Frames.tcpV4Row;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.FileOutputStream;
 import java.io.OutputStream;
@@ -57,7 +58,7 @@ class LiveSourcesIT {
 
   @Test
   void aPipeIsCompleteOnlyWhileItsCaptureRuns() throws Exception {
-    try (RecordSource source = openPipe()) {
+    try (RecordSource source = openPipe(PipeGapsTest.TRUSTING)) {
       assertThat(Row.drain(source)).as("with no writer yet").isEmpty();
       try (OutputStream pipe = pipeWriter()) {
         pipe.write(pcapPacket(true, 1, 0, TCP_V4));
@@ -75,6 +76,52 @@ class LiveSourcesIT {
         assertThat(source.quality(3).complete()).isFalse();
       }
       readUntil(source, () -> !source.quality(99).complete());
+    }
+  }
+
+  @Test
+  void aTcpdumpThatWaitsForPacketsShowsAQuietLinkAndOneThatIsStoppedDoesNot() throws Exception {
+    boolean root = "root".equals(System.getProperty("user.name"));
+    assumeTrue(root || "true".equals(System.getenv("CI")), "needs the right to capture");
+    Programs.run("tcpdump", "--version");
+    try (RecordSource source = openPipe()) {
+      String command =
+          "exec tcpdump -Z root -i lo -U --immediate-mode -w - 'udp and host 192.0.2.99' > \"$0\"";
+      Process tcpdump =
+          new ProcessBuilder("sh", "-c", command, dir.resolve("pipe").toString()).start();
+      try {
+        long[] epoch = {0};
+        readUntil(
+            source,
+            () -> {
+              nowMs = Epochs.closeMs(epoch[0]) + 300;
+              return source.completeUntilMs(nowMs) >= Epochs.closeMs(epoch[0])
+                  && source.quality(epoch[0]++).complete();
+            });
+
+        Programs.run("sh", "-c", "kill -STOP " + tcpdump.pid());
+        nowMs += Epochs.LENGTH_MS;
+        assertThat(source.completeUntilMs(nowMs)).isLessThan(Epochs.closeMs(epoch[0]));
+
+        Programs.run("sh", "-c", "kill -CONT " + tcpdump.pid());
+        readUntil(source, () -> source.completeUntilMs(nowMs) >= Epochs.closeMs(epoch[0]));
+        assertThat(source.quality(epoch[0])).isEqualTo(InputQuality.EXACT);
+      } finally {
+        tcpdump.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void aListenerBeginsAgainWhenItsClockIsSetBack() throws Exception {
+    nowMs = 3_600_000;
+    try (RecordSource source =
+        new Sources(Clock.of(() -> nowMs)).open("sflow://127.0.0.1:0", SourceOptions.DEFAULTS)) {
+      nowMs = 6_000;
+      assertThat(source.rewind()).isTrue();
+      nowMs = 40_000;
+      readUntil(source, () -> source.completeUntilMs(nowMs) >= 10_000);
+      assertThat(source.completeUntilMs(nowMs)).isLessThanOrEqualTo(nowMs);
     }
   }
 

@@ -49,10 +49,10 @@ public final class Uplink implements Connection.Listener {
   private final Owner owner;
   private final EventCounters events;
   private final Pacer pacer = new Pacer();
-  private final Sender sender;
   private final Routes routes;
   private final long startedMs;
 
+  private Sender sender;
   private TimeBudget budget = TimeBudget.DEFAULT;
   private int holders = 2;
   private @Nullable Route home;
@@ -278,6 +278,12 @@ public final class Uplink implements Connection.Listener {
       lose(route, now);
       keepConnections(now);
     }
+  }
+
+  /** Forgets its frames and connects anew, for a new incarnation. The pacer's budget carries on. */
+  public void restart() {
+    close();
+    sender = new Sender(clock, pacer, events);
   }
 
   public void close() {

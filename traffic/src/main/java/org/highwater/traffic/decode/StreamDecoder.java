@@ -2,11 +2,14 @@ package org.highwater.traffic.decode;
 
 import java.io.IOException;
 import org.highwater.core.flow.RecordBatch;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a stream in one format into records, stamped as the stream has them. */
 public interface StreamDecoder {
   /** Later than any real time, and far enough from overflow to be shifted. */
   long MAX_TIME_MS = 1L << 60;
+
+  long NO_FRAME = -1;
 
   /**
    * Appends the records, if any, of the next small piece of the stream to a batch that has room. It
@@ -16,6 +19,22 @@ public interface StreamDecoder {
    * @throws MalformedInputException with every record before the damage appended
    */
   boolean step(RecordBatch batch) throws IOException;
+
+  /**
+   * Why the last step left out what may have been traffic, or null. Skipped sets come after all the
+   * records that the step appended.
+   */
+  @Nullable Counter gap();
+
+  /** Whether that gap is of flow records which have, or may have, IP addresses. */
+  default boolean skippedIpFlows() {
+    return false;
+  }
+
+  /** The time of the captured frame that the last step read, whether or not it gave a record. */
+  default long frameMs() {
+    return NO_FRAME;
+  }
 
   /** Whether the next step can be taken without waiting for input. */
   boolean isStepBuffered();

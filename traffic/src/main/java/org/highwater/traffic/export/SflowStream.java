@@ -143,7 +143,7 @@ final class SflowStream implements ExportStream {
         outcome.count(counters);
         sink.skipped(rate);
       }
-      case DAMAGED -> sink.loseSamples(Counter.FRAMES_DAMAGED, 1);
+      case CUT_SHORT, DAMAGED -> sink.loseSamples(Counter.FRAMES_DAMAGED, 1);
       case UNKNOWN_LINK -> sink.loseSamples(Counter.FRAMES_UNKNOWN_LINK, 1);
     }
   }

@@ -5,6 +5,7 @@ import static org.highwater.traffic.decode.Bytes.i32;
 import static org.highwater.traffic.decode.Bytes.u16;
 
 import java.io.IOException;
+import java.util.List;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -15,7 +16,8 @@ import org.highwater.traffic.decode.StreamDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * IPFIX messages back to back (RFC 5655). A step reads on until a message ends or a batch fills.
+ * IPFIX messages back to back (RFC 5655). A step reads on until a message ends, a batch fills, or a
+ * set that may hold traffic is skipped.
  */
 public final class IpfixDecoder implements StreamDecoder {
   public static final int VERSION = 10;
@@ -26,6 +28,16 @@ public final class IpfixDecoder implements StreamDecoder {
 
   /** Chosen, not measured: room for thousands of templates, where a file has a handful. */
   private static final int MAX_TEMPLATE_BYTES = 4 << 20;
+
+  /** A record with none of these is not of IP traffic. */
+  private static final List<Element> OF_IP =
+      List.of(
+          Element.SRC_V4,
+          Element.DST_V4,
+          Element.SRC_V6,
+          Element.DST_V6,
+          Element.FRAME_SECTION,
+          Element.IP_SECTION);
 
   private final ReadBuffer window;
   private final byte[] bytes;
@@ -42,6 +54,8 @@ public final class IpfixDecoder implements StreamDecoder {
   private @Nullable Template template;
 
   private long skipBeforeMs;
+  private @Nullable Counter gap;
+  private boolean skippedIpFlows;
 
   public static boolean recognises(int magic) {
     return magic >>> 16 == VERSION;
@@ -56,11 +70,12 @@ public final class IpfixDecoder implements StreamDecoder {
 
   @Override
   public boolean step(RecordBatch batch) throws IOException {
+    gap = null;
     if (at == messageEnd && !beginMessage()) {
       return false;
     }
     try {
-      while (at < messageEnd && !batch.isFull()) {
+      while (at < messageEnd && !batch.isFull() && gap == null) {
         if (template == null) {
           beginSet();
         }
@@ -72,6 +87,16 @@ public final class IpfixDecoder implements StreamDecoder {
       throw damage.within(window.start());
     }
     return true;
+  }
+
+  @Override
+  public @Nullable Counter gap() {
+    return gap;
+  }
+
+  @Override
+  public boolean skippedIpFlows() {
+    return gap != null && skippedIpFlows;
   }
 
   @Override
@@ -145,6 +170,8 @@ public final class IpfixDecoder implements StreamDecoder {
   private @Nullable Template usable(@Nullable Template found) {
     if (found == null) {
       counters.add(Counter.SETS_WITHOUT_TEMPLATE);
+      gap = at < setEnd ? Counter.SETS_WITHOUT_TEMPLATE : null;
+      skippedIpFlows = true;
     } else if (found.describesTraffic() && found.has(Element.END_MS)) {
       if (!edges.isAll() && !found.has(Element.INGRESS_INTERFACE)) {
         throw new MalformedInputException(
@@ -153,6 +180,8 @@ public final class IpfixDecoder implements StreamDecoder {
       return found;
     } else if (!found.isOptions()) {
       counters.add(Counter.SETS_UNUSABLE);
+      gap = at < setEnd ? Counter.SETS_UNUSABLE : null;
+      skippedIpFlows = OF_IP.stream().anyMatch(found::has);
     }
     return null;
   }

@@ -3,22 +3,21 @@ package org.highwater.traffic.live;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.function.BooleanSupplier;
 import org.highwater.core.time.Clock;
 
 /**
- * A pipe that knows until when it has been read dry, so that a reader that was paused is not
- * mistaken for a link that was quiet. Its reader must pass on all it has before each read.
+ * A pipe that can tell another thread whether all that was written has been passed on. Its reader
+ * must pass on all it has before each read.
  */
 public final class PipeInput extends FilterInputStream {
-  /** Long enough for a reader whose read has just returned to say so. */
-  private static final int CONFIRM_MS = 20;
-
   private final Clock clock;
-  private long drainedMs;
+  private long readMs;
+
+  /** Whether the reader waits on an empty pipe, and since when. */
   private boolean waiting;
 
-  /** When the present wait was first seen with the pipe empty, or 0. */
-  private long seenEmptyMs;
+  private long waitingSinceMs;
 
   public PipeInput(InputStream pipe, Clock clock) {
     super(pipe);
@@ -27,29 +26,39 @@ public final class PipeInput extends FilterInputStream {
 
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
-    long nowMs = clock.unixMs();
-    boolean empty = in.available() == 0;
-    synchronized (this) {
-      drainedMs = empty ? nowMs : drainedMs;
-      waiting = true;
-      seenEmptyMs = 0;
-    }
+    int read = in.available() > 0 ? in.read(bytes, offset, length) : await(bytes, offset);
+    readMs = clock.unixMs();
+    return read;
+  }
+
+  /** Takes one byte, so that the rest shows in the pipe until this thread has said that it woke. */
+  private int await(byte[] bytes, int offset) throws IOException {
+    setWaiting(true);
     try {
-      return in.read(bytes, offset, length);
+      return in.read(bytes, offset, 1);
     } finally {
-      synchronized (this) {
-        waiting = false;
-      }
+      setWaiting(false);
     }
   }
 
-  /** For another thread: all that was written before this time has been passed on. */
-  public synchronized long drainedMs(long nowMs) {
-    if (waiting && nowMs - seenEmptyMs >= CONFIRM_MS && isEmpty()) {
-      drainedMs = Math.max(drainedMs, seenEmptyMs);
-      seenEmptyMs = nowMs;
-    }
-    return drainedMs;
+  private synchronized void setWaiting(boolean now) {
+    waiting = now;
+    waitingSinceMs = clock.monotonicMs();
+  }
+
+  /** For the reader: when its latest bytes came out of the pipe. */
+  public long readMs() {
+    return readMs;
+  }
+
+  /** Whether nothing has been left to pass on for at least so long. */
+  public synchronized boolean isDrainedFor(long ms) {
+    return waiting && clock.monotonicMs() - waitingSinceMs >= ms && isEmpty();
+  }
+
+  /** Whether that holds both before and after the check, with nothing read between. */
+  public synchronized boolean isDrainedWhile(BooleanSupplier check) {
+    return isDrainedFor(0) && check.getAsBoolean() && isEmpty();
   }
 
   private boolean isEmpty() {

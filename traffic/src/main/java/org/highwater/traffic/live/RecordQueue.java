@@ -16,16 +16,20 @@ public final class RecordQueue {
     mostBatches = Math.max(2, records / RecordBatch.CAPACITY);
   }
 
-  /** Copies one row in, or returns false if there is no room. */
-  public boolean offer(RecordBatch from, int row) {
+  public boolean isFull() {
+    return batches.size() == mostBatches && batches.getLast().isFull();
+  }
+
+  /** Copies one row in. It must not be full. */
+  public void add(RecordBatch from, int row) {
     if (batches.isEmpty() || batches.getLast().isFull()) {
-      if (batches.size() == mostBatches) {
-        return false;
-      }
       batches.addLast(spare.isEmpty() ? new RecordBatch() : spare.pop());
     }
     batches.getLast().add(from, row);
-    return true;
+  }
+
+  public void clear() {
+    batches.clear();
   }
 
   /** Replaces the batch's contents with the next records, if any. */

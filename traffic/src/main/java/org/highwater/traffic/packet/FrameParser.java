@@ -18,7 +18,9 @@ public final class FrameParser {
   public enum Outcome {
     RECORD,
     NOT_IP,
-    /** Cut short or broken before the addresses. */
+    /** It ends before the addresses. */
+    CUT_SHORT,
+    /** Its IP header is impossible. */
     DAMAGED,
     UNKNOWN_LINK;
 
@@ -27,7 +29,7 @@ public final class FrameParser {
         counters.add(
             this == NOT_IP
                 ? Counter.FRAMES_NOT_IP
-                : this == DAMAGED ? Counter.FRAMES_DAMAGED : Counter.FRAMES_UNKNOWN_LINK);
+                : this == UNKNOWN_LINK ? Counter.FRAMES_UNKNOWN_LINK : Counter.FRAMES_DAMAGED);
       }
     }
   }
@@ -53,20 +55,20 @@ public final class FrameParser {
   private static Outcome typed(
       byte[] bytes, int typeAt, int payloadAt, int end, long timeMs, RecordBatch batch) {
     if (payloadAt > end) {
-      return Outcome.DAMAGED;
+      return Outcome.CUT_SHORT;
     }
     int type = u16(bytes, typeAt);
     int at = payloadAt;
     while (isVlan(type)) {
       if (at + 4 > end) {
-        return Outcome.DAMAGED;
+        return Outcome.CUT_SHORT;
       }
       type = u16(bytes, at + 2);
       at += 4;
     }
     return switch (type) {
-      case IPV4 -> outcome(IpParser.parseV4(bytes, at, end, timeMs, batch));
-      case IPV6 -> outcome(IpParser.parseV6(bytes, at, end, timeMs, batch));
+      case IPV4 -> IpParser.parseV4(bytes, at, end, timeMs, batch);
+      case IPV6 -> IpParser.parseV6(bytes, at, end, timeMs, batch);
       case MPLS, MPLS_MULTICAST -> labelled(bytes, at, end, timeMs, batch);
       default -> Outcome.NOT_IP;
     };
@@ -84,12 +86,12 @@ public final class FrameParser {
         return byVersion(bytes, at + 4, end, timeMs, batch);
       }
     }
-    return Outcome.DAMAGED;
+    return Outcome.CUT_SHORT;
   }
 
   private static Outcome loopback(byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
     if (at + 4 > end) {
-      return Outcome.DAMAGED;
+      return Outcome.CUT_SHORT;
     }
     // The family is in the capturing host's byte order, and each system has its own for IPv6.
     int word = i32(bytes, at);
@@ -102,7 +104,7 @@ public final class FrameParser {
 
   private static Outcome ppp(byte[] bytes, int start, int end, long timeMs, RecordBatch batch) {
     if (start + 4 > end) {
-      return Outcome.DAMAGED;
+      return Outcome.CUT_SHORT;
     }
     int at = u16(bytes, start) == 0xff03 ? start + 2 : start;
     boolean compressed = (bytes[at] & 1) != 0;
@@ -117,16 +119,12 @@ public final class FrameParser {
 
   private static Outcome byVersion(byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
     if (at >= end) {
-      return Outcome.DAMAGED;
+      return Outcome.CUT_SHORT;
     }
     return switch (u8(bytes, at) >>> 4) {
-      case 4 -> outcome(IpParser.parseV4(bytes, at, end, timeMs, batch));
-      case 6 -> outcome(IpParser.parseV6(bytes, at, end, timeMs, batch));
+      case 4 -> IpParser.parseV4(bytes, at, end, timeMs, batch);
+      case 6 -> IpParser.parseV6(bytes, at, end, timeMs, batch);
       default -> Outcome.NOT_IP;
     };
-  }
-
-  private static Outcome outcome(boolean parsed) {
-    return parsed ? Outcome.RECORD : Outcome.DAMAGED;
   }
 }

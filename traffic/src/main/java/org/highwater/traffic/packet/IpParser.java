@@ -7,6 +7,7 @@ import static org.highwater.traffic.decode.Bytes.u8;
 
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.packet.FrameParser.Outcome;
 
 /** Makes a record of an IP packet, of which only the beginning may have been captured. */
 final class IpParser {
@@ -21,21 +22,21 @@ final class IpParser {
 
   private IpParser() {}
 
-  static boolean parseV4(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
+  static Outcome parseV4(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
     if (at + 20 > captureEnd || u8(bytes, at) < 0x45 || u8(bytes, at) > 0x4f) {
-      return false;
+      return at + 20 > captureEnd ? Outcome.CUT_SHORT : Outcome.DAMAGED;
     }
     int length = u16(bytes, at + 2);
     boolean laterFragment = (u16(bytes, at + 6) & 0x1fff) != 0;
     int end = laterFragment ? at : end(at, length, captureEnd);
     long header = header(false, u8(bytes, at + 9), bytes, at + (bytes[at] & 0xf) * 4, end);
     batch.add(timeMs, 0, u32(bytes, at + 12), 0, u32(bytes, at + 16), header, 1, length);
-    return true;
+    return Outcome.RECORD;
   }
 
-  static boolean parseV6(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
+  static Outcome parseV6(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
     if (at + 40 > captureEnd || u8(bytes, at) >>> 4 != 6) {
-      return false;
+      return at + 40 > captureEnd ? Outcome.CUT_SHORT : Outcome.DAMAGED;
     }
     int payloadLength = u16(bytes, at + 4);
     int proto = u8(bytes, at + 6);
@@ -61,7 +62,7 @@ final class IpParser {
         header(true, proto, bytes, next, end),
         1,
         payloadLength + 40);
-    return true;
+    return Outcome.RECORD;
   }
 
   /**

@@ -10,7 +10,9 @@ import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.packet.FrameParser;
+import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.LinkType;
+import org.jspecify.annotations.Nullable;
 
 /** Classic pcap, in either byte order, with microsecond or nanosecond times. */
 public final class PcapDecoder implements StreamDecoder {
@@ -31,6 +33,8 @@ public final class PcapDecoder implements StreamDecoder {
   private final boolean nanoseconds;
   private final LinkType link;
   private long skipBeforeMs;
+  private long frameMs = NO_FRAME;
+  private @Nullable Counter gap;
 
   public static boolean recognises(int magic) {
     return isMagic(magic) || isMagic(Integer.reverseBytes(magic));
@@ -66,6 +70,8 @@ public final class PcapDecoder implements StreamDecoder {
 
   @Override
   public boolean step(RecordBatch batch) throws IOException {
+    frameMs = NO_FRAME;
+    gap = null;
     long offset = window.offset();
     if (!window.fill(PACKET_HEADER)) {
       if (window.buffered() == 0) {
@@ -82,6 +88,7 @@ public final class PcapDecoder implements StreamDecoder {
     int sizeBefore = batch.size;
     if (window.fill(visible) && timeMs >= skipBeforeMs) {
       skipBeforeMs = 0;
+      frameMs = timeMs;
       parse(window.position() + PACKET_HEADER, window.position() + visible, timeMs, batch);
     }
     if (!window.skip(PACKET_HEADER + captured)) {
@@ -89,6 +96,16 @@ public final class PcapDecoder implements StreamDecoder {
       throw new MalformedInputException(offset, "a packet of " + captured + " bytes is cut short");
     }
     return true;
+  }
+
+  @Override
+  public @Nullable Counter gap() {
+    return gap;
+  }
+
+  @Override
+  public long frameMs() {
+    return frameMs;
   }
 
   @Override
@@ -105,7 +122,9 @@ public final class PcapDecoder implements StreamDecoder {
     if (!edges.isAll() && at + 20 <= end && !entersAtEdge(at)) {
       counters.add(Counter.RECORDS_NOT_EDGE);
     } else {
-      FrameParser.parse(link, window.bytes, at, end, timeMs, batch).count(counters);
+      Outcome outcome = FrameParser.parse(link, window.bytes, at, end, timeMs, batch);
+      outcome.count(counters);
+      gap = CapturedFrame.gap(outcome, link, u32(8), u32(12), batch);
     }
   }
 

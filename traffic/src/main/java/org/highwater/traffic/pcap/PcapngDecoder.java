@@ -3,7 +3,9 @@ package org.highwater.traffic.pcap;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
@@ -13,7 +15,9 @@ import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.packet.FrameParser;
+import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.LinkType;
+import org.jspecify.annotations.Nullable;
 
 /** pcapng, a block at a step. Each section has its own byte order and interfaces. */
 public final class PcapngDecoder implements StreamDecoder {
@@ -21,6 +25,7 @@ public final class PcapngDecoder implements StreamDecoder {
   private static final int INTERFACE = 1;
   private static final int OLD_PACKET = 2;
   private static final int SIMPLE_PACKET = 3;
+  private static final int STATISTICS = 5;
   private static final int ENHANCED_PACKET = 6;
   private static final int BYTE_ORDER = 0x1a2b3c4d;
 
@@ -29,6 +34,10 @@ public final class PcapngDecoder implements StreamDecoder {
   private static final int OFFSET_OPTION = 14;
   private static final int FLAGS_OPTION = 2;
   private static final int OUTBOUND = 2;
+  private static final int DROP_COUNT_OPTION = 4;
+  private static final int INTERFACE_DROPS_OPTION = 5;
+  private static final int KERNEL_DROPS_OPTION = 7;
+  private static final int UNKNOWN_DROPS = 0xffff;
 
   private static final int SHORTEST_BLOCK = 12;
   private static final int PACKET_DATA = 28;
@@ -38,8 +47,14 @@ public final class PcapngDecoder implements StreamDecoder {
   private final Counters counters;
   private final EdgeInterfaces edges;
   private final List<CaptureInterface> interfaces = new ArrayList<>();
+
+  /** By interface, as its last statistics block had them. */
+  private final Map<Long, Long> dropsSoFar = new HashMap<>();
+
   private boolean swapped;
   private long skipBeforeMs;
+  private long frameMs = NO_FRAME;
+  private @Nullable Counter gap;
 
   public static boolean recognises(int magic) {
     return magic == SECTION;
@@ -53,6 +68,8 @@ public final class PcapngDecoder implements StreamDecoder {
 
   @Override
   public boolean step(RecordBatch batch) throws IOException {
+    frameMs = NO_FRAME;
+    gap = null;
     long offset = window.offset();
     if (!window.fill(SHORTEST_BLOCK)) {
       if (window.buffered() == 0) {
@@ -75,9 +92,21 @@ public final class PcapngDecoder implements StreamDecoder {
     int sizeBefore = batch.size;
     switch (type) {
       case INTERFACE -> addInterface(length);
-      case ENHANCED_PACKET -> packet(u32(8), length, visible, batch);
-      case OLD_PACKET -> packet(u16(8), length, visible, batch);
-      case SIMPLE_PACKET -> counters.add(Counter.FRAMES_WITHOUT_TIME);
+      case ENHANCED_PACKET -> {
+        packet(u32(8), length, visible, batch);
+        if (length == visible) {
+          dropped(u32(8), count(padded(PACKET_DATA + (int) u32(20)), visible, DROP_COUNT_OPTION));
+        }
+      }
+      case OLD_PACKET -> {
+        packet(u16(8), length, visible, batch);
+        dropped(u16(8), u16(10) == UNKNOWN_DROPS ? 0 : u16(10));
+      }
+      case SIMPLE_PACKET -> {
+        counters.add(Counter.FRAMES_WITHOUT_TIME);
+        gap = Counter.FRAMES_WITHOUT_TIME;
+      }
+      case STATISTICS -> statistics(length);
       default -> {}
     }
     if (!window.skip(length - 4) || !window.fill(4) || u32(0) != length) {
@@ -87,6 +116,16 @@ public final class PcapngDecoder implements StreamDecoder {
     }
     window.skip(4);
     return true;
+  }
+
+  @Override
+  public @Nullable Counter gap() {
+    return gap;
+  }
+
+  @Override
+  public long frameMs() {
+    return frameMs;
   }
 
   @Override
@@ -106,6 +145,7 @@ public final class PcapngDecoder implements StreamDecoder {
     }
     swapped = order != BYTE_ORDER;
     interfaces.clear();
+    dropsSoFar.clear();
   }
 
   private void addInterface(long length) {
@@ -150,6 +190,7 @@ public final class PcapngDecoder implements StreamDecoder {
       return;
     }
     skipBeforeMs = 0;
+    frameMs = timeMs;
     int dataEnd = (int) Math.min(PACKET_DATA + u32(20), visible);
     if (!edges.isAll()
         && (!capture.edge() || (length == visible && isOutbound(dataEnd, visible)))) {
@@ -157,8 +198,35 @@ public final class PcapngDecoder implements StreamDecoder {
       return;
     }
     int at = window.position();
-    FrameParser.parse(capture.link(), window.bytes, at + PACKET_DATA, at + dataEnd, timeMs, batch)
-        .count(counters);
+    Outcome outcome =
+        FrameParser.parse(
+            capture.link(), window.bytes, at + PACKET_DATA, at + dataEnd, timeMs, batch);
+    outcome.count(counters);
+    gap = CapturedFrame.gap(outcome, capture.link(), u32(20), u32(24), batch);
+  }
+
+  private void statistics(long length) {
+    if (length < 24 || length > ReadBuffer.CAPACITY || u32(8) >= interfaces.size()) {
+      return;
+    }
+    long drops =
+        count(20, (int) length, INTERFACE_DROPS_OPTION)
+            + count(20, (int) length, KERNEL_DROPS_OPTION);
+    dropped(u32(8), drops - dropsSoFar.getOrDefault(u32(8), 0L));
+    dropsSoFar.merge(u32(8), drops, Math::max);
+  }
+
+  private void dropped(long interfaceId, long frames) {
+    if (frames > 0 && (edges.isAll() || interfaces.get((int) interfaceId).edge())) {
+      counters.add(Counter.CAPTURE_DROPS, Math.min(frames, Integer.MAX_VALUE));
+      gap = Counter.CAPTURE_DROPS;
+    }
+  }
+
+  /** An option that holds a count, or 0 if it is absent. */
+  private long count(int start, int length, int code) {
+    int at = option(start, length - 4, code, 8);
+    return at < 0 ? 0 : i64(at);
   }
 
   private boolean isOutbound(int dataEnd, int length) {

@@ -119,8 +119,8 @@ final class Devices {
           device.sourceDelayMs() / 1000.0);
     }
     return missing.contains(device.id())
-        ? "no whole report arrived: it has just started, has fallen behind, or its clock is off"
-        : "its reports come after the deadline: check its load, its link and its clock";
+        ? "no whole report arrived: it has just started, has fallen behind, waits for a silent input, or its clock is off"
+        : "its reports come after the deadline: check its load, its input, its link and its clock";
   }
 
   private static void write(
