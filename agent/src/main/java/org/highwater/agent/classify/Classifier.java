@@ -3,7 +3,6 @@ package org.highwater.agent.classify;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,14 +24,21 @@ import org.highwater.core.query.ListCondition;
  */
 public final class Classifier {
   private static final int PROTOCOL = 0;
-  private static final int SRC_PORT = 1;
-  private static final int DST_PORT = 2;
-  private static final int SRC = 3;
-  private static final int DST = 4;
-  private static final int IN_IF = 5;
+  private static final int HIGH_FLAGS = 1;
+  private static final int SRC_PORT = 2;
+  private static final int DST_PORT = 3;
+  private static final int SRC = 4;
+  private static final int DST = 5;
+  private static final int IN_IF = 6;
 
   /** From here on, each field is one address's label in one prefix list. */
-  private static final int FIRST_LABEL = 6;
+  private static final int FIRST_LABEL = 7;
+
+  /**
+   * Groups have a column for each interval of their fields until there are so many, at up to 8
+   * bytes each. Later groups search. The standard mix has a few thousand.
+   */
+  private static final int MAX_COLUMNS = 2 << 20;
 
   /**
    * Classes take counters, so there are at most so many more than five for every four filters. The
@@ -49,6 +55,7 @@ public final class Classifier {
   public static final class Scratch {
     private int[][] numbersOfField = {};
     private final int[] states = new int[RecordBatch.CAPACITY];
+    private final int[] found = new int[RecordBatch.CAPACITY];
     private final int[] hits = new int[RecordBatch.CAPACITY];
   }
 
@@ -61,6 +68,7 @@ public final class Classifier {
   private final List<FilterGroup> groups = new ArrayList<>();
   private final List<int[]> filtersOfClass = new ArrayList<>();
   private int spareClasses;
+  private long columns;
 
   public Classifier(List<Filter> filters) {
     this(filters, Map.of());
@@ -94,6 +102,7 @@ public final class Classifier {
     boolean flags = filter.flagMask() != 0 || filter.flagValue() != 0;
     long fields =
         (filter.proto().isEmpty() && !flags ? 0 : 1 << PROTOCOL)
+            | ((filter.flagMask() | filter.flagValue()) >>> 8 == 0 ? 0 : 1 << HIGH_FLAGS)
             | (filter.srcPort().isEmpty() ? 0 : 1 << SRC_PORT)
             | (filter.dstPort().isEmpty() ? 0 : 1 << DST_PORT)
             | (filter.srcIp().isEmpty() ? 0 : 1 << SRC)
@@ -107,23 +116,26 @@ public final class Classifier {
 
   /** Makes one group of the members if that is small enough, or else tries each half. */
   private void group(List<Integer> members, List<Filter> filters) {
-    BitSet set = new BitSet();
-    members.forEach(set::set);
+    int[] own = members.stream().mapToInt(filter -> filter).toArray();
     long used =
-        set.stream().mapToLong(i -> constrainedFields(filters.get(i))).reduce(0, (a, b) -> a | b);
+        IntStream.of(own)
+            .mapToLong(i -> constrainedFields(filters.get(i)))
+            .reduce(0, (a, b) -> a | b);
     int[] fields =
         IntStream.range(0, indexes.length).filter(field -> (used >> field & 1) != 0).toArray();
     for (int field : fields) {
       indexes[field] = indexes[field] == null ? index(field, filters) : indexes[field];
     }
     FilterGroup group =
-        FilterGroup.of(set, fields, indexes, classes(), members.size() + spareClasses);
+        FilterGroup.of(
+            own, fields, indexes, classes(), own.length + spareClasses, columns > MAX_COLUMNS);
     if (group == null) {
       group(members.subList(0, members.size() / 2), filters);
       group(members.subList(members.size() / 2, members.size()), filters);
       return;
     }
     groups.add(group);
+    columns += IntStream.of(fields).map(field -> indexes[field].intervals()).sum();
     spareClasses -= group.classes() - members.size();
     IntStream.range(0, group.classes()).mapToObj(group::filtersOf).forEach(filtersOfClass::add);
   }
@@ -131,6 +143,7 @@ public final class Classifier {
   private FieldIndex index(int field, List<Filter> filters) {
     return switch (field) {
       case PROTOCOL -> new ProtocolIndex(filters);
+      case HIGH_FLAGS -> new HighFlagsIndex(filters);
       case SRC_PORT ->
           new PortIndex(filters.stream().map(Filter::srcPort).toList(), Header.SRC_PORT_SHIFT);
       case DST_PORT ->
@@ -165,7 +178,10 @@ public final class Classifier {
     }
     for (int i = 0; i < groups.size(); i++) {
       int count =
-          groups.get(i).classify(scratch.numbersOfField, from, to, scratch.states, scratch.hits);
+          groups
+              .get(i)
+              .classify(
+                  scratch.numbersOfField, from, to, scratch.states, scratch.found, scratch.hits);
       sink.matched(scratch.hits, count);
     }
   }

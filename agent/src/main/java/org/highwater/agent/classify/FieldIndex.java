@@ -1,15 +1,49 @@
 package org.highwater.agent.classify;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;
 
-/** For any value of one field, the row of the filters that it satisfies. */
+/**
+ * Cuts one field's values into numbered <em>intervals</em>, in each of which every filter either
+ * holds or fails.
+ */
 interface FieldIndex {
-  FilterSets rows();
+  int intervals();
+
+  /** The intervals, rising, at which the filter begins to hold and ceases to, in turn. */
+  int[] edgesOf(int filter);
 
   /**
-   * Writes each record's row number.
+   * Writes each record's interval.
    *
    * @param rest working space
    */
   void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest);
+
+  /** The intervals {@code [first, end)}. */
+  static long run(int first, int end) {
+    return (long) first << 32 | end;
+  }
+
+  /** The edges of a filter that holds in these runs, which may overlap. */
+  static int[] edges(LongStream runs) {
+    long[] sorted = runs.sorted().toArray();
+    int[] edges = new int[2 * sorted.length];
+    int count = 0;
+    for (long run : sorted) {
+      if (count > 0 && run >>> 32 <= edges[count - 1]) {
+        edges[count - 1] = Math.max(edges[count - 1], (int) run);
+      } else {
+        edges[count++] = (int) (run >>> 32);
+        edges[count++] = (int) run;
+      }
+    }
+    return Arrays.copyOf(edges, count);
+  }
+
+  /** The edges of a filter that leaves the field free. */
+  static int[] everywhere() {
+    return new int[] {0};
+  }
 }

@@ -1,15 +1,18 @@
 package org.highwater.agent.classify;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Filters that are decided together, by a chain of tables with one for each field that they
  * constrain. A record's state after each is the set of filters that it still satisfies (Gupta and
  * McKeown's recursive flow classification), and the last state is its class.
+ *
+ * <p>Trying a group takes time in proportion to its own filters, whatever else is in the plan.
  */
 final class FilterGroup {
   /** Bounds a table, and with it the time that a plan takes to compile. */
@@ -21,12 +24,81 @@ final class FilterGroup {
   /** Bounds how often a filter's measurements are listed. Chosen by judgement. */
   private static final int MAX_CLASSES = 512;
 
+  /** Bounds the memory of a try. So many states next to never come down to the classes allowed. */
+  private static final int MAX_STATES = 4_096;
+
   /**
-   * @param columns by the number of the field's row
+   * One field as a group sees it: its own filters' edges cut the intervals into segments.
+   *
+   * @param starts each segment's first interval
+   * @param columns by segment, the number of the set of filters that hold there
+   */
+  private record Segments(int[] starts, char[] columns, FilterSets sets) {
+    /** Null if there are too many sets. */
+    static @Nullable Segments of(int[] filters, FieldIndex index) {
+      LongStream.Builder all = LongStream.builder();
+      for (int own = 0; own < filters.length; own++) {
+        for (int edge : index.edgesOf(filters[own])) {
+          all.add((long) edge << 32 | own);
+        }
+      }
+      long[] edges = all.build().toArray();
+      Arrays.sort(edges);
+      int[] starts = new int[Math.min(edges.length + 1, index.intervals())];
+      char[] columns = new char[starts.length];
+      FilterSets sets = new FilterSets();
+      long[] holding = noneOf(filters);
+      int count = 0;
+      for (int at = 0, start = 0; start < index.intervals(); count++) {
+        for (; at < edges.length && edges[at] >>> 32 == start; at++) {
+          holding[(int) edges[at] / Long.SIZE] ^= 1L << (int) edges[at];
+        }
+        starts[count] = start;
+        columns[count] = (char) sets.numberOf(holding);
+        if (sets.size() > MAX_STATES) {
+          return null;
+        }
+        start = at < edges.length ? (int) (edges[at] >>> 32) : index.intervals();
+      }
+      return new Segments(Arrays.copyOf(starts, count), Arrays.copyOf(columns, count), sets);
+    }
+  }
+
+  /**
+   * @param starts of the segments, if they must be searched; null if there is a column for each
+   *     interval
+   * @param columns by segment or by interval
    * @param next by state plus column. A state is where its cells begin in the following table
    */
-  private record Step(int field, char[] columns, char[] next, int width) {}
+  private record Step(int field, int @Nullable [] starts, char[] columns, char[] next, int width) {
+    /** The same step without a search. */
+    Step byInterval(int intervals) {
+      int[] from = requireNonNull(starts);
+      char[] all = new char[intervals];
+      for (int at = 0; at < from.length; at++) {
+        Arrays.fill(all, from[at], at + 1 < from.length ? from[at + 1] : intervals, columns[at]);
+      }
+      return new Step(field, null, all, next, width);
+    }
 
+    /** Each record's place in {@link #columns}. */
+    int[] places(int[][] numbersOfField, int from, int to, int[] found) {
+      int[] numbers = numbersOfField[field];
+      if (starts == null) {
+        return numbers;
+      }
+      Arrays.fill(found, from, to, 0);
+      for (int left = starts.length; left > 1; left -= left / 2) {
+        int half = left / 2;
+        for (int row = from; row < to; row++) {
+          found[row] += half & ~((numbers[row] - starts[found[row] + half]) >> 31);
+        }
+      }
+      return found;
+    }
+  }
+
+  private final int[] filters;
   private final Step[] steps;
 
   /** The first step in one table, as it starts from one state. */
@@ -38,7 +110,8 @@ final class FilterGroup {
   /** The last table, with {@code class << 8} for each state; -1 for the state without filters. */
   private final int[] lastHits;
 
-  private FilterGroup(Step[] steps, FilterSets classes, int firstClass) {
+  private FilterGroup(int[] filters, Step[] steps, FilterSets classes, int firstClass) {
+    this.filters = filters;
     this.steps = steps;
     this.classes = classes;
     first = new char[steps[0].columns.length];
@@ -54,48 +127,65 @@ final class FilterGroup {
    * Null if the filters cross each other too much, which a single one never does.
    *
    * @param fields at least one, and all that the filters constrain
+   * @param searched whether to save the memory of a column for each interval
    */
   static @Nullable FilterGroup of(
-      BitSet filters, int[] fields, FieldIndex[] indexes, int firstClass, int mostClasses) {
-    List<Step> steps = new ArrayList<>();
+      int[] filters,
+      int[] fields,
+      FieldIndex[] indexes,
+      int firstClass,
+      int mostClasses,
+      boolean searched) {
+    Step[] steps = new Step[fields.length];
+    long[] both = noneOf(filters);
+    for (int own = 0; own < filters.length; own++) {
+      both[own / Long.SIZE] |= 1L << own;
+    }
     FilterSets states = new FilterSets();
-    states.numberOf(filters);
-    BitSet both = new BitSet();
-    for (int field : fields) {
-      FilterSets all = indexes[field].rows();
-      FilterSets own = new FilterSets();
-      char[] columns = new char[all.size()];
-      for (int row = 0; row < columns.length; row++) {
-        columns[row] = (char) own.numberOf(and(all.get(row), filters, both));
-      }
-      long cells = (long) states.size() * own.size();
-      if (cells >= Math.min(MAX_CELLS, CELLS_A_FILTER * filters.cardinality())) {
+    states.numberOf(both);
+    for (int step = 0; step < steps.length; step++) {
+      Segments own = Segments.of(filters, indexes[fields[step]]);
+      if (own == null
+          || states.size() * own.sets.size()
+              >= Math.min(MAX_CELLS, CELLS_A_FILTER * filters.length)) {
         return null;
       }
+      int width = own.sets.size();
+      int mostStates =
+          step + 1 < steps.length ? MAX_STATES : 1 + Math.min(MAX_CLASSES, mostClasses);
       FilterSets after = new FilterSets();
-      after.numberOf(new BitSet());
-      char[] next = new char[(int) cells];
-      for (int cell = 0; cell < cells; cell++) {
-        BitSet state = states.get(cell / own.size());
-        next[cell] = (char) after.numberOf(and(state, own.get(cell % own.size()), both));
+      after.numberOf(noneOf(filters));
+      char[] next = new char[states.size() * width];
+      for (int cell = 0; cell < next.length; cell++) {
+        next[cell] =
+            (char) after.numberOf(and(states.get(cell / width), own.sets.get(cell % width), both));
+        if (after.size() > mostStates) {
+          return null;
+        }
       }
-      steps.add(new Step(field, columns, next, own.size()));
+      steps[step] = new Step(fields[step], own.starts, own.columns, next, width);
       states = after;
     }
-    for (int step = 0; step + 1 < steps.size(); step++) {
-      char[] next = steps.get(step).next;
+    for (int step = 0; step + 1 < steps.length; step++) {
+      char[] next = steps[step].next;
       for (int cell = 0; cell < next.length; cell++) {
-        next[cell] = (char) (next[cell] * steps.get(step + 1).width);
+        next[cell] = (char) (next[cell] * steps[step + 1].width);
       }
     }
-    boolean fits = states.size() - 1 <= Math.min(MAX_CLASSES, mostClasses);
-    return fits ? new FilterGroup(steps.toArray(Step[]::new), states, firstClass) : null;
+    for (int step = 0; step < steps.length && !searched; step++) {
+      steps[step] = steps[step].byInterval(indexes[fields[step]].intervals());
+    }
+    return new FilterGroup(filters, steps, states, firstClass);
   }
 
-  private static BitSet and(BitSet a, BitSet b, BitSet into) {
-    into.clear();
-    into.or(a);
-    into.and(b);
+  private static long[] noneOf(int[] filters) {
+    return new long[(filters.length + Long.SIZE - 1) / Long.SIZE];
+  }
+
+  private static long[] and(long[] a, long[] b, long[] into) {
+    for (int word = 0; word < into.length; word++) {
+      into[word] = a[word] & b[word];
+    }
     return into;
   }
 
@@ -105,13 +195,13 @@ final class FilterGroup {
 
   /** Of its own classes, counted from 0. */
   int[] filtersOf(int ownClass) {
-    return classes.get(ownClass + 1).stream().toArray();
+    return BitSet.valueOf(classes.get(ownClass + 1)).stream().map(own -> filters[own]).toArray();
   }
 
   /** Lists the records that match any of its filters, and returns how many they are. */
-  int classify(int[][] numbersOfField, int from, int to, int[] states, int[] hits) {
+  int classify(int[][] numbersOfField, int from, int to, int[] states, int[] found, int[] hits) {
     int last = steps.length - 1;
-    int[] firstNumbers = numbersOfField[steps[0].field];
+    int[] firstNumbers = steps[0].places(numbersOfField, from, to, found);
     if (last == 0) {
       return listByOneField(firstNumbers, from, to, hits);
     }
@@ -119,9 +209,10 @@ final class FilterGroup {
       states[row] = first[firstNumbers[row]];
     }
     for (int step = 1; step < last; step++) {
-      advance(steps[step], numbersOfField[steps[step].field], from, to, states);
+      advance(steps[step], steps[step].places(numbersOfField, from, to, found), from, to, states);
     }
-    return listByLastStep(states, numbersOfField[steps[last].field], from, to, hits);
+    return listByLastStep(
+        states, steps[last].places(numbersOfField, from, to, found), from, to, hits);
   }
 
   private int listByOneField(int[] numbers, int from, int to, int[] hits) {

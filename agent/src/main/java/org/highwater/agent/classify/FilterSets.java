@@ -2,47 +2,55 @@ package org.highwater.agent.classify;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.highwater.core.flow.Hashing;
 
-/** Numbers different sets of filters from 0. A <em>row</em> has a bit for each filter. */
+/** Numbers different sets of a group's filters from 0. A set has a bit for each filter. */
 final class FilterSets {
-  private final Map<BitSet, Integer> numbers = new HashMap<>();
-  private final List<BitSet> rows = new ArrayList<>();
+  /** The usual hashes of arrays and bit sets fold bits onto each other, and sets then collide. */
+  private static final class Key {
+    final long[] words;
 
-  /** So many rows, each with the filters that leave the field free. */
-  static BitSet[] free(List<? extends List<?>> constraints, int count) {
-    BitSet free = new BitSet();
-    for (int filter = 0; filter < constraints.size(); filter++) {
-      free.set(filter, constraints.get(filter).isEmpty());
+    Key(long[] words) {
+      this.words = words;
     }
-    BitSet[] rows = new BitSet[count];
-    Arrays.setAll(rows, unused -> (BitSet) free.clone());
-    return rows;
+
+    @Override
+    public int hashCode() {
+      long hash = 0;
+      for (long word : words) {
+        hash = Hashing.scramble(hash + 1) ^ word;
+      }
+      return (int) Hashing.scramble(hash);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Key key && Arrays.equals(words, key.words);
+    }
   }
 
-  /** The caller may change the row afterwards. */
-  int numberOf(BitSet row) {
-    Integer number = numbers.get(row);
+  private final Map<Key, Integer> numbers = new HashMap<>();
+  private final List<long[]> sets = new ArrayList<>();
+
+  /** The caller may change the set afterwards. */
+  int numberOf(long[] set) {
+    Integer number = numbers.get(new Key(set));
     if (number == null) {
-      number = rows.size();
-      rows.add((BitSet) row.clone());
-      numbers.put(rows.get(number), number);
+      number = sets.size();
+      sets.add(set.clone());
+      numbers.put(new Key(sets.get(number)), number);
     }
     return number;
   }
 
-  int[] numbersOf(BitSet[] some) {
-    return Arrays.stream(some).mapToInt(this::numberOf).toArray();
-  }
-
-  BitSet get(int number) {
-    return rows.get(number);
+  long[] get(int number) {
+    return sets.get(number);
   }
 
   int size() {
-    return rows.size();
+    return sets.size();
   }
 }

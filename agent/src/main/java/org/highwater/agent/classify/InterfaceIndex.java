@@ -1,38 +1,45 @@
 package org.highwater.agent.classify;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.InterfaceRange;
 
-/** The row for any input interface: the filters' ranges cut the indexes into intervals. */
+/** The filters' ranges cut the input interfaces' indexes into intervals. */
 final class InterfaceIndex implements FieldIndex {
-  private final FilterSets rows = new FilterSets();
+  private final int[][] edges;
   private final long[] starts;
-  private final int[] rowOfInterval;
 
   InterfaceIndex(List<List<InterfaceRange>> constraints) {
-    LongStream edges =
+    LongStream cuts =
         constraints.stream()
             .flatMap(List::stream)
             .flatMapToLong(range -> LongStream.of(range.low(), range.high() + 1));
-    starts = LongStream.concat(LongStream.of(0), edges).sorted().distinct().toArray();
-    BitSet[] ofInterval = FilterSets.free(constraints, starts.length);
-    for (int filter = 0; filter < constraints.size(); filter++) {
-      for (InterfaceRange range : constraints.get(filter)) {
-        for (int at = Arrays.binarySearch(starts, range.low()); starts[at] <= range.high(); at++) {
-          ofInterval[at].set(filter);
-        }
-      }
-    }
-    rowOfInterval = rows.numbersOf(ofInterval);
+    starts = LongStream.concat(LongStream.of(0), cuts).sorted().distinct().toArray();
+    edges = constraints.stream().map(this::edgesOf).toArray(int[][]::new);
+  }
+
+  private int[] edgesOf(List<InterfaceRange> ranges) {
+    return ranges.isEmpty()
+        ? FieldIndex.everywhere()
+        : FieldIndex.edges(
+            ranges.stream()
+                .mapToLong(
+                    range ->
+                        FieldIndex.run(
+                            Arrays.binarySearch(starts, range.low()),
+                            Arrays.binarySearch(starts, range.high() + 1))));
   }
 
   @Override
-  public FilterSets rows() {
-    return rows;
+  public int intervals() {
+    return starts.length;
+  }
+
+  @Override
+  public int[] edgesOf(int filter) {
+    return edges[filter];
   }
 
   /** A binary search without a branch on the record. */
@@ -44,7 +51,7 @@ final class InterfaceIndex implements FieldIndex {
       for (int left = starts.length; left > 1; left -= left / 2) {
         at += left / 2 & ~(int) ((index - starts[at + left / 2]) >> 63);
       }
-      numbers[row] = rowOfInterval[at];
+      numbers[row] = at;
     }
   }
 }

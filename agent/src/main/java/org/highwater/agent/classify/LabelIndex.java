@@ -1,12 +1,12 @@
 package org.highwater.agent.classify;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
@@ -15,12 +15,16 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListCondition;
 
-/** The row for any address, by its label in one prefix list. */
+/** An address's label in one prefix list. Each label that some filter names is an interval. */
 final class LabelIndex implements FieldIndex {
-  private final FilterSets rows = new FilterSets();
+  private static final int OTHER_LABEL = 0;
+  private static final int UNLISTED = 1;
+
+  private final int[][] edges;
+  private final int intervals;
   private final boolean source;
   private final LabelTable table;
-  private final int[] rowOfLabel;
+  private final int[] intervalOfLabel;
 
   /**
    * @param part the address and the list's name
@@ -28,42 +32,56 @@ final class LabelIndex implements FieldIndex {
   LabelIndex(List<Filter> filters, KeyPart part, PrefixList list) {
     source = part.field() == Field.SRC_IP;
     table = list.table();
-    BitSet unlisted = new BitSet();
-    unlisted.set(0, filters.size());
-    BitSet anyLabel = (BitSet) unlisted.clone();
-    Map<String, BitSet> naming = new HashMap<>();
-    for (int filter = 0; filter < filters.size(); filter++) {
+    Set<String> named =
+        filters.stream()
+            .flatMap(filter -> filter.lists().stream())
+            .filter(condition -> condition.part().equals(part))
+            .flatMap(condition -> condition.labels().stream())
+            .collect(Collectors.toSet());
+    intervalOfLabel = new int[1 + list.labelCount()];
+    Arrays.fill(intervalOfLabel, OTHER_LABEL);
+    intervalOfLabel[LabelTable.NONE] = UNLISTED;
+    Map<String, Integer> intervalOfName = new HashMap<>();
+    list.numbersOf(named)
+        .forEach(
+            (label, number) -> {
+              intervalOfLabel[number] = UNLISTED + 1 + intervalOfName.size();
+              intervalOfName.put(label, intervalOfLabel[number]);
+            });
+    intervals = UNLISTED + 1 + intervalOfName.size();
+    edges = new int[filters.size()][];
+    for (int filter = 0; filter < edges.length; filter++) {
+      edges[filter] = FieldIndex.everywhere();
       for (ListCondition condition : filters.get(filter).lists()) {
         if (condition.part().equals(part)) {
-          unlisted.clear(filter);
-          anyLabel.set(filter, condition.labels().isEmpty());
-          for (String label : condition.labels()) {
-            naming.computeIfAbsent(label, unused -> new BitSet()).set(filter);
-          }
+          edges[filter] =
+              condition.labels().isEmpty()
+                  ? new int[] {OTHER_LABEL, UNLISTED, UNLISTED + 1}
+                  : FieldIndex.edges(
+                      condition.labels().stream()
+                          .map(intervalOfName::get)
+                          .filter(Objects::nonNull)
+                          .mapToLong(at -> FieldIndex.run(at, at + 1)));
         }
       }
     }
-    rowOfLabel = new int[1 + list.labelCount()];
-    Arrays.fill(rowOfLabel, rows.numberOf(anyLabel));
-    rowOfLabel[LabelTable.NONE] = rows.numberOf(unlisted);
-    list.numbersOf(naming.keySet())
-        .forEach(
-            (label, number) -> {
-              requireNonNull(naming.get(label)).or(anyLabel);
-              rowOfLabel[number] = rows.numberOf(naming.get(label));
-            });
   }
 
   @Override
-  public FilterSets rows() {
-    return rows;
+  public int intervals() {
+    return intervals;
+  }
+
+  @Override
+  public int[] edgesOf(int filter) {
+    return edges[filter];
   }
 
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
     table.labelsOf(batch, from, to, source, numbers, rest);
     for (int row = from; row < to; row++) {
-      numbers[row] = rowOfLabel[numbers[row]];
+      numbers[row] = intervalOfLabel[numbers[row]];
     }
   }
 }

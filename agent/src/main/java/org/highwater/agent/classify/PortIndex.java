@@ -3,14 +3,16 @@ package org.highwater.agent.classify;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Range;
 
-/** The row for any port: the filters' ranges cut the ports into intervals. */
+/** The filters' ranges cut the ports into intervals. */
 final class PortIndex implements FieldIndex {
   private static final int PORTS = 1 << 16;
 
-  private final FilterSets rows = new FilterSets();
+  private final int[][] edges;
+  private final int[] starts;
   private final PagedTable table;
   private final int shift;
 
@@ -19,30 +21,41 @@ final class PortIndex implements FieldIndex {
    */
   PortIndex(List<List<Range>> constraints, int shift) {
     this.shift = shift;
-    BitSet edges = new BitSet();
-    edges.set(0);
+    BitSet cuts = new BitSet();
+    cuts.set(0);
     for (List<Range> ranges : constraints) {
       for (Range range : ranges) {
-        edges.set(range.low());
-        edges.set((range.high() + 1) % PORTS);
+        cuts.set(range.low());
+        cuts.set((range.high() + 1) % PORTS);
       }
     }
-    int[] starts = edges.stream().toArray();
-    BitSet[] ofInterval = FilterSets.free(constraints, starts.length);
-    for (int filter = 0; filter < constraints.size(); filter++) {
-      for (Range range : constraints.get(filter)) {
-        int at = Arrays.binarySearch(starts, range.low());
-        for (; at < starts.length && starts[at] <= range.high(); at++) {
-          ofInterval[at].set(filter);
-        }
-      }
-    }
-    table = new PagedTable(PORTS, starts, rows.numbersOf(ofInterval));
+    starts = cuts.stream().toArray();
+    edges = constraints.stream().map(this::edgesOf).toArray(int[][]::new);
+    table = new PagedTable(PORTS, starts, IntStream.range(0, starts.length).toArray());
+  }
+
+  private int[] edgesOf(List<Range> ranges) {
+    return ranges.isEmpty()
+        ? FieldIndex.everywhere()
+        : FieldIndex.edges(
+            ranges.stream()
+                .mapToLong(
+                    range ->
+                        FieldIndex.run(intervalAt(range.low()), intervalAt(range.high() + 1))));
+  }
+
+  private int intervalAt(int start) {
+    return start == PORTS ? starts.length : Arrays.binarySearch(starts, start);
   }
 
   @Override
-  public FilterSets rows() {
-    return rows;
+  public int intervals() {
+    return starts.length;
+  }
+
+  @Override
+  public int[] edgesOf(int filter) {
+    return edges[filter];
   }
 
   @Override

@@ -1,73 +1,66 @@
 package org.highwater.agent.classify;
 
-import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.Range;
 
-/** The row for a protocol and its flags together, as only TCP has any. */
+/**
+ * A protocol and the low byte of its flags together, as only TCP has any. Each protocol without
+ * flags is an interval, and after them comes each value of TCP's flags.
+ */
 final class ProtocolIndex implements FieldIndex {
   private static final int PROTOCOLS = 256;
-
-  private final FilterSets rows = new FilterSets();
-
-  /** With no flags. */
-  private final int[] ofProtocol = new int[PROTOCOLS];
 
   /** What flags add to TCP's number. It has only as many bits as some filter looks at. */
   private final int[] ofFlags;
 
+  private final int[][] edges;
+
   ProtocolIndex(List<Filter> filters) {
-    List<List<Range>> constraints = filters.stream().map(Filter::proto).toList();
-    BitSet[] protocols = FilterSets.free(constraints, PROTOCOLS);
-    for (int filter = 0; filter < filters.size(); filter++) {
-      for (Range range : constraints.get(filter)) {
-        for (int protocol = range.low(); protocol <= range.high(); protocol++) {
-          protocols[protocol].set(filter);
-        }
-      }
-    }
-    BitSet withoutFlags = passing(filters, 0);
-    for (int protocol = 0; protocol < PROTOCOLS; protocol++) {
-      ofProtocol[protocol] = numberOf(protocols[protocol], withoutFlags);
-    }
-    int used = filters.stream().mapToInt(Filter::flagMask).reduce(1, (a, b) -> a | b);
+    int used = filters.stream().mapToInt(Filter::flagMask).reduce(1, (a, b) -> a | b) & 0xff;
     ofFlags = new int[2 * Integer.highestOneBit(used)];
     for (int flags = 1; flags < ofFlags.length; flags++) {
-      ofFlags[flags] =
-          (flags & used) != flags
-              ? ofFlags[flags & used]
-              : numberOf(protocols[Header.TCP], passing(filters, flags)) - ofProtocol[Header.TCP];
+      ofFlags[flags] = PROTOCOLS + flags - 1 - Header.TCP;
     }
+    edges = filters.stream().map(this::edgesOf).toArray(int[][]::new);
   }
 
-  private int numberOf(BitSet ofProtocol, BitSet ofFlags) {
-    BitSet both = (BitSet) ofProtocol.clone();
-    both.and(ofFlags);
-    return rows.numberOf(both);
+  private int[] edgesOf(Filter filter) {
+    return FieldIndex.edges(
+        IntStream.range(0, intervals())
+            .filter(
+                at ->
+                    at < PROTOCOLS
+                        ? holds(filter, at, 0)
+                        : holds(filter, Header.TCP, at - PROTOCOLS + 1))
+            .mapToLong(at -> FieldIndex.run(at, at + 1)));
   }
 
-  private static BitSet passing(List<Filter> filters, int flags) {
-    BitSet row = new BitSet();
-    for (int i = 0; i < filters.size(); i++) {
-      row.set(i, (flags & filters.get(i).flagMask()) == filters.get(i).flagValue());
+  private static boolean holds(Filter filter, int protocol, int flags) {
+    boolean named = filter.proto().isEmpty();
+    for (int i = 0; i < filter.proto().size() && !named; i++) {
+      named = filter.proto().get(i).contains(protocol);
     }
-    return row;
+    return named && (flags & filter.flagMask()) == (filter.flagValue() & 0xff);
   }
 
   @Override
-  public FilterSets rows() {
-    return rows;
+  public int intervals() {
+    return PROTOCOLS + ofFlags.length - 1;
+  }
+
+  @Override
+  public int[] edgesOf(int filter) {
+    return edges[filter];
   }
 
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
     for (int row = from; row < to; row++) {
       long header = batch.header[row];
-      numbers[row] =
-          ofProtocol[Header.proto(header)] + ofFlags[Header.tcpFlags(header) & ofFlags.length - 1];
+      numbers[row] = Header.proto(header) + ofFlags[Header.tcpFlags(header) & ofFlags.length - 1];
     }
   }
 }

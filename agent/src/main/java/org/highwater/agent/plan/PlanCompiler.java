@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.highwater.core.bound.PairLevels;
@@ -74,8 +75,9 @@ public final class PlanCompiler {
   }
 
   private static Plan merge(List<PlannedQuery> held, PlanUpdate update) {
-    Map<Long, PlannedQuery> queries = new TreeMap<>();
+    NavigableMap<Long, PlannedQuery> queries = new TreeMap<>();
     held.forEach(query -> queries.put(query.number(), query));
+    PlanCodec.dropRetired(queries, update);
     for (ByteString entry : update.getEntriesList()) {
       PlannedQuery query = PlanCodec.decode(entry);
       queries.put(query.number(), query);

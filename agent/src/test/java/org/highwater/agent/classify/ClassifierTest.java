@@ -127,6 +127,43 @@ class ClassifierTest {
     return all;
   }
 
+  /** As large a plan as is admitted, whose filters all cross. Most of its groups must search. */
+  @Test
+  void decidesTheLargestPlanOfFiltersThatCross() {
+    List<Filter> filters = crossing(2_500, 10);
+    RecordBatch batch = new RecordBatch();
+    while (!batch.isFull()) {
+      Filter own = filters.get(random.nextInt(filters.size()));
+      long address = own.dstIp().get(random.nextInt(10)).low() + random.nextInt(300);
+      int flags = random.nextInt(1 << 16);
+      batch.add(0, 0, 0, 0, address, Header.of(false, 0, random.nextInt(1 << 16), 6, flags), 1, 1);
+    }
+
+    List<BitSet> found = classify(new Classifier(filters), batch);
+    for (int row = 0; row < batch.size; row++) {
+      assertThat(found.get(row)).isEqualTo(matching(filters, batch, row));
+    }
+  }
+
+  /** Each has a flag, and so many ranges of ports, and as many prefixes of which one is wide. */
+  List<Filter> crossing(int count, int entries) {
+    List<Filter> filters = new ArrayList<>();
+    while (filters.size() < count) {
+      List<Prefix> prefixes =
+          IntStream.range(0, entries)
+              .mapToObj(n -> new Prefix(false, 0, random.nextLong(0xffff_0000L), n == 0 ? 1 : 24))
+              .toList();
+      List<Range> ports =
+          IntStream.generate(() -> random.nextInt(60_000))
+              .limit(entries)
+              .mapToObj(low -> new Range(low, low + 40_000 / (entries + 8)))
+              .toList();
+      int flag = 1 << random.nextInt(16);
+      filters.add(new Filter(List.of(), prefixes, List.of(), ports, List.of(), flag, flag));
+    }
+    return filters;
+  }
+
   @Test
   void agreesWithTryingEachFilter() {
     for (int count : new int[] {0, 1, 64, 65, 400, 4_200}) {

@@ -2,7 +2,9 @@ package org.highwater.wire.codec;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -51,7 +53,36 @@ public final class PlanCodec {
       }
     }
     plan.lists().forEach(list -> update.addLists(encode(list)));
-    return update.build();
+    return update.addAllNumberRuns(since == 0 ? List.of() : numberRuns(plan)).build();
+  }
+
+  private static List<Long> numberRuns(Plan plan) {
+    List<Long> runs = new ArrayList<>();
+    long end = 0;
+    for (PlannedQuery query : plan.queries()) {
+      if (runs.isEmpty() || query.number() != end) {
+        runs.add(query.number() - end);
+        runs.add(1L);
+      } else {
+        runs.set(runs.size() - 1, runs.get(runs.size() - 1) + 1);
+      }
+      end = query.number() + 1;
+    }
+    return runs;
+  }
+
+  /** Drops the queries that are no longer in the plan from those that a switch holds, by number. */
+  public static void dropRetired(NavigableMap<Long, PlannedQuery> held, PlanUpdate update) {
+    long end = 0;
+    for (int run = 0; run + 1 < update.getNumberRunsCount(); run += 2) {
+      long first = end + update.getNumberRuns(run);
+      if (first < end) {
+        throw new BadFrameException("a plan's numbers do not rise");
+      }
+      held.subMap(end, first).clear();
+      end = first + update.getNumberRuns(run + 1);
+    }
+    held.tailMap(end).clear();
   }
 
   /** Without its content. */

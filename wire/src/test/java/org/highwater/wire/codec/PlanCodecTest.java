@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -45,7 +46,7 @@ class PlanCodecTest {
   void updatesBringASwitchOfAnyVersionToTheWholePlan(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Map<Long, PlannedQuery> queries = new TreeMap<>();
-    Map<Long, PlannedQuery> held = new TreeMap<>();
+    NavigableMap<Long, PlannedQuery> held = new TreeMap<>();
     long base = 1;
     long heldBase = 0;
     long heldVersion = 0;
@@ -55,6 +56,7 @@ class PlanCodecTest {
         base = version;
         queries.keySet().removeIf(number -> random.nextBoolean());
       }
+      queries.remove(random.nextLong(16));
       long number = random.nextInt(8);
       queries.put(number, randomQuery(random, number, version));
       HashSecrets secrets = HashSecrets.of(random.nextLong());
@@ -67,6 +69,7 @@ class PlanCodecTest {
         } else {
           assertThat(update.getEntriesCount()).isLessThanOrEqualTo((int) (version - heldVersion));
         }
+        PlanCodec.dropRetired(held, update);
         update.getEntriesList().stream()
             .map(PlanCodec::decode)
             .forEach(q -> held.put(q.number(), q));
