@@ -35,10 +35,13 @@ public final class Classifier {
   private static final int FIRST_LABEL = 7;
 
   /**
-   * Groups have a column for each interval of their fields until there are so many, at up to 8
-   * bytes each. Later groups search. The standard mix has a few thousand.
+   * Each group costs every record a few nanoseconds, and filters that all cross would make
+   * thousands. After so many, the rest are decided by {@link BitVectorGroup}s. Chosen by judgement.
    */
-  private static final int MAX_COLUMNS = 2 << 20;
+  private static final int MAX_GROUPS = 32;
+
+  /** The same once groups have so many columns, at up to 8 bytes for each interval of a field. */
+  private static final int MAX_COLUMNS = 1 << 20;
 
   /**
    * Classes take counters, so there are at most so many more than five for every four filters. The
@@ -55,7 +58,7 @@ public final class Classifier {
   public static final class Scratch {
     private int[][] numbersOfField = {};
     private final int[] states = new int[RecordBatch.CAPACITY];
-    private final int[] found = new int[RecordBatch.CAPACITY];
+    private final long[] holding = new long[BitVectorGroup.MAX_FILTERS / Long.SIZE];
     private final int[] hits = new int[RecordBatch.CAPACITY];
   }
 
@@ -66,6 +69,7 @@ public final class Classifier {
   private final Map<String, PrefixList> lists;
 
   private final List<FilterGroup> groups = new ArrayList<>();
+  private final List<BitVectorGroup> vectorGroups = new ArrayList<>();
   private final List<int[]> filtersOfClass = new ArrayList<>();
   private int spareClasses;
   private long columns;
@@ -94,7 +98,18 @@ public final class Classifier {
       long kind = fields >>> DST_PORT << 1 | (fields % (1 << SRC) == 0 ? 0 : 1);
       kinds.computeIfAbsent(kind, unused -> new ArrayList<>()).add(filter);
     }
-    kinds.values().forEach(members -> group(members, filters));
+    List<Integer> rest = new ArrayList<>();
+    kinds.values().forEach(members -> group(members, filters, rest));
+    for (int from = 0; from < rest.size(); from += BitVectorGroup.MAX_FILTERS) {
+      int[] own =
+          rest.stream()
+              .skip(from)
+              .limit(BitVectorGroup.MAX_FILTERS)
+              .mapToInt(each -> each)
+              .toArray();
+      vectorGroups.add(new BitVectorGroup(own, indexFields(own, filters), indexes, classes()));
+      IntStream.of(own).forEach(filter -> filtersOfClass.add(new int[] {filter}));
+    }
   }
 
   /** A bit for each field; at least one. A plan has few enough lists for that. */
@@ -114,9 +129,8 @@ public final class Classifier {
     return fields == 0 ? 1 << PROTOCOL : fields;
   }
 
-  /** Makes one group of the members if that is small enough, or else tries each half. */
-  private void group(List<Integer> members, List<Filter> filters) {
-    int[] own = members.stream().mapToInt(filter -> filter).toArray();
+  /** The fields that these filters constrain, each of which then has an index. */
+  private int[] indexFields(int[] own, List<Filter> filters) {
     long used =
         IntStream.of(own)
             .mapToLong(i -> constrainedFields(filters.get(i)))
@@ -126,12 +140,25 @@ public final class Classifier {
     for (int field : fields) {
       indexes[field] = indexes[field] == null ? index(field, filters) : indexes[field];
     }
-    FilterGroup group =
-        FilterGroup.of(
-            own, fields, indexes, classes(), own.length + spareClasses, columns > MAX_COLUMNS);
+    return fields;
+  }
+
+  /**
+   * Makes one group of the members if that is small enough, or else tries each half.
+   *
+   * @param rest takes them if there are groups enough
+   */
+  private void group(List<Integer> members, List<Filter> filters, List<Integer> rest) {
+    if (groups.size() == MAX_GROUPS || columns > MAX_COLUMNS) {
+      rest.addAll(members);
+      return;
+    }
+    int[] own = members.stream().mapToInt(filter -> filter).toArray();
+    int[] fields = indexFields(own, filters);
+    FilterGroup group = FilterGroup.of(own, fields, indexes, classes(), own.length + spareClasses);
     if (group == null) {
-      group(members.subList(0, members.size() / 2), filters);
-      group(members.subList(members.size() / 2, members.size()), filters);
+      group(members.subList(0, members.size() / 2), filters, rest);
+      group(members.subList(members.size() / 2, members.size()), filters, rest);
       return;
     }
     groups.add(group);
@@ -178,11 +205,13 @@ public final class Classifier {
     }
     for (int i = 0; i < groups.size(); i++) {
       int count =
-          groups
-              .get(i)
-              .classify(
-                  scratch.numbersOfField, from, to, scratch.states, scratch.found, scratch.hits);
+          groups.get(i).classify(scratch.numbersOfField, from, to, scratch.states, scratch.hits);
       sink.matched(scratch.hits, count);
+    }
+    for (int i = 0; i < vectorGroups.size(); i++) {
+      vectorGroups
+          .get(i)
+          .classify(scratch.numbersOfField, from, to, scratch.holding, scratch.hits, sink);
     }
   }
 }

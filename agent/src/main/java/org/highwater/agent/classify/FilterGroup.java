@@ -1,10 +1,7 @@
 package org.highwater.agent.classify;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,75 +25,10 @@ final class FilterGroup {
   private static final int MAX_STATES = 4_096;
 
   /**
-   * One field as a group sees it: its own filters' edges cut the intervals into segments.
-   *
-   * @param starts each segment's first interval
-   * @param columns by segment, the number of the set of filters that hold there
-   */
-  private record Segments(int[] starts, char[] columns, FilterSets sets) {
-    /** Null if there are too many sets. */
-    static @Nullable Segments of(int[] filters, FieldIndex index) {
-      LongStream.Builder all = LongStream.builder();
-      for (int own = 0; own < filters.length; own++) {
-        for (int edge : index.edgesOf(filters[own])) {
-          all.add((long) edge << 32 | own);
-        }
-      }
-      long[] edges = all.build().toArray();
-      Arrays.sort(edges);
-      int[] starts = new int[Math.min(edges.length + 1, index.intervals())];
-      char[] columns = new char[starts.length];
-      FilterSets sets = new FilterSets();
-      long[] holding = noneOf(filters);
-      int count = 0;
-      for (int at = 0, start = 0; start < index.intervals(); count++) {
-        for (; at < edges.length && edges[at] >>> 32 == start; at++) {
-          holding[(int) edges[at] / Long.SIZE] ^= 1L << (int) edges[at];
-        }
-        starts[count] = start;
-        columns[count] = (char) sets.numberOf(holding);
-        if (sets.size() > MAX_STATES) {
-          return null;
-        }
-        start = at < edges.length ? (int) (edges[at] >>> 32) : index.intervals();
-      }
-      return new Segments(Arrays.copyOf(starts, count), Arrays.copyOf(columns, count), sets);
-    }
-  }
-
-  /**
-   * @param starts of the segments, if they must be searched; null if there is a column for each
-   *     interval
-   * @param columns by segment or by interval
+   * @param columns by the field's interval
    * @param next by state plus column. A state is where its cells begin in the following table
    */
-  private record Step(int field, int @Nullable [] starts, char[] columns, char[] next, int width) {
-    /** The same step without a search. */
-    Step byInterval(int intervals) {
-      int[] from = requireNonNull(starts);
-      char[] all = new char[intervals];
-      for (int at = 0; at < from.length; at++) {
-        Arrays.fill(all, from[at], at + 1 < from.length ? from[at + 1] : intervals, columns[at]);
-      }
-      return new Step(field, null, all, next, width);
-    }
-
-    /** Each record's place in {@link #columns}. */
-    int[] places(int[][] numbersOfField, int from, int to, int[] found) {
-      int[] numbers = numbersOfField[field];
-      if (starts == null) {
-        return numbers;
-      }
-      Arrays.fill(found, from, to, 0);
-      for (int left = starts.length; left > 1; left -= left / 2) {
-        int half = left / 2;
-        for (int row = from; row < to; row++) {
-          found[row] += half & ~((numbers[row] - starts[found[row] + half]) >> 31);
-        }
-      }
-      return found;
-    }
-  }
+  private record Step(int field, char[] columns, char[] next, int width) {}
 
   private final int[] filters;
   private final Step[] steps;
@@ -127,59 +59,63 @@ final class FilterGroup {
    * Null if the filters cross each other too much, which a single one never does.
    *
    * @param fields at least one, and all that the filters constrain
-   * @param searched whether to save the memory of a column for each interval
    */
   static @Nullable FilterGroup of(
-      int[] filters,
-      int[] fields,
-      FieldIndex[] indexes,
-      int firstClass,
-      int mostClasses,
-      boolean searched) {
-    Step[] steps = new Step[fields.length];
-    long[] both = noneOf(filters);
+      int[] filters, int[] fields, FieldIndex[] indexes, int firstClass, int mostClasses) {
+    Segments[] segments = new Segments[fields.length];
+    char[][] tables = new char[fields.length][];
+    long[] both = FilterSets.noneOf(filters);
     for (int own = 0; own < filters.length; own++) {
       both[own / Long.SIZE] |= 1L << own;
     }
     FilterSets states = new FilterSets();
     states.numberOf(both);
-    for (int step = 0; step < steps.length; step++) {
-      Segments own = Segments.of(filters, indexes[fields[step]]);
+    for (int step = 0; step < fields.length; step++) {
+      Segments own = Segments.of(filters, indexes[fields[step]], MAX_STATES);
       if (own == null
-          || states.size() * own.sets.size()
+          || states.size() * own.sets().size()
               >= Math.min(MAX_CELLS, CELLS_A_FILTER * filters.length)) {
         return null;
       }
-      int width = own.sets.size();
+      int width = own.sets().size();
       int mostStates =
-          step + 1 < steps.length ? MAX_STATES : 1 + Math.min(MAX_CLASSES, mostClasses);
+          step + 1 < fields.length ? MAX_STATES : 1 + Math.min(MAX_CLASSES, mostClasses);
       FilterSets after = new FilterSets();
-      after.numberOf(noneOf(filters));
+      after.numberOf(FilterSets.noneOf(filters));
       char[] next = new char[states.size() * width];
       for (int cell = 0; cell < next.length; cell++) {
         next[cell] =
-            (char) after.numberOf(and(states.get(cell / width), own.sets.get(cell % width), both));
+            (char)
+                after.numberOf(and(states.get(cell / width), own.sets().get(cell % width), both));
         if (after.size() > mostStates) {
           return null;
         }
       }
-      steps[step] = new Step(fields[step], own.starts, own.columns, next, width);
+      segments[step] = own;
+      tables[step] = next;
       states = after;
     }
+    Step[] steps = new Step[fields.length];
+    Arrays.setAll(
+        steps,
+        at ->
+            new Step(fields[at], columnsOf(segments[at]), tables[at], segments[at].sets().size()));
     for (int step = 0; step + 1 < steps.length; step++) {
       char[] next = steps[step].next;
       for (int cell = 0; cell < next.length; cell++) {
         next[cell] = (char) (next[cell] * steps[step + 1].width);
       }
     }
-    for (int step = 0; step < steps.length && !searched; step++) {
-      steps[step] = steps[step].byInterval(indexes[fields[step]].intervals());
-    }
     return new FilterGroup(filters, steps, states, firstClass);
   }
 
-  private static long[] noneOf(int[] filters) {
-    return new long[(filters.length + Long.SIZE - 1) / Long.SIZE];
+  private static char[] columnsOf(Segments segments) {
+    int[] numbers = segments.byInterval();
+    char[] columns = new char[numbers.length];
+    for (int interval = 0; interval < columns.length; interval++) {
+      columns[interval] = (char) numbers[interval];
+    }
+    return columns;
   }
 
   private static long[] and(long[] a, long[] b, long[] into) {
@@ -199,9 +135,9 @@ final class FilterGroup {
   }
 
   /** Lists the records that match any of its filters, and returns how many they are. */
-  int classify(int[][] numbersOfField, int from, int to, int[] states, int[] found, int[] hits) {
+  int classify(int[][] numbersOfField, int from, int to, int[] states, int[] hits) {
     int last = steps.length - 1;
-    int[] firstNumbers = steps[0].places(numbersOfField, from, to, found);
+    int[] firstNumbers = numbersOfField[steps[0].field];
     if (last == 0) {
       return listByOneField(firstNumbers, from, to, hits);
     }
@@ -209,10 +145,9 @@ final class FilterGroup {
       states[row] = first[firstNumbers[row]];
     }
     for (int step = 1; step < last; step++) {
-      advance(steps[step], steps[step].places(numbersOfField, from, to, found), from, to, states);
+      advance(steps[step], numbersOfField[steps[step].field], from, to, states);
     }
-    return listByLastStep(
-        states, steps[last].places(numbersOfField, from, to, found), from, to, hits);
+    return listByLastStep(states, numbersOfField[steps[last].field], from, to, hits);
   }
 
   private int listByOneField(int[] numbers, int from, int to, int[] hits) {

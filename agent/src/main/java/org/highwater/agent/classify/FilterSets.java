@@ -35,6 +35,10 @@ final class FilterSets {
   private final Map<Key, Integer> numbers = new HashMap<>();
   private final List<long[]> sets = new ArrayList<>();
 
+  static long[] noneOf(int[] filters) {
+    return new long[(filters.length + Long.SIZE - 1) / Long.SIZE];
+  }
+
   /** The caller may change the set afterwards. */
   int numberOf(long[] set) {
     Integer number = numbers.get(new Key(set));

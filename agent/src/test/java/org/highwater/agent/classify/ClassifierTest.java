@@ -127,7 +127,7 @@ class ClassifierTest {
     return all;
   }
 
-  /** As large a plan as is admitted, whose filters all cross. Most of its groups must search. */
+  /** As large a plan as is admitted, whose filters all cross. Most need bit vectors. */
   @Test
   void decidesTheLargestPlanOfFiltersThatCross() {
     List<Filter> filters = crossing(2_500, 10);
