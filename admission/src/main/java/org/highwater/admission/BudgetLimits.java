@@ -45,7 +45,10 @@ public record BudgetLimits(
   /** Nine tenths of a core. */
   private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
 
-  /** It leaves the mix's sums their 120 kB on the busiest switch of {@code wide}. */
+  /**
+   * It leaves the mix's sums their 120 kB on the busiest switch of {@code wide}. It must not pass
+   * {@link Budgets#PLANNED_WORDS}, since it bounds the words of pairs too.
+   */
   private static final double DISTINCT_UPLINK_PART = 0.87;
 
   /**

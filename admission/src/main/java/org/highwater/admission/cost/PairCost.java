@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.KeyCompressionEstimate;
+import org.highwater.admission.traffic.KeyFields;
 import org.highwater.core.bound.FilterEvictionCost;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SingletonSuppression;
@@ -88,6 +89,10 @@ final class PairCost {
             + KeyCompressionEstimate.EXPONENT_BITS
             + Math.log(keysAPackedPair) / Math.log(2);
     double otherBits = nameBits / REPORTS_A_NAME + couponBits;
+    // A report is charged at least a byte for each word that it is decoded into. So the limit on
+    // what distinct counts hold of an uplink also keeps them within Budgets.PLANNED_WORDS.
+    double wordsEach =
+        new KeyFields(query.key()).words(matching.v6Share, sampling == PairSampling.EXACT);
     for (int at : places) {
       FilterEvictionCost eviction =
           FilterEvictionCost.at(
@@ -106,7 +111,8 @@ final class PairCost {
       load.counters[at] = pairs * eviction.filterPart() * sampling.countersAPair(withholding);
       load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
       load.uplinkBytes[at] =
-          (withKeys * keyBits + reports * otherBits) / Byte.SIZE + load.closingBytes[at];
+          Math.max((withKeys * keyBits + reports * otherBits) / Byte.SIZE, reports * wordsEach)
+              + load.closingBytes[at];
       load.mergeReports += (reports + present) * matching.multiplicity[at];
     }
   }

@@ -94,6 +94,9 @@ public final class FilteredTraffic {
 
   public final double keyBytes;
 
+  /** The part of its records that are IPv6. */
+  public final double v6Share;
+
   /** What a switch's keys cannot outnumber: its address pairs or its flows. */
   private final double[] distinctAt;
 
@@ -122,7 +125,7 @@ public final class FilteredTraffic {
             ? 1
             : shortFlowFactor(
                 snapshot, snapshot.flowSample.select(filter, lists).length, rows.length);
-    double v6Share = v6Share(sample, rows);
+    v6Share = v6Share(sample, rows);
     KeyFields key = new KeyFields(measurement.key(), lists, 1);
     keys = new DistinctKeyCurve(sample, rows, key, v6Share);
     networkKeys =

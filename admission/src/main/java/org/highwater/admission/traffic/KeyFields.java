@@ -7,6 +7,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.wire.frame.KeyLayout;
@@ -77,6 +78,13 @@ public final class KeyFields {
   /** On the wire, on average. */
   public double bytes(double v6Share) {
     return (1 - v6Share) * layout.bytes(false) + v6Share * layout.bytes(true);
+  }
+
+  /** The words that a report of such a key is decoded into, on average. */
+  public double words(double v6Share, boolean wideValue) {
+    boolean hasAddress = (layout.headerMask & Header.V6) != 0;
+    return (1 - v6Share) * Budgets.wordsOfReport(layout.bytes(false), false, wideValue)
+        + v6Share * Budgets.wordsOfReport(layout.bytes(hasAddress), hasAddress, wideValue);
   }
 
   /** How many values there can be at most. */

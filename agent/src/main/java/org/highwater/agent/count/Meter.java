@@ -354,7 +354,7 @@ public final class Meter {
     pairs.close();
     sums.close(rules.thresholds);
     frames.seal(
-        outOfRange || budget.isOverrun() || !quality.complete()
+        outOfRange || budget.isOverrun() || reporter.isCutShort() || !quality.complete()
             ? EpochTrailer.PARTIAL
             : new EpochTrailer(
                 plan.version(),

@@ -46,7 +46,43 @@ public final class Budgets {
   /** Encoded reports that wait to be sent or acknowledged: ten seconds of a full uplink. */
   public static final int SEND_BUFFER_BYTES = 2_500_000;
 
+  /**
+   * The most 64-bit words that one switch's reports of an epoch may be decoded into. Coordinators
+   * allow at least so many words and so many reports, and take a switch that sends more for
+   * damaged. The uplink does not imply it: a pair that several counts share takes under a byte.
+   */
+  public static final int DECODED_WORDS = 1_250_000;
+
+  /**
+   * The most symbols and pairs that decoding those reports may take, which is about 0.2 s
+   * (journal/hostile-input.md). A pair takes at most three for each of its words, so a switch that
+   * keeps within {@link #DECODED_WORDS} keeps within this too.
+   */
+  public static final int DECODING_STEPS = 4 * DECODED_WORDS;
+
+  /** The most frames of one switch in an epoch, its seal included. */
+  public static final int FRAMES_PER_EPOCH = 1_024;
+
+  /**
+   * Of {@link #DECODED_WORDS}, what a switch plans to use before the close, and so what admission
+   * may promise to distinct counts. The rest is for closing reports and for errors in that plan.
+   */
+  public static final int PLANNED_WORDS = 900_000;
+
   private Budgets() {}
+
+  /**
+   * Returns the most words that a report is decoded into.
+   *
+   * @param wideValue whether its amount or coupon may have more than 32 bits
+   */
+  public static int wordsOfReport(int keyBytes, boolean v6, boolean wideValue) {
+    if (!v6 && keyBytes <= Integer.BYTES) {
+      // Rows of one word and of two can alternate, and each change takes a header.
+      return wideValue ? 3 : 1;
+    }
+    return Math.max(1, (keyBytes + Long.BYTES - 1) / Long.BYTES) + 1;
+  }
 
   /**
    * Returns how many records a switch samples in an epoch for admission. The fleet samples about

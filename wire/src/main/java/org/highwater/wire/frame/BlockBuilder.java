@@ -1,5 +1,6 @@
 package org.highwater.wire.frame;
 
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,9 @@ public final class BlockBuilder {
 
   /** Write the block out once it has this many bytes, so that frames stay small. Chosen by hand. */
   public static final int FULL_BYTES = 8_000;
+
+  /** A summary is decoded into five words, and the rows of each family begin with one. */
+  private static final int HEAD_WORDS = 7;
 
   private final ByteSink v4 = new ByteSink();
   private final ByteSink v6 = new ByteSink();
@@ -21,8 +25,15 @@ public final class BlockBuilder {
   private int firstOne;
   private int ones;
 
+  /** What its reports are decoded into if no amount has over 32 bits, and if any may. */
+  private int narrowWords;
+
+  private int wideWords;
+  private long largestCount;
+
   /** Adds a count of quanta for an IPv4 key. */
   public void addV4(KeyLayout layout, long addresses, long header, long count) {
+    note(layout, false, count);
     v4Reports++;
     boolean bare = isBare(layout, false, count);
     layout.writeV4(bare ? v4Ones : v4, addresses, header);
@@ -42,6 +53,7 @@ public final class BlockBuilder {
       long dstLow,
       long header,
       long count) {
+    note(layout, true, count);
     boolean bare = isBare(layout, true, count);
     layout.writeV6(bare ? v6Ones : v6, srcHigh, srcLow, dstHigh, dstLow, header);
     if (bare) {
@@ -66,6 +78,7 @@ public final class BlockBuilder {
       long ingress,
       long labels,
       long count) {
+    note(layout, isV6, count);
     boolean bare = count == 1;
     ByteSink sink = isV6 ? (bare ? v6Ones : v6) : (bare ? v4Ones : v4);
     if (isV6) {
@@ -81,6 +94,17 @@ public final class BlockBuilder {
     } else {
       sink.varint(count);
     }
+  }
+
+  private void note(KeyLayout layout, boolean isV6, long count) {
+    narrowWords += Budgets.wordsOfReport(layout.bytes(isV6), isV6, false);
+    wideWords += Budgets.wordsOfReport(layout.bytes(isV6), isV6, true);
+    largestCount = Math.max(largestCount, count);
+  }
+
+  /** The most words that the block is decoded into. */
+  int words(long scale) {
+    return HEAD_WORDS + ((double) largestCount * scale < 0x1p32 ? narrowWords : wideWords);
   }
 
   /** Whether the count is left out. Every report must take a byte, and a key of /0 has none. */
@@ -119,6 +143,9 @@ public final class BlockBuilder {
     v4Reports = 0;
     firstOne = 0;
     ones = 0;
+    narrowWords = 0;
+    wideWords = 0;
+    largestCount = 0;
   }
 
   private static void writeSummary(ByteSink head, int flags, long scale, Summary summary) {

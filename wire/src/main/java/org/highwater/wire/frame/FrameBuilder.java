@@ -11,6 +11,9 @@ public final class FrameBuilder {
   /** A frame is sent once it has this many bytes, which is just under one TLS record. */
   private static final int FULL_BYTES = 14_000;
 
+  /** Coordinators cut long runs of rows, and give each part a header, no more often than this. */
+  private static final int WORDS_A_HEADER = 1_024;
+
   /** Receives each finished frame. */
   public interface Output {
     void frame(long epoch, byte[] message, boolean sealed);
@@ -24,6 +27,7 @@ public final class FrameBuilder {
   private int size;
   private long epoch;
   private int sequence;
+  private long words;
 
   public FrameBuilder(Output output) {
     this.output = output;
@@ -34,12 +38,24 @@ public final class FrameBuilder {
   public void open(long newEpoch) {
     epoch = newEpoch;
     sequence = 0;
+    words = 0;
+  }
+
+  /** How many frames of the epoch have been sent. */
+  public int frames() {
+    return sequence;
+  }
+
+  /** The most words that a coordinator decodes the epoch's reports so far into. */
+  public long words() {
+    return words + words / WORDS_A_HEADER;
   }
 
   /** Empties the block into the frame, and returns the bytes that it took. */
   public int add(long measurement, BlockBuilder block, long scale, @Nullable Summary summary) {
     int shard = (int) (measurement % Measurement.SHARDS);
     int before = sections[shard].size();
+    words += block.words(scale);
     block.writeTo(sections[shard], measurement, scale, summary, scratch);
     int added = sections[shard].size() - before;
     present |= 1L << shard;
@@ -60,6 +76,7 @@ public final class FrameBuilder {
       flush();
     }
     pairs.writeTo(pack, slots, reports);
+    words += pairs.words();
     int added = pack.size();
     size += added;
     if (size >= FULL_BYTES) {

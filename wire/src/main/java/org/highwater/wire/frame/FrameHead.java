@@ -1,5 +1,6 @@
 package org.highwater.wire.frame;
 
+import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.ByteSource;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param seal null unless this is the epoch's last frame
  */
 public record FrameHead(long epoch, int sequence, @Nullable EpochTrailer seal) {
-  /** A switch sends far fewer frames in one epoch. */
-  public static final int MAX_SEQUENCE = 1023;
+  public static final int MAX_SEQUENCE = Budgets.FRAMES_PER_EPOCH - 1;
 
   public static FrameHead read(byte[] message) {
     return read(new ByteSource(message));

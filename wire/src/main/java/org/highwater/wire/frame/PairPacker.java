@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
@@ -97,6 +98,12 @@ public final class PairPacker {
 
   private int writtenBytes;
   private int[] writtenBySlot = {};
+
+  /** By slot, the kind of its last key in that pack. */
+  private byte[] lastKinds = {};
+
+  /** The most words that the pack that is begun, or else the last one, is decoded into. */
+  private int words;
 
   public boolean isEmpty() {
     return size + written == 0;
@@ -212,6 +219,8 @@ public final class PairPacker {
     sort(0, size, 0);
     if (written == 0) {
       writtenBySlot = new int[slots.count()];
+      lastKinds = new byte[slots.count()];
+      words = 0;
       int[] waitingBySlot = new int[slots.count()];
       for (int pair = 0; pair < size; pair++) {
         waitingBySlot[slotOf[pair]]++;
@@ -244,11 +253,26 @@ public final class PairPacker {
       i = writeKey(i, count, slots);
     }
     for (int i = 0; i < count; i++) {
-      writtenBySlot[slotOf[run[i]]]++;
+      noteWritten(slotOf[run[i]], strings.array()[starts[run[i]]]);
       slotOf[run[i]] = WRITTEN;
     }
     written += count;
     return count == 0 ? -1 : starts[run[count - 1]];
+  }
+
+  private void noteWritten(int slot, byte kind) {
+    // A measurement's level takes a word, and so does the header of each run of one family's rows.
+    words += writtenBySlot[slot] == 0 ? 2 : lastKinds[slot] == kind ? 0 : 1;
+    words +=
+        Budgets.wordsOfReport(
+            kind & PairPack.LENGTH, (kind & PairPack.V6) != 0, (kind & PairPack.EXACT) != 0);
+    lastKinds[slot] = kind;
+    writtenBySlot[slot]++;
+  }
+
+  /** The most words that the last pack is decoded into. */
+  int words() {
+    return words;
   }
 
   private boolean isAhead(int start, byte[] of) {

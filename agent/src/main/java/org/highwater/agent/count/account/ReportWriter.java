@@ -10,14 +10,31 @@ import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes blocks into frames, and keeps account of the uplink. There is one limit: at the close, the
+ * Writes blocks into frames, and keeps account of the uplink and of what coordinators will decode. The uplink has one limit: at the close, the
  * backlog and the closing reports together are at most {@link Budgets#CLOSING_BYTES}.
  *
  * <p>The backlog is modelled as a queue that drains evenly. The pacer's sliding window sends in
  * bursts, but is never behind that queue, so what fits the model also leaves in time.
+ *
+ * <p>Coordinators take a switch that passes {@link Budgets#DECODED_WORDS} or {@link
+ * Budgets#FRAMES_PER_EPOCH} for damaged. Those who report keep within both by {@link #wordRoom}.
+ * Should that ever fail, the rest is discarded here, and the epoch {@link #isCutShort}.
  */
 public final class ReportWriter {
+  /** A frame counts as at least so many words, so that one account serves both limits. */
+  private static final int WORDS_A_FRAME = Budgets.DECODED_WORDS / Budgets.FRAMES_PER_EPOCH + 1;
+
+  /** More than one block or pack can take, with the frames that follow it. */
+  private static final int LAST_WRITE_WORDS = 25_000;
+
   private final FrameBuilder frames;
+  private @Nullable FrameBuilder discarded;
+  private long words;
+
+  /** Of the latest packs, each counting half as much as the next. */
+  private double recentPackWords;
+
+  private double recentPackBytes;
   private long backlog;
   private long ownBacklog;
   private long epochBytes;
@@ -32,6 +49,8 @@ public final class ReportWriter {
   public void open() {
     lastEpochBytes = epochBytes;
     epochBytes = 0;
+    words = 0;
+    discarded = null;
     observe(Epochs.LENGTH_MS, 0);
     remainingMs = Epochs.LENGTH_MS;
   }
@@ -46,7 +65,8 @@ public final class ReportWriter {
 
   /** Writes reports of a sum, or any measurement's summary. */
   public void report(long measurement, BlockBuilder block, long scale, @Nullable Summary summary) {
-    queue(frames.add(measurement, block, scale, summary));
+    queue(output().add(measurement, block, scale, summary));
+    countWords();
   }
 
   /**
@@ -55,9 +75,39 @@ public final class ReportWriter {
    * @param reports all 0; by slot, each pair adds one
    */
   public double report(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
-    int bytes = frames.add(pairs, slots, reports);
+    long wordsBefore = frames.words();
+    int bytes = output().add(pairs, slots, reports);
     queue(bytes);
+    countWords();
+    recentPackWords = recentPackWords / 2 + (double) (frames.words() - wordsBefore);
+    recentPackBytes = recentPackBytes / 2 + bytes;
     return (double) bytes / Arrays.stream(reports).sum();
+  }
+
+  private FrameBuilder output() {
+    if (discarded == null && words + LAST_WRITE_WORDS > Budgets.DECODED_WORDS) {
+      discarded = new FrameBuilder((epoch, message, sealed) -> {});
+    }
+    return discarded == null ? frames : discarded;
+  }
+
+  private void countWords() {
+    words = Math.max(frames.words(), (long) WORDS_A_FRAME * frames.frames());
+  }
+
+  /** What is left of {@link Budgets#PLANNED_WORDS}; negative beyond it. */
+  public long wordRoom() {
+    return Budgets.PLANNED_WORDS - words;
+  }
+
+  /** The bytes that pairs have lately taken for each word that they are decoded into. */
+  public double pairBytesAWord() {
+    return recentPackWords > 0 ? recentPackBytes / recentPackWords : Long.BYTES;
+  }
+
+  /** Whether reports were discarded, so that the epoch must be sealed as partial. */
+  public boolean isCutShort() {
+    return discarded != null;
   }
 
   /** Counts bytes that now wait for the uplink. */

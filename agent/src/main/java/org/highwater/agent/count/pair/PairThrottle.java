@@ -9,15 +9,18 @@ import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.time.Epochs;
 
 /**
- * Keeps sampled pairs within the {@link ReportWriter}'s limit. It forecasts the rest of the epoch,
- * and if that does not fit, lowers the sampling probability of counts that are beyond their
- * envelope. One that is inside is late rather than coarse, whatever a failure has held up. It is
- * sampled less only if the switch would break the limit even on a link that never failed, and then
- * those go first that have overrun their reservation.
+ * Keeps sampled pairs within the {@link ReportWriter}'s limits, on bytes and on decoded words. It
+ * forecasts the rest of the epoch, and if that does not fit, lowers the sampling probability of
+ * counts that are beyond their envelope. One that is inside is late rather than coarse, whatever a
+ * failure has held up. It is sampled less only if the switch would break the limit even on a link
+ * that never failed, and then those go first that have overrun their reservation.
  *
  * <p>A probability cannot rise again within an epoch, and coordinators use the lowest of any
  * switch. So the forecast errs low, and is corrected in small steps. The constants were chosen in
  * the storms of journal/overload-at-the-switch.md.
+ *
+ * <p>Traffic can be made to defeat any forecast. So well beyond either limit a rule that needs none
+ * takes over: every probability halves with each further fixed amount, which bounds the excess.
  */
 final class PairThrottle {
   /** Counts inside their envelope may come all at once, so they have until this part is left. */
@@ -28,6 +31,31 @@ final class PairThrottle {
 
   /** Once it has to thin, it aims this low, since a cut that comes later has to be deeper. */
   private static final double AIMED_PART = 0.8;
+
+  /** Pairs that are written faster than so many uplinks could send them are a burst. */
+  private static final int BURST_UPLINKS = 2;
+
+  /** Counts beyond their envelope leave so many words to the others, and to early reports. */
+  private static final int WORDS_KEPT_BACK = 100_000;
+
+  /** No answer is spoilt for the sake of so few words, which are about one pack. */
+  private static final int TOLERATED_WORDS = 4_000;
+
+  /**
+   * So far beyond the uplink's limit, a seal would leave 1.5 s after the close, and only a little
+   * more makes the switch miss every first answer.
+   */
+  private static final int MAX_EXCESS_BYTES = 100_000;
+
+  private static final int BYTES_A_HALVING = 4_000;
+
+  /**
+   * All halvings are then over at 1,020,000 words. That leaves room for the last pack, and for
+   * closing reports, which are at most three words for each counter.
+   */
+  private static final int MAX_EXCESS_WORDS = 36_000;
+
+  private static final int WORDS_A_HALVING = 3_500;
 
   @SuppressWarnings("UnnecessaryLambda") // It reads as a constant weight.
   private static final IntToDoubleFunction ALL = slot -> 1;
@@ -66,6 +94,17 @@ final class PairThrottle {
 
   private double lastEpochDemand;
 
+  /** The same since the present burst began. */
+  private float[] burstDemand = {};
+
+  /** The epoch's time and bytes when the limits were last enforced. */
+  private int enforcedMs;
+
+  private long enforcedBytes;
+
+  /** By how many levels the excess over a limit has lowered every probability. */
+  private int excessLevels;
+
   PairThrottle(ReportWriter writer) {
     this.writer = writer;
   }
@@ -75,18 +114,25 @@ final class PairThrottle {
     recentSinceMs = 0;
     lastEpochDemand = sum(demand);
     demand = new float[slots];
+    burstDemand = new float[slots];
+    enforcedMs = 0;
+    enforcedBytes = 0;
+    excessLevels = 0;
     writer.expectPairs((long) lastEpochDemand);
   }
 
   void note(int slot, double bytesAtPlannedLevel) {
     recentDemand[slot] += (float) bytesAtPlannedLevel;
     demand[slot] += (float) bytesAtPlannedLevel;
+    burstDemand[slot] += (float) bytesAtPlannedLevel;
   }
 
   void enforce(Slots slots) {
     if (writer.remainingMs() <= 0 || sum(recentDemand) == 0) {
       return;
     }
+    boundExcess(slots);
+    followBurst();
     double windows = windowsAhead();
     double soFar = sum(demand);
     double mostDemand = Math.max(MAX_AHEAD * soFar, lastEpochDemand - soFar);
@@ -101,7 +147,8 @@ final class PairThrottle {
         double forecast = recentDemand[slot] * windows * slots.keptPart(slot);
         // What a count sends once it has used its envelope up can be thinned then.
         double left = demand[slot] * slots.keptPart(slot) * Math.max(0, 1 / used[slot] - 1);
-        toCome[slot] = believed * forecast;
+        // However little time is left, a burst can bring as much again.
+        toCome[slot] = Math.max(believed * forecast, burstDemand[slot] * slots.keptPart(slot));
         inside[slot] = Math.min(toCome[slot], left);
         double reservationLeft = Math.max(0, slots.reservedBytes(slot) - demand[slot]);
         reserved += Math.min(forecast, Math.min(left, reservationLeft));
@@ -110,6 +157,7 @@ final class PairThrottle {
     if (sum(toCome, ALL) > writer.roomUntilClose()) {
       makeRoom(slots, used, toCome, inside);
     }
+    makeRoomForWords(slots, used, toCome, inside);
     double beyond = Math.min(fairPart(), sum(toCome, ALL) - sum(inside, ALL));
     writer.expectPairs((long) (reserved + Math.max(0, beyond)));
     forgetOldDemand();
@@ -144,6 +192,47 @@ final class PairThrottle {
         thin(slots, inside, slot -> Math.pow(used[slot], 4), lastRoom, tolerated);
       }
     }
+  }
+
+  /** As {@link #makeRoom}, for what coordinators decode. Its arithmetic is in bytes too. */
+  private void makeRoomForWords(Slots slots, double[] used, double[] toCome, double[] inside) {
+    double bytesAWord = writer.pairBytesAWord();
+    double room = writer.wordRoom() * bytesAWord;
+    double spare = room - WORDS_KEPT_BACK * bytesAWord;
+    double tolerated = TOLERATED_WORDS * bytesAWord;
+    if (sum(toCome, ALL) > spare) {
+      double fair = Math.min(LoadShedding.MIN_PART * spare, spare - sum(inside, ALL));
+      double least = Math.max(tolerated, fair);
+      thin(slots, toCome, slot -> used[slot] > 1 ? 1 : 0, AIMED_PART * spare, least);
+    }
+    // Admission has left room for the others, so they have until it is really gone.
+    if (room < 0) {
+      thin(slots, inside, slot -> Math.pow(used[slot], 4), 0, tolerated);
+    }
+  }
+
+  /** It spares no count, since a flood can turn to each in its turn. */
+  private void boundExcess(Slots slots) {
+    double halvings =
+        Math.max(
+            (double) (-writer.ownRoom() - MAX_EXCESS_BYTES) / BYTES_A_HALVING,
+            (double) (-writer.wordRoom() - MAX_EXCESS_WORDS) / WORDS_A_HALVING);
+    double levels = Math.min(PairSampling.MAX_LEVEL, halvings * PairSampling.LEVELS_PER_HALVING);
+    for (; excessLevels < levels; excessLevels += PairSampling.LEVELS_PER_STEP) {
+      for (int slot = 0; slot < demand.length; slot++) {
+        slots.sampleLess(slot);
+      }
+    }
+  }
+
+  /** Forgets the burst, unless what was written since the last call was part of one. */
+  private void followBurst() {
+    long drained = (long) Budgets.REPORT_BYTES_PER_MS * (writer.elapsedMs() - enforcedMs);
+    if (writer.epochBytes() - enforcedBytes < BURST_UPLINKS * drained) {
+      Arrays.fill(burstDemand, 0);
+    }
+    enforcedMs = writer.elapsedMs();
+    enforcedBytes = writer.epochBytes();
   }
 
   /** What the counts beyond their envelope keep, whatever a failure has held up or sums want. */

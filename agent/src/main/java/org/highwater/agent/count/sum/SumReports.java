@@ -67,8 +67,22 @@ final class SumReports {
     return reported;
   }
 
-  /** Reports the slots whose quantum is not 0 before the close, and frees their entries. */
+  /**
+   * Reports the slots whose quantum is not 0 before the close, and frees their entries. It leaves
+   * out those that coordinators would have no room to decode.
+   */
   void reportEarly(long[] quanta) {
+    long wordRoom = reporter.wordRoom();
+    for (int slot = 0; slot < quanta.length; slot++) {
+      KeyLayout key = slots[slot].key();
+      int wordsEach =
+          Math.max(
+              Budgets.wordsOfReport(key.bytes(false), false, true),
+              Budgets.wordsOfReport(key.bytes(true), true, true));
+      long words = (long) tables.entriesOf(slot) * wordsEach;
+      quanta[slot] = words <= wordRoom ? quanta[slot] : 0;
+      wordRoom -= quanta[slot] == 0 ? 0 : words;
+    }
     roundAndReport(quanta, null);
     tables.forEach(table -> forgetReported(table, quanta));
   }
