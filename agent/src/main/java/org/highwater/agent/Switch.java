@@ -343,10 +343,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     meter.seal(quality);
     events.count("epochs_incomplete", quality.complete() ? 0 : 1);
+    events.count("epochs_over_limits", meter.problem().isEmpty() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;
     stats.sealed(
         TrafficStatsCodec.put(quality.sampling(), meter.stats())
-            .setProblem(problem)
+            .setProblem(problem.isEmpty() ? meter.problem() : problem)
             .setSourceDelayMs((int) sourceDelayMs));
     pollSchedule.sealed(meter.records());
     open = false;

@@ -19,7 +19,8 @@ import org.highwater.core.query.Threshold;
  */
 public final class CostModel {
   /** A measurement's own state and its filter's. */
-  static final int FIXED_COUNTERS = Budgets.COUNTERS_PER_MEASUREMENT + Budgets.COUNTERS_PER_FILTER;
+  public static final int FIXED_COUNTERS =
+      Budgets.COUNTERS_PER_MEASUREMENT + Budgets.COUNTERS_PER_FILTER;
 
   /**
    * The usual size of the summary that closes a measurement's reports
@@ -64,7 +65,7 @@ public final class CostModel {
       boolean orLess) {
     SwitchLoads load = new SwitchLoads(matching.mass.length, places);
     load.fixedCounters = FIXED_COUNTERS;
-    load.planEntries = planEntries(query.filter());
+    load.planEntries = 1 + filterEntries(query.filter());
     double sampled = 0;
     if (query.measure().isDistinct()) {
       PairSampling sampling = PairSampling.neededBy(query);
@@ -83,6 +84,7 @@ public final class CostModel {
       Arrays.setAll(load.serialMicros, at -> growth * load.serialMicros[at]);
     }
     load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
+    load.dropNonFinite();
     return load;
   }
 
@@ -91,9 +93,9 @@ public final class CostModel {
     return levels.ample(query, new Envelope(0, 0), SingletonSuppression.slack(query, enrolled));
   }
 
-  public static int planEntries(Filter filter) {
-    return 1
-        + filter.srcIp().size()
+  /** A filter's prefixes, ranges and labels. */
+  public static int filterEntries(Filter filter) {
+    return filter.srcIp().size()
         + filter.dstIp().size()
         + filter.srcPort().size()
         + filter.dstPort().size()

@@ -249,6 +249,12 @@ public final class Reservations {
     return requireNonNull(load);
   }
 
+  /** About how many keys the query's answers would list at its envelope. */
+  public double listedKeys(PlannedQuery query) {
+    List<PlannedQuery> alone = List.of(query);
+    return promisedAt(alone, widestGrowth(alone)).answerKeys;
+  }
+
   private SwitchLoads today(List<PlannedQuery> sharing) {
     FilteredTraffic matching = matching(sharing.get(0).measurement());
     return sharing.stream()

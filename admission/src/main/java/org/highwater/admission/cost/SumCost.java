@@ -78,6 +78,12 @@ final class SumCost {
   /** A rounded count is a variable-length integer, mostly of one byte. */
   private static final double COUNT_BYTES = 1.3;
 
+  /**
+   * So small an error budget buys nothing, and a switch counts exactly. A smaller one costs the
+   * same, but can underflow to 0.
+   */
+  private static final double MIN_ERROR_BUDGET = 1e-9;
+
   private final ErrorBudgetAllocator allocator;
   private final FilteredTraffic matching;
   private final double growth;
@@ -119,7 +125,8 @@ final class SumCost {
     // A larger share of the total is cheaper, so the rest of the traffic is not taken to follow.
     double wholeTotal = Math.max(total, matching.wholeTotal * wholeGrowth);
     double threshold = allocator.thresholdAtLeast(total, wholeTotal);
-    price = allocator.variancePrice(allocator.surviving(threshold, matching.snapshot.switches()));
+    double surviving = allocator.surviving(threshold, matching.snapshot.switches());
+    price = Math.min(allocator.variancePrice(surviving), 1 / MIN_ERROR_BUDGET);
     recordThreshold = allocator.recordThreshold(threshold);
     double sampleShortfall = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - SMALL_SAMPLE_BIAS * sampleShortfall);
@@ -153,6 +160,7 @@ final class SumCost {
     double whole = Math.max(mass, requireNonNull(matching.whole)[at] * wholeGrowth);
     double errorBudget = allocator.errorBudget(mass, whole, total, enrolled);
     errorBudget *= light ? transferRates.donorKeeps() : transferRates.recipientGets();
+    errorBudget = Math.max(errorBudget, MIN_ERROR_BUDGET);
     double keysSeen = Math.min(matching.keys.keysIn(records), records * matching.keysARecord(at));
     double localThreshold =
         ErrorBudgetAllocator.slackFor(ErrorBudgetAllocator.EVICTION_PART * errorBudget);

@@ -1,5 +1,7 @@
 package org.highwater.admission.cost;
 
+import java.util.Arrays;
+import java.util.List;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
@@ -29,6 +31,8 @@ public final class SwitchLoads {
   public double answerKeys;
   double planEntries;
 
+  private boolean priced = true;
+
   SwitchLoads(TrafficSnapshot snapshot) {
     this(snapshot.places.length, snapshot.places);
   }
@@ -40,6 +44,29 @@ public final class SwitchLoads {
     closingBytes = new double[switches];
     processorMicros = new double[switches];
     serialMicros = new double[switches];
+  }
+
+  /**
+   * Sets to 0 each amount that is not finite. In an account such an amount would stay for good, and
+   * no comparison with it would mean anything.
+   */
+  void dropNonFinite() {
+    for (double[] amounts :
+        List.of(counters, uplinkBytes, closingBytes, processorMicros, serialMicros)) {
+      Arrays.setAll(amounts, at -> finite(amounts[at]));
+    }
+    mergeReports = finite(mergeReports);
+    answerKeys = finite(answerKeys);
+  }
+
+  private double finite(double amount) {
+    priced &= Double.isFinite(amount);
+    return Double.isFinite(amount) ? amount : 0;
+  }
+
+  /** Of one query's load: false if an amount had to be dropped, so that it must be refused. */
+  public boolean isPriced() {
+    return priced;
   }
 
   public SwitchLoads copy() {

@@ -1,6 +1,8 @@
 package org.highwater.admission.decision;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.Shortage;
@@ -16,6 +18,7 @@ import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
@@ -54,6 +57,9 @@ final class AdmissionCheck {
 
   /** With no traffic to go by, a share that needs more counters than this is refused. */
   private static final double MAX_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
+
+  /** A query of unseen traffic is assessed again if more than these are saved ahead of it. */
+  private static final int MAX_OVERTAKING = 1_024;
 
   final Envelope envelope;
   final SwitchLoads added;
@@ -128,7 +134,8 @@ final class AdmissionCheck {
     double growth = matching.growthWithin(envelope);
     alone = model.of(query, envelope, matching, growth, snapshot.growth, enrolled, places);
     SwitchLoads joined = shared == null ? alone : addedBySharing(shared, growth, places);
-    ownMeasurement = given == null && shared != null && weight(alone) < weight(joined);
+    ownMeasurement =
+        given == null && shared != null && !isPlanFull() && weight(alone) < weight(joined);
     added = ownMeasurement ? alone : joined;
     int newLabels = standing.newLabelsOf(query);
     if (newLabels > 0) {
@@ -161,11 +168,16 @@ final class AdmissionCheck {
   }
 
   private Envelope estimatedEnvelope() {
+    return estimatedEnvelope(standing.queries());
+  }
+
+  /** If so many other queries stand. */
+  private Envelope estimatedEnvelope(int others) {
     Envelope estimated = matching.envelope(query.threshold(), standing.snapshot.growth);
     if (matching.seen) {
       return estimated;
     }
-    Envelope worstCase = WorstCaseEnvelope.of(query, model, limits, standing);
+    Envelope worstCase = WorstCaseEnvelope.of(query, model, limits, standing, others);
     return worstCase.busiestSwitch() > estimated.busiestSwitch() ? worstCase : estimated;
   }
 
@@ -307,8 +319,40 @@ final class AdmissionCheck {
         : room;
   }
 
+  /** What the state machine must still find true when it saves the query. */
+  CapacityClaim claim() {
+    return new CapacityClaim(
+        standing.plan.version(),
+        added.highest(),
+        roomLeft(),
+        addsMeasurement()
+            ? CapacityClaim.Shared.NONE
+            : new CapacityClaim.Shared(sharing.get(0).measurement().id(), sharing.size()),
+        addsMeasurement() ? Budgets.MEASUREMENTS : 0,
+        fallbacks());
+  }
+
+  private boolean addsMeasurement() {
+    return sharing.isEmpty() || ownMeasurement;
+  }
+
+  private boolean isPlanFull() {
+    return standing.measurements() >= Budgets.MEASUREMENTS;
+  }
+
+  /** For a query that is overtaken by none, by one, and by up to each power of two. */
+  private List<CapacityClaim.Fallback> fallbacks() {
+    List<CapacityClaim.Fallback> fallbacks = new ArrayList<>();
+    for (int ahead = 0; !matching.seen && ahead <= MAX_OVERTAKING; ahead = Math.max(1, 2 * ahead)) {
+      int others = standing.queries() + ahead;
+      Envelope smaller = estimatedEnvelope(others);
+      fallbacks.add(new CapacityClaim.Fallback(others, smaller.total(), smaller.busiestSwitch()));
+    }
+    return fallbacks;
+  }
+
   /** The least room at any place once this query is in. */
-  Cost roomLeft() {
+  private Cost roomLeft() {
     long[] room = new long[Budget.COSTED.size()];
     for (Budget budget : Budget.COSTED) {
       double least = Double.POSITIVE_INFINITY;
@@ -380,13 +424,29 @@ final class AdmissionCheck {
 
   /** What would rule the query out even if it were the only one. */
   private @Nullable Shortage inItself(double usable) {
-    int entries = CostModel.planEntries(query.filter());
+    int entries = CostModel.filterEntries(query.filter());
     if (entries > MAX_ENTRIES_A_QUERY) {
       return Shortage.of(
           Budget.PLAN_ENTRIES,
           entries,
           MAX_ENTRIES_A_QUERY,
           "Its filter needs %,.0f entries in the plan, and one query may have %,.0f.");
+    }
+    // Whatever switches its filter names, and however much uplink is spare.
+    if (addsMeasurement() && isPlanFull()) {
+      return Shortage.of(
+          Budget.COUNTERS,
+          CostModel.FIXED_COUNTERS,
+          0,
+          "It needs %,.0f counters for a measurement of its own, and %,.0f are free for that: "
+              + String.format(Locale.ROOT, "switches hold at most %,d.", Budgets.MEASUREMENTS));
+    }
+    if (!alone.isPriced()) {
+      return new Shortage(
+          Budget.ACCURACY,
+          query.epsilon(),
+          1,
+          "Its threshold, epsilon or delta is too extreme for its cost to be worked out.");
     }
     Shortage ofSamples =
         standing.snapshot.sampledInputs.shortage(query, matching, envelope, usable);

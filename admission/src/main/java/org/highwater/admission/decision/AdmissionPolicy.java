@@ -18,8 +18,8 @@ import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.budget.Budget;
-import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.budget.Verdict;
@@ -30,6 +30,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.Rates;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
@@ -65,12 +66,10 @@ public final class AdmissionPolicy {
     AdmissionCheck fit = new AdmissionCheck(query, standing, model, limits(catalog));
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
-      CapacityClaim claim =
-          new CapacityClaim(standing.plan.version(), fit.added.highest(), fit.roomLeft());
       Cost alone = fit.alone.highest();
       return new Verdict.Admitted(
           fit.envelope.withReservation(alone.counters(), alone.uplinkBytes(), fit.needsReserve()),
-          claim,
+          fit.claim(),
           fit.ownMeasurement);
     }
     CounterOffers offers = new CounterOffers(query, fit);
@@ -132,6 +131,25 @@ public final class AdmissionPolicy {
                   budget.unit(),
                   Math.max(0, limit - needed + added),
                   limit));
+        }
+      }
+    }
+    return objectionToKeys(name, before, after);
+  }
+
+  private static Optional<String> objectionToKeys(
+      String name, Reservations before, Reservations after) {
+    for (PlannedQuery user : after.plan.queries()) {
+      if (user.lastEpoch() == PlannedQuery.STANDING && user.uses(name)) {
+        double keys = after.listedKeys(user);
+        if (keys > ListingCutoff.MAX_KEYS && keys > before.listedKeys(user)) {
+          return Optional.of(
+              String.format(
+                  Locale.ROOT,
+                  "With these entries the answers of %s would list about %,.0f keys, and one answer can list %,d. Cancel or loosen that query first.",
+                  QueryIds.of(user.number()),
+                  keys,
+                  ListingCutoff.MAX_KEYS));
         }
       }
     }

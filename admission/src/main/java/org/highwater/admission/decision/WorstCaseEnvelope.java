@@ -5,9 +5,11 @@ import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.traffic.KeyFields;
 import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 
@@ -41,8 +43,39 @@ final class WorstCaseEnvelope {
 
   private WorstCaseEnvelope() {}
 
-  static Envelope of(Query query, CostModel model, BudgetLimits limits, Reservations standing) {
-    int place = standing.queries() + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
+  /**
+   * @param others how many other queries stand when it is saved
+   */
+  static Envelope of(
+      Query query, CostModel model, BudgetLimits limits, Reservations standing, int others) {
+    Envelope counted = countable(query, model, limits, standing, others);
+    double listed = Math.floor(listable(query));
+    return listed >= counted.total()
+        ? counted
+        : new Envelope(listed, Math.min(listed, counted.busiestSwitch()));
+  }
+
+  /** The most traffic that cannot bring more keys near the threshold than an answer can list. */
+  private static double listable(Query query) {
+    double leastListed = (1 - query.epsilon()) * query.threshold().value();
+    boolean isShare = query.threshold().isShare();
+    if ((isShare && 1 / leastListed <= ListingCutoff.MAX_KEYS)
+        || (query.key().stream().allMatch(KeyPart::isInHeader)
+            && new KeyFields(query.key()).domain(1) <= ListingCutoff.MAX_KEYS)) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return ListingCutoff.MAX_KEYS * Math.max(smallest(query), isShare ? 0 : leastListed);
+  }
+
+  /** What the smallest packet adds to the query's measure. */
+  private static double smallest(Query query) {
+    return query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;
+  }
+
+  /** What the query's part of each switch carries. */
+  private static Envelope countable(
+      Query query, CostModel model, BudgetLimits limits, Reservations standing, int others) {
+    int place = others + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
     double part = 1 / (HARMONIC_SUM * place);
     int switches = Math.max(1, standing.plan.switches());
     double reportBytes = new KeyFields(query.key()).bytes(1) + VALUE_BYTES;
@@ -54,7 +87,7 @@ final class WorstCaseEnvelope {
       int level = model.ampleLevel(query, switches);
       return everywhere(entries / sampling.reportedPart(level), switches);
     }
-    double smallest = query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;
+    double smallest = smallest(query);
     double link = LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
     // Switches would take a wider spread for a promise that no one of them will stand out.
     int spread = Math.min(switches, ErrorBudgetAllocator.THIN_SPREAD);

@@ -88,7 +88,7 @@ public final class KeyFields {
   }
 
   /** How many values there can be at most. */
-  double domain(double v6Share) {
+  public double domain(double v6Share) {
     boolean hasAddress = (layout.headerMask & Header.V6) != 0;
     int fixedBits = Long.bitCount(layout.headerMask & ~Header.V6);
     int v6Bits = parts.stream().mapToInt(KeyPart::v6Length).sum();

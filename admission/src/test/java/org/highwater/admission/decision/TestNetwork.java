@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.budget.Verdict;
@@ -135,12 +136,18 @@ final class TestNetwork {
             number,
             query,
             Planner.measurementFor(query, number, admitted.ownMeasurement() ? Plan.NONE : plan),
-            admitted.envelope(),
+            admitted.claim().envelopeIn(plan, admitted.envelope()),
             epoch + 1,
             PlannedQuery.STANDING,
             version,
             version));
     return true;
+  }
+
+  /** As a version with other rules might have saved it. */
+  void install(Query query, Envelope envelope) {
+    CapacityClaim any = new CapacityClaim(version, Cost.NONE, Cost.NONE);
+    apply(query, new Verdict.Admitted(envelope, any, false));
   }
 
   /** Of the first query. */

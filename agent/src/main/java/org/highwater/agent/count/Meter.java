@@ -3,6 +3,7 @@ package org.highwater.agent.count;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -99,6 +100,7 @@ public final class Meter {
   private long epoch;
   private long retuneAtRecords;
   private boolean outOfRange;
+  private boolean planTooLarge;
   private boolean flushesEarly = true;
 
   /** Those of the last epoch, as a forecast for this one. */
@@ -130,15 +132,25 @@ public final class Meter {
     preAggregation = new PreAggregation(budget, totals, sums, sampler, own, random);
   }
 
-  /** Starts an epoch. The previous one, if any, has been sealed. */
-  public void open(long newEpoch, Plan newPlan, CompiledPlan next) {
+  /**
+   * Starts an epoch. The previous one, if any, has been sealed. A plan that leaves no counters to
+   * measure with is not run, and its epoch is sealed as partial.
+   */
+  public void open(long newEpoch, Plan newPlan, CompiledPlan wanted) {
+    sample.open(totals.records, newPlan.switches());
+    long addressPairs = flows.pairs();
+    // Any switch may turn out busy, and admission needs many flows to tell how its keys compress.
+    flows.open(Budgets.sampleSize(Long.MAX_VALUE, newPlan.switches()) / 2);
+    planTooLarge = !budget.canHold(wanted, sampleCounters(wanted));
+    CompiledPlan next =
+        planTooLarge ? new CompiledPlan(List.of(), query -> 0, newPlan.switches()) : wanted;
     CompiledPlan last = compiled;
     int[] previousSums = new int[next.sums.length];
     int[] previousPairs = new int[next.pairs.length];
     Arrays.setAll(previousSums, slot -> last == null ? -1 : last.sumSlotOf(next.sums[slot].id()));
     Arrays.setAll(
         previousPairs, slot -> last == null ? -1 : last.pairSlotOf(next.pairs[slot].id()));
-    pairs.filters.expect(totals.records, flows.pairs());
+    pairs.filters.expect(totals.records, addressPairs);
     untoldSumReports = sums.reported();
     reporter.open();
 
@@ -148,12 +160,7 @@ public final class Meter {
     retuneAtRecords = 0;
     outOfRange = false;
     frames.open(epoch);
-    sample.open(totals.records, plan.switches());
-    // Any switch may turn out busy, and admission needs many flows to tell how its keys compress.
-    flows.open(Budgets.sampleSize(Long.MAX_VALUE, plan.switches()) / 2);
-    budget.open(
-        next,
-        sample.counters() + flows.counters() + (next.pairs.length > 0 ? PairPacker.CAPACITY : 0));
+    budget.open(next, sampleCounters(next));
     network.open(epoch, next, previousSums, plan.switches());
     SamplingThresholds thresholds = new SamplingThresholds(next);
     preAggregation.open(thresholds, next.sumsReadInterface);
@@ -169,6 +176,18 @@ public final class Meter {
             thresholds,
             PairHashSampler.secretsOf(epochSecret),
             preAggregation.cached());
+  }
+
+  private int sampleCounters(CompiledPlan of) {
+    return sample.counters() + flows.counters() + (of.pairs.length > 0 ? PairPacker.CAPACITY : 0);
+  }
+
+  /** Why the open or last epoch is partial, whatever the input was; empty if it is not. */
+  public String problem() {
+    if (planTooLarge) {
+      return "the standing queries need more counters than a switch has: cancel some";
+    }
+    return reporter.isCutShort() ? "it had more reports than coordinators would decode" : "";
   }
 
   private boolean isDegraded(int index) {
@@ -354,7 +373,7 @@ public final class Meter {
     pairs.close();
     sums.close(rules.thresholds);
     frames.seal(
-        outOfRange || budget.isOverrun() || reporter.isCutShort() || !quality.complete()
+        outOfRange || budget.isOverrun() || !problem().isEmpty() || !quality.complete()
             ? EpochTrailer.PARTIAL
             : new EpochTrailer(
                 plan.version(),

@@ -1,6 +1,10 @@
 package org.highwater.core.budget;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 
@@ -15,8 +19,36 @@ import org.highwater.core.plan.PlannedQuery;
  * @param planVersion of the plan that it was assessed against
  * @param cost to be saved with the query, for the claims that follow
  * @param roomLeft with that plan and this query; never negative
+ * @param shared the measurement whose cost it was spared; {@link Shared#NONE} if it pays for its
+ *     own
+ * @param mostMeasurements that may stand with its own; 0 for no limit. The claim carries the limit,
+ *     so that a log which was written under another one is replayed as it was first applied
+ * @param fallbacks by rising number of queries; empty if its envelope does not depend on that
  */
-public record CapacityClaim(long planVersion, Cost cost, Cost roomLeft) {
+public record CapacityClaim(
+    long planVersion,
+    Cost cost,
+    Cost roomLeft,
+    Shared shared,
+    int mostMeasurements,
+    List<Fallback> fallbacks) {
+  /** A measurement, and how many standing queries paid for it in the plan that was assessed. */
+  public record Shared(long measurement, int queries) {
+    public static final Shared NONE = new Shared(0, 0);
+  }
+
+  /**
+   * The envelope of a query whose traffic has not been seen, if at most so many others stand when
+   * it is saved. Each later query gets a smaller part of a switch, and one that has been overtaken
+   * takes the smaller envelope without being assessed again.
+   */
+  public record Fallback(int queries, double total, double busiestSwitch) {}
+
+  /** One that rests on nothing but the room. */
+  public CapacityClaim(long planVersion, Cost cost, Cost roomLeft) {
+    this(planVersion, cost, roomLeft, Shared.NONE, 0, List.of());
+  }
+
   /**
    * Returns whether the claim still holds. The state machine calls this as it applies the
    * submission, so it must be deterministic. If it returns false, nothing is saved and the query is
@@ -41,6 +73,38 @@ public record CapacityClaim(long planVersion, Cost cost, Cost roomLeft) {
         return false;
       }
     }
-    return since.fitsIn(roomLeft);
+    return since.fitsIn(roomLeft)
+        && isStillShared(plan)
+        && (mostMeasurements == 0 || measurements(plan) < mostMeasurements)
+        && (fallbacks.isEmpty() || fallbackIn(plan).isPresent());
+  }
+
+  /** Returns the envelope to save with the query, in a plan in which the claim {@link #holds}. */
+  public Envelope envelopeIn(Plan plan, Envelope assessed) {
+    return fallbackIn(plan)
+        .map(fallback -> assessed.loweredTo(fallback.total, fallback.busiestSwitch))
+        .orElse(assessed);
+  }
+
+  private Optional<Fallback> fallbackIn(Plan plan) {
+    long queries = standing(plan).count();
+    return fallbacks.stream().filter(fallback -> queries <= fallback.queries).findFirst();
+  }
+
+  /** A cancel would leave the query with a cost that it never claimed, and that others may take. */
+  private boolean isStillShared(Plan plan) {
+    return standing(plan)
+            .filter(query -> query.measurement().id() == shared.measurement)
+            .filter(query -> query.addedVersion() <= planVersion)
+            .count()
+        >= shared.queries;
+  }
+
+  private static long measurements(Plan plan) {
+    return standing(plan).mapToLong(query -> query.measurement().id()).distinct().count();
+  }
+
+  private static Stream<PlannedQuery> standing(Plan plan) {
+    return plan.queries().stream().filter(query -> query.lastEpoch() == PlannedQuery.STANDING);
   }
 }

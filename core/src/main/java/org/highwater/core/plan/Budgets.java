@@ -14,6 +14,12 @@ public final class Budgets {
   public static final int COUNTERS_PER_MEASUREMENT = 11;
 
   /**
+   * The most measurements that may stand. Their own state and their filters' then takes about half
+   * of the counters, and nothing that a switch can do frees any of that.
+   */
+  public static final int MEASUREMENTS = 2_048;
+
+  /**
    * An eviction pass leaves the table of sums at most this full, so that the next pass is not due
    * at once. Chosen by judgement.
    */

@@ -69,6 +69,17 @@ public record Envelope(
         reserved.times(Math.max(1, other.total / Math.max(1, total))));
   }
 
+  /** With the lower of each limit. */
+  public Envelope loweredTo(double otherTotal, double otherBusiestSwitch) {
+    return new Envelope(
+        Math.min(total, otherTotal),
+        Math.min(busiestSwitch, otherBusiestSwitch),
+        spread,
+        epsilonPart,
+        samplesCoarsely,
+        reserved);
+  }
+
   public boolean leavesRoomForSampling() {
     return epsilonPart < 1;
   }

@@ -211,7 +211,10 @@ public final class QueryState {
                 submit.getLossyFilter(),
                 number,
                 submit.getOwnMeasurement() ? Plan.NONE : plan),
-            new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch())
+            AdmissionCodec.of(submit)
+                .envelopeIn(
+                    plan,
+                    new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch()))
                 .withSpread(submit.getEnvelopeSpread())
                 .withCoarseSampling(submit.getSamplesCoarsely())
                 .withEpsilonPart(submit.getEpsilonPart())

@@ -47,6 +47,11 @@ public final class AdmissionCodec {
                 .setFromReserve(verdict.envelope().reserved().fromReserve())
                 .setOwnMeasurement(verdict.ownMeasurement())
                 .setAssessedPlanVersion(verdict.claim().planVersion())
+                .setSharedMeasurement(verdict.claim().shared().measurement())
+                .setSharingQueries(verdict.claim().shared().queries())
+                .setMostMeasurements(verdict.claim().mostMeasurements())
+                .addAllFallbacks(
+                    verdict.claim().fallbacks().stream().map(AdmissionCodec::save).toList())
                 .addAllFreeCapacity(amounts(verdict.claim().roomLeft())));
   }
 
@@ -100,7 +105,23 @@ public final class AdmissionCodec {
     return new CapacityClaim(
         submit.getAssessedPlanVersion(),
         cost(submit.getReceipt().getCostList()),
-        cost(submit.getFreeCapacityList()));
+        cost(submit.getFreeCapacityList()),
+        new CapacityClaim.Shared(submit.getSharedMeasurement(), submit.getSharingQueries()),
+        submit.getMostMeasurements(),
+        submit.getFallbacksList().stream().map(AdmissionCodec::load).toList());
+  }
+
+  private static Submit.FallbackEnvelope save(CapacityClaim.Fallback fallback) {
+    return Submit.FallbackEnvelope.newBuilder()
+        .setQueries(fallback.queries())
+        .setTotal(fallback.total())
+        .setBusiestSwitch(fallback.busiestSwitch())
+        .build();
+  }
+
+  private static CapacityClaim.Fallback load(Submit.FallbackEnvelope saved) {
+    return new CapacityClaim.Fallback(
+        saved.getQueries(), saved.getTotal(), saved.getBusiestSwitch());
   }
 
   /** A budget that did not exist when the amounts were saved counts as 0. */

@@ -11,6 +11,9 @@ public final class CounterBudget {
   /** The switch's own totals and running figures, its counts of events, and the pacer's window. */
   private static final int BASE = 192;
 
+  /** Enough for the estimates of pairs, the smallest duplicate filters and a small table. */
+  private static final int MIN_POOL = 2_048;
+
   private int limit = Budgets.COUNTERS;
   private int setAside;
   private int filters;
@@ -20,19 +23,26 @@ public final class CounterBudget {
 
   /** Starts an epoch, with nothing held. */
   public void open(CompiledPlan compiled, int sampleCounters) {
-    setAside =
-        BASE
-            + sampleCounters
-            // An EnvelopeMonitor keeps half a word of each. Distinct counts have that to spare.
-            + (compiled.sums.length + 1) / 2
-            // A class has three totals, and a byte for each of its two least sampling thresholds.
-            + (13 * compiled.classes + 3) / 4
-            + Budgets.COUNTERS_PER_MEASUREMENT * (compiled.sums.length + compiled.pairs.length);
+    setAside = sampleCounters + fixedCounters(compiled);
     filters = 0;
     flows = 0;
     entries = 0;
     peak = 0;
     check();
+  }
+
+  /** Whether the plan's own state leaves enough counters to measure anything with. */
+  public boolean canHold(CompiledPlan compiled, int sampleCounters) {
+    return sampleCounters + fixedCounters(compiled) + MIN_POOL <= Budgets.COUNTERS;
+  }
+
+  private static int fixedCounters(CompiledPlan compiled) {
+    return BASE
+        // An EnvelopeMonitor keeps half a word of each. Distinct counts have that to spare.
+        + (compiled.sums.length + 1) / 2
+        // A class has three totals, and a byte for each of its two least sampling thresholds.
+        + (13 * compiled.classes + 3) / 4
+        + Budgets.COUNTERS_PER_MEASUREMENT * (compiled.sums.length + compiled.pairs.length);
   }
 
   /** Sets more aside, before anything is held. */

@@ -10,8 +10,9 @@ import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes blocks into frames, and keeps account of the uplink and of what coordinators will decode. The uplink has one limit: at the close, the
- * backlog and the closing reports together are at most {@link Budgets#CLOSING_BYTES}.
+ * Writes blocks into frames, and keeps account of the uplink and of what coordinators will decode.
+ * The uplink has one limit: at the close, the backlog and the closing reports together are at most
+ * {@link Budgets#CLOSING_BYTES}.
  *
  * <p>The backlog is modelled as a queue that drains evenly. The pacer's sliding window sends in
  * bursts, but is never behind that queue, so what fits the model also leaves in time.
@@ -86,7 +87,7 @@ public final class ReportWriter {
 
   private FrameBuilder output() {
     if (discarded == null && words + LAST_WRITE_WORDS > Budgets.DECODED_WORDS) {
-      discarded = new FrameBuilder((epoch, message, sealed) -> {});
+      discarded = new FrameBuilder((epoch, message, last) -> {});
     }
     return discarded == null ? frames : discarded;
   }
