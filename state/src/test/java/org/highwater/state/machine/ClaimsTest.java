@@ -2,6 +2,8 @@ package org.highwater.state.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.CapacityClaim.Fallback;
@@ -15,11 +17,24 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a claim assumes beside the room travels through the log, and is checked there. */
 class ClaimsTest {
-  private final Replica replica = new Replica();
+  private Replica replica;
+
+  @BeforeEach
+  void form(@TempDir Path directory) throws IOException {
+    replica = new Replica(directory).formed(1);
+  }
+
+  @AfterEach
+  void close() {
+    replica.close();
+  }
 
   private Command.Builder submission(Shared shared, int mostMeasurements, Fallback... fallbacks) {
     CapacityClaim claim =
