@@ -32,7 +32,7 @@ class ClaimsTest {
   }
 
   @AfterEach
-  void close() {
+  void close() throws IOException {
     replica.close();
   }
 
