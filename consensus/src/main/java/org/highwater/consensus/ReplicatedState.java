@@ -18,6 +18,12 @@ public interface ReplicatedState {
   void loadFrom(Path directory) throws IOException;
 
   /**
+   * Deletes the files that it keeps for itself, to make room for a snapshot. Reads may fail from
+   * now until {@link #loadFrom}, and no command is applied.
+   */
+  void releaseDisk() throws IOException;
+
+  /**
    * An operator is beginning a new history on this state, and the old one may have gone further.
    * Called on that one node alone, before the first snapshot.
    */

@@ -1,6 +1,8 @@
 package org.highwater.consensus.raft;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,7 +24,11 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
+import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.storage.LogDisk;
+import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.transport.MessageKind;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates a leader's log to one follower, on a thread of its own. Requests are pipelined within
@@ -44,6 +50,7 @@ final class Appender extends LogAppenderBase {
   private static final int IDLE_MS = 200;
 
   private static final int RETRY_MS = 25;
+  private static final int SNAPSHOT_RETRY_MS = 250;
 
   /** A dead link is found sooner by its silence. This is for a follower whose disk has stalled. */
   private static final int REPLY_TIMEOUT_SECONDS = 20;
@@ -63,6 +70,9 @@ final class Appender extends LogAppenderBase {
   private boolean probing;
 
   private long stride = 1;
+
+  /** Ratis knows the term of no snapshot but its latest, which this may no longer be. */
+  private @Nullable TermIndex sentSnapshot;
 
   Appender(
       RatisServer server,
@@ -110,7 +120,10 @@ final class Appender extends LogAppenderBase {
         : unansweredBytes >= WINDOW_BYTES || unanswered.size() >= WINDOW_REQUESTS) {
       return false;
     }
-    TermIndex previous = getPrevious(next);
+    TermIndex previous =
+        sentSnapshot != null && sentSnapshot.getIndex() == next - 1
+            ? sentSnapshot
+            : getPrevious(next);
     if (previous == null || (next < getRaftLog().getNextIndex() && entryIsPurged())) {
       sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
       return true;
@@ -165,6 +178,8 @@ final class Appender extends LogAppenderBase {
         probing = false;
         stride = 1;
         getFollower().updateMatchIndex(sent.last());
+        long snapshotIndex = getServer().getStateMachine().getLatestSnapshot().getIndex();
+        server.context().disk().holds().advance(heartbeats.name(), sent.last(), snapshotIndex);
         getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         getLeaderState().onFollowerCommitIndex(getFollower(), followerCommit);
       }
@@ -189,13 +204,33 @@ final class Appender extends LogAppenderBase {
       throws IOException, ExecutionException, InterruptedException {
     // Reading a chunk costs a megabyte, so a follower that is down is found out without one.
     call(MessageKind.PROBE, new byte[0]).get();
-    SnapshotSender.send(
-        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot),
-        chunk ->
-            isRunning() && chunk.getLeaderTerm() == heartbeats.term()
-                ? call(MessageKind.SNAPSHOT, chunk.toByteArray())
-                : CompletableFuture.failedFuture(new IOException("no longer the leader")));
-    server.context().meters().snapshotsSent().increment();
+    sentSnapshot = snapshot.getTermIndex();
+    LogDisk disk = server.context().disk();
+    disk.holds().hold(heartbeats.name(), snapshot.getIndex());
+    Snapshots.Snapshot files = disk.snapshots().at(LogPosition.of(snapshot.getTermIndex()));
+    try {
+      SnapshotSender.send(
+          SnapshotSender.checked(
+              newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot), files),
+          chunk -> {
+            if (!isRunning() || chunk.getLeaderTerm() != heartbeats.term()) {
+              return CompletableFuture.failedFuture(new IOException("no longer the leader"));
+            }
+            disk.holds().hold(heartbeats.name(), snapshot.getIndex());
+            return call(MessageKind.SNAPSHOT, chunk.toByteArray());
+          });
+      server.context().meters().snapshotsSent().increment();
+    } catch (UncheckedIOException unreadable) {
+      // A leader that is stepping down interrupts reads, and one that is short of room deletes.
+      if (isRunning() && Files.exists(files.directory())) {
+        server.suspectDisk(unreadable);
+      }
+      Thread.sleep(SNAPSHOT_RETRY_MS);
+    } catch (IOException | ExecutionException e) {
+      LOG.debug("{}: {}", this, e.toString());
+      Thread.sleep(SNAPSHOT_RETRY_MS);
+    }
+    // Even after a failure, since the follower may only have been slow to check the last chunk.
     probeFrom(snapshot.getIndex() + 1);
   }
 

@@ -10,6 +10,9 @@ import org.highwater.core.time.Epochs;
  * after several short terms, this node withholds its pre-vote until the last winner has been silent
  * for longer.
  *
+ * <p>It also lengthens the rounds of voting while terms pass with no winner, as they do when a vote
+ * takes longer to sync than a round lasts.
+ *
  * <p>The constants were chosen by hand.
  */
 final class ElectionBackoff {
@@ -24,9 +27,14 @@ final class ElectionBackoff {
   private static final int STEP_MS = 500;
   private static final int MAX_EXTRA_MS = 1_000;
 
+  /** Rounds then last up to 4 s longer. */
+  private static final int MAX_DOUBLINGS = 3;
+
   private final Deque<Long> termsBeganMs = new ArrayDeque<>();
   private long term;
   private long heardMs;
+  private long countedTerm;
+  private int leaderlessTerms;
 
   /** This node is in that term. */
   synchronized void onTerm(long latest, long nowMs) {
@@ -39,6 +47,8 @@ final class ElectionBackoff {
 
   synchronized void onLeaderHeard(long ofTerm, long nowMs) {
     onTerm(ofTerm, nowMs);
+    countedTerm = Math.max(countedTerm, ofTerm);
+    leaderlessTerms = 0;
     heardMs = nowMs;
     if (!termsBeganMs.isEmpty() && nowMs - termsBeganMs.getLast() > STABLE_MS) {
       termsBeganMs.clear();
@@ -53,5 +63,16 @@ final class ElectionBackoff {
   synchronized int extraTimeoutMs(long nowMs) {
     termsBeganMs.removeIf(beganMs -> nowMs - beganMs > WINDOW_MS);
     return Math.max(0, Math.min(MAX_EXTRA_MS, STEP_MS * (termsBeganMs.size() - FREE_TERMS)));
+  }
+
+  /** How much longer than usual a round of voting, and the wait before it, may be in this term. */
+  synchronized int extraRoundMs(long currentTerm) {
+    if (currentTerm > countedTerm) {
+      // The term in which this node starts is not a failed election.
+      leaderlessTerms += countedTerm == 0 ? 0 : 1;
+      countedTerm = currentTerm;
+    }
+    int failed = leaderlessTerms - FREE_TERMS;
+    return failed <= 0 ? 0 : STEP_MS << Math.min(failed - 1, MAX_DOUBLINGS);
   }
 }

@@ -33,14 +33,15 @@ public final class RaftNode implements AutoCloseable {
     server = new RatisServer(context, history);
     stateMachine =
         new RatisStateMachine(
-            context.replica(), context.disk().snapshots(), server::announceThrough, server::fail);
+            context.replica(), context.disk(), server::announceThrough, server::fail);
     votes = new VotePolicy(server.name(), minLog, context.clock());
     contact = new QuorumContact(context.replica()::applied, context.clock());
     followers = new FollowerTracker(server, contact);
     RaftTransport transport = new RaftTransport(server, votes, followers);
     dispatcher =
         new RaftRequestDispatcher(server, stateMachine, transport, votes, contact, followers);
-    server.start(members, stateMachine, transport.getRpcType(), transport.asParameters());
+    server.start(
+        members, stateMachine, transport.getRpcType(), transport.asParameters(), votes.backoff());
   }
 
   /** Calls a coordinator's log, which may be this one. */
@@ -90,6 +91,14 @@ public final class RaftNode implements AutoCloseable {
     // Until it has applied its first entry, Ratis lets a leader step down but name no successor.
     return server.transferLeadership(
         server.info().isLeaderReady() ? successor : Optional.empty(), timeoutMs);
+  }
+
+  /** A snapshot that was refused for lack of room, and the free bytes that it needs. */
+  public record Shortage(LogPosition snapshot, long bytes) {}
+
+  /** The last refusal since the previous call. The leader offers its snapshot again and again. */
+  public Optional<Shortage> takeShortage() {
+    return dispatcher.takeShortage();
   }
 
   public RatisServer server() {

@@ -3,11 +3,13 @@ package org.highwater.consensus.raft;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -28,6 +30,10 @@ import org.highwater.core.time.Clock;
  * which they came. No vote or acknowledgement leaves before its durability mark has been sent.
  */
 final class RaftRequestDispatcher implements AutoCloseable {
+  /** Room for the first segments after a snapshot. Chosen by hand. */
+  private static final long SPARE_BYTES = 8 << 20;
+
+  private final AtomicReference<RaftNode.Shortage> shortage = new AtomicReference<>();
   private final RatisServer server;
   private final RatisStateMachine stateMachine;
   private final RaftTransport transport;
@@ -129,6 +135,7 @@ final class RaftRequestDispatcher implements AutoCloseable {
   private CompletableFuture<byte[]> snapshot(InstallSnapshotRequestProto chunk) throws IOException {
     if (chunk.getSnapshotChunk().getRequestIndex() == 0) {
       server.context().disk().dropUnfinishedTransfers();
+      requireRoom(chunk);
     }
     InstallSnapshotReplyProto reply = server.rpc().installSnapshot(chunk);
     try {
@@ -138,6 +145,22 @@ final class RaftRequestDispatcher implements AutoCloseable {
       throw e;
     }
     return CompletableFuture.completedFuture(reply.toByteArray());
+  }
+
+  private void requireRoom(InstallSnapshotRequestProto first) throws IOException {
+    LogPosition offered =
+        LogPosition.of(TermIndex.valueOf(first.getSnapshotChunk().getTermIndex()));
+    long size = first.getSnapshotChunk().getTotalSize();
+    // Ratis puts a small file beside each that it receives, and most have 2 MB.
+    long needed = size + size / 100 + SPARE_BYTES;
+    if (offered.index() > server.commitIndex() && server.context().disk().freeBytes() < needed) {
+      shortage.set(new RaftNode.Shortage(offered, needed));
+      throw new IOException("no room for the snapshot");
+    }
+  }
+
+  Optional<RaftNode.Shortage> takeShortage() {
+    return Optional.ofNullable(shortage.getAndSet(null));
   }
 
   private CompletableFuture<byte[]> vote(RequestVoteRequestProto request) throws IOException {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,6 +33,7 @@ import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.transport.MessageKind;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.config.Addresses;
 
 /**
@@ -62,6 +64,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   /** What Ratis's election threads are waiting for. */
   private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
 
+  /** Who has granted this node's vote in advance, in the last term in which it asked that way. */
+  private final Set<String> advanceVoters = new HashSet<>();
+
+  private long advanceTerm;
+  private CompletableFuture<Void> advanceMajority = new CompletableFuture<>();
+
   RaftTransport(RatisServer server, VotePolicy votes, FollowerTracker followers) {
     this.server = server;
     this.votes = votes;
@@ -78,6 +86,15 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     long term = request.getCandidateTerm();
     LogPosition log = LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+    int extraMs = request.getPreVote() ? 0 : votes.backoff().extraRoundMs(term);
+    if (extraMs > 0) {
+      votes.checkOwnLog(log);
+      RequestVoteReplyProto advance =
+          askInAdvance(request, TimeBudget.ELECTION_TIMEOUT_MS + extraMs);
+      if (!advance.getServerReply().getSuccess()) {
+        return advance;
+      }
+    }
     long endsMs = votes.checkOwnRequest(request.getPreVote(), term, log);
     server.announce(term, LogPosition.NONE).join();
     long askedMs = server.context().clock().monotonicMs();
@@ -92,6 +109,47 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
     // Ratis distrusts votes from empty logs. The voter's minimum log does that job exactly.
     return reply.toBuilder().clearLastEntry().build();
+  }
+
+  /**
+   * Asks for a vote that will not be counted, so that the voter syncs it. If it is granted, this
+   * returns once a majority has done the same. The votes that count are then asked for together,
+   * and need no sync, so they fit in the voting window however slow the disks are.
+   */
+  private RequestVoteReplyProto askInAdvance(RequestVoteRequestProto request, int timeoutMs)
+      throws IOException {
+    String voter = request.getServerRequest().getReplyId().toStringUtf8();
+    server.announce(request.getCandidateTerm(), LogPosition.NONE).join();
+    RequestVoteReplyProto reply =
+        RequestVoteReplyProto.parseFrom(
+            await(
+                server
+                    .callPeer(voter, MessageKind.VOTE, request.toByteArray())
+                    .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)));
+    if (reply.getServerReply().getSuccess()) {
+      await(
+          majorityWith(voter, request.getCandidateTerm())
+              .orTimeout(timeoutMs, TimeUnit.MILLISECONDS));
+    }
+    return reply;
+  }
+
+  private synchronized CompletableFuture<Void> majorityWith(String voter, long term) {
+    if (term < advanceTerm) {
+      return CompletableFuture.failedFuture(new IOException("that election is over"));
+    }
+    if (term > advanceTerm) {
+      advanceTerm = term;
+      advanceVoters.clear();
+      advanceVoters.add(server.name());
+      advanceMajority = new CompletableFuture<>();
+    }
+    advanceVoters.add(voter);
+    if (server.members().voterSets().stream()
+        .allMatch(set -> set.stream().filter(advanceVoters::contains).count() > set.size() / 2)) {
+      advanceMajority.complete(null);
+    }
+    return advanceMajority.copy();
   }
 
   @Override

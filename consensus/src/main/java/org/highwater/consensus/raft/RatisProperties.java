@@ -4,11 +4,15 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionProperties;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
 import org.apache.ratis.server.RaftServerConfigKeys.Log;
@@ -63,5 +67,46 @@ final class RatisProperties {
     // holds up.
     Log.setPurgeGap(p, 1);
     return p;
+  }
+
+  /**
+   * Has the upper end of the election timeout follow the backoff. Ratis uses that timeout for a
+   * round of voting as well, and has no way to change it while it runs, so this replaces the object
+   * that it asks. Call it before the server starts.
+   */
+  static void followBackoff(RaftServer.Division division, ElectionBackoff backoff)
+      throws IOException {
+    DivisionProperties fixed = division.properties();
+    DivisionProperties growing =
+        new DivisionProperties() {
+          // This never changes, since Ratis reads the two ends one after the other.
+          @Override
+          public TimeDuration minRpcTimeout() {
+            return fixed.minRpcTimeout();
+          }
+
+          @Override
+          public TimeDuration maxRpcTimeout() {
+            int extraMs = backoff.extraRoundMs(division.getInfo().getCurrentTerm());
+            return fixed.maxRpcTimeout().add(extraMs, MILLISECONDS);
+          }
+
+          @Override
+          public TimeDuration rpcSleepTime() {
+            return fixed.rpcSleepTime();
+          }
+
+          @Override
+          public TimeDuration rpcSlownessTimeout() {
+            return fixed.rpcSlownessTimeout();
+          }
+        };
+    try {
+      Field field = division.getClass().getDeclaredField("divisionProperties");
+      field.setAccessible(true);
+      field.set(division, growing);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("Ratis keeps its timeouts elsewhere, so this needs a review", e);
+    }
   }
 }

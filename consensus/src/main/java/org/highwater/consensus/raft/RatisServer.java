@@ -51,6 +51,7 @@ public final class RatisServer {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong lastCall = new AtomicLong();
   private final AtomicReference<Throwable> failure = new AtomicReference<>();
+  private final AtomicReference<Throwable> suspicion = new AtomicReference<>();
 
   /** Ratis is built from parts that need this object, so this is filled in by {@link #start}. */
   private final CompletableFuture<RaftServer.Division> built = new CompletableFuture<>();
@@ -65,7 +66,11 @@ public final class RatisServer {
    * @param members whom to know if the disk names nobody
    */
   void start(
-      RaftMembers members, RatisStateMachine stateMachine, RpcType rpc, Parameters parameters)
+      RaftMembers members,
+      RatisStateMachine stateMachine,
+      RpcType rpc,
+      Parameters parameters,
+      ElectionBackoff backoff)
       throws IOException {
     List<RaftPeer> peers = new ArrayList<>(members.votingPeers());
     peers.addAll(members.listeningPeers());
@@ -80,6 +85,7 @@ public final class RatisServer {
             .build();
     built.complete(server.getDivision(LogDisk.GROUP));
     try {
+      RatisProperties.followBackoff(division(), backoff);
       server.start();
       ListenerTimer.stop(division());
     } catch (IOException | RuntimeException e) {
@@ -165,6 +171,16 @@ public final class RatisServer {
 
   void fail(Throwable cause) {
     failure.compareAndSet(null, cause);
+  }
+
+  /** A file of a snapshot could not be read as it was written. The log itself may be sound. */
+  void suspectDisk(Throwable cause) {
+    suspicion.set(cause);
+  }
+
+  /** The last such failure since the previous call. */
+  public Optional<Throwable> takeDiskSuspicion() {
+    return Optional.ofNullable(suspicion.getAndSet(null));
   }
 
   /** Ratis closes a follower that times out and finds that it is no longer a voter. */

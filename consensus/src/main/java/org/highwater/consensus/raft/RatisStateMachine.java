@@ -3,6 +3,7 @@ package org.highwater.consensus.raft;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +21,7 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RatisStateMachine extends BaseStateMachine {
   private final Replica replica;
+  private final LogDisk disk;
   private final Snapshots snapshots;
   private final LongConsumer beforeApplying;
   private final Consumer<Throwable> onFailure;
@@ -41,13 +44,12 @@ public final class RatisStateMachine extends BaseStateMachine {
   private boolean receiving;
 
   RatisStateMachine(
-      Replica replica,
-      Snapshots snapshots,
-      LongConsumer beforeApplying,
-      Consumer<Throwable> onFailure)
+      Replica replica, LogDisk disk, LongConsumer beforeApplying, Consumer<Throwable> onFailure)
       throws IOException {
     this.replica = replica;
-    this.snapshots = snapshots;
+    this.disk = disk;
+    this.snapshots = disk.snapshots();
+    disk.holds().clear();
     this.beforeApplying = beforeApplying;
     this.onFailure = onFailure;
     Optional<Snapshot> found = snapshots.latest();
@@ -89,7 +91,11 @@ public final class RatisStateMachine extends BaseStateMachine {
   /** The last entry that is in a snapshot, and too old to be kept for a node that is away. */
   public long purgeableIndex() {
     Snapshot last = latest;
-    return last == null ? 0 : Math.min(last.position().index(), retention.neededAfter());
+    return last == null
+        ? 0
+        : disk.holds().indexes().stream()
+            .map(held -> held - 1) // The next request names the term of this entry.
+            .reduce(Math.min(last.position().index(), retention.neededAfter()), Math::min);
   }
 
   public long bytesSinceSnapshot() {
@@ -107,7 +113,8 @@ public final class RatisStateMachine extends BaseStateMachine {
     } catch (RuntimeException e) {
       throw new IOException(e);
     }
-    return position.index();
+    // Ratis purges up to what this returns, by what followers had before they lost their disks.
+    return disk.holds().indexes().isEmpty() ? position.index() : RaftLog.INVALID_LOG_INDEX;
   }
 
   @Override
@@ -115,9 +122,14 @@ public final class RatisStateMachine extends BaseStateMachine {
     return latestInfo;
   }
 
-  /** Ratis calls this just before it moves a received snapshot into place. */
+  /** Ratis calls this just before it moves a received snapshot into place, and not if it throws. */
   @Override
   public synchronized void pause() {
+    try {
+      disk.checkReceivedSnapshot();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     phase = LifeCycle.State.PAUSED;
     receiving = true;
   }

@@ -72,6 +72,12 @@ public final class Replica {
     valid = false;
   }
 
+  /** The state gives up its files, and must be loaded again. */
+  public synchronized void releaseDisk() throws IOException {
+    valid = false;
+    state.releaseDisk();
+  }
+
   /** Whether the state may hold anything. */
   public boolean used() {
     return used;

@@ -19,7 +19,8 @@ public final class VotePolicy {
   /**
    * The votes of one election are all cast within this time, or not counted. A starting node waits
    * as long before it polls, so it sees the outcome of any election that it has forgotten. It must
-   * exceed {@link TimeBudget#ELECTION_TIMEOUT_MS}, after which Ratis gives up on the votes anyway.
+   * exceed {@link TimeBudget#ELECTION_TIMEOUT_MS}, the usual length of a round. In a longer round
+   * the votes are asked for twice, and only the second asking has to fit.
    */
   public static final int VOTING_WINDOW_MS = 400;
 
@@ -66,6 +67,17 @@ public final class VotePolicy {
     }
   }
 
+  public synchronized LogPosition minLog() {
+    return minLog;
+  }
+
+  /** Throws unless a candidate with this log, which is this node's own, may stand. */
+  synchronized void checkOwnLog(LogPosition log) throws IOException {
+    if (!log.reaches(minLog)) {
+      throw new IOException("this node may not stand until it has caught up");
+    }
+  }
+
   /** Throws unless this node may take over from a leader that asks it to. */
   synchronized void checkTimeoutNow() throws IOException {
     if (!minLog.equals(LogPosition.NONE)) {
@@ -79,9 +91,7 @@ public final class VotePolicy {
   synchronized long checkOwnRequest(boolean preVote, long term, LogPosition log)
       throws IOException {
     long nowMs = clock.monotonicMs();
-    if (!log.reaches(minLog)) {
-      throw new IOException("this node may not stand until it has caught up");
-    }
+    checkOwnLog(log);
     if (preVote && nowMs < asideUntilMs) {
       throw new IOException("this node has just given up the lead");
     }

@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 
@@ -51,6 +56,28 @@ public final class DurableFiles {
     try (Stream<Path> paths = Files.walk(directory)) {
       return paths.sorted().toList();
     }
+  }
+
+  /** Counts a file with several names once. Files may come and go meanwhile. */
+  static long bytesIn(List<Path> directories) throws IOException {
+    Map<Object, Long> sizes = new HashMap<>();
+    for (Path directory : directories) {
+      Files.walkFileTree(
+          directory,
+          new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes facts) {
+              sizes.put(facts.fileKey() == null ? file : facts.fileKey(), facts.size());
+              return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException gone) {
+              return FileVisitResult.CONTINUE;
+            }
+          });
+    }
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   static List<Path> children(Path directory) throws IOException {

@@ -3,8 +3,10 @@ package org.highwater.consensus.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.Reader;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +57,10 @@ public final class LogDisk {
 
   private static final Pattern HISTORY_LINE = Pattern.compile("format (\\d+) history (\\d+)");
   private static final int MAX_SET_ASIDE = 3;
+  private static final String SET_ASIDE = "set-aside";
+
+  /** With this much free, or a tenth of the disk, files may be kept for others. Chosen by hand. */
+  private static final long AMPLE_BYTES = 1L << 30;
 
   /** Not a legal name, so no candidate can claim this vote. */
   private static final String NOBODY = "(forgotten)";
@@ -64,6 +70,7 @@ public final class LogDisk {
   private final Path root;
   private final Path group;
   private final Path current;
+  private final CatchUpHolds holds;
   private final Snapshots snapshots;
 
   public LogDisk(Path dataDir, Clock clock) {
@@ -76,7 +83,8 @@ public final class LogDisk {
     this.root = dataDir.resolve(name);
     this.group = root.resolve(GROUP.getUuid().toString());
     this.current = group.resolve("current");
-    this.snapshots = new Snapshots(group.resolve("sm"));
+    this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
+    this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes);
   }
 
   public Path root() {
@@ -87,15 +95,37 @@ public final class LogDisk {
     return snapshots;
   }
 
+  public CatchUpHolds holds() {
+    return holds;
+  }
+
+  private boolean isShortOfRoom() {
+    File disk = dataDir.toFile();
+    return disk.getUsableSpace() < Math.min(disk.getTotalSpace() / 10, AMPLE_BYTES);
+  }
+
+  /** The size of the log and of all that is set aside. A file with several names counts once. */
+  public long usedBytes() throws IOException {
+    return DurableFiles.bytesIn(List.of(root, dataDir.resolve(SET_ASIDE)));
+  }
+
   public long freeBytes() throws IOException {
     return Files.createDirectories(dataDir).toFile().getUsableSpace();
   }
 
-  /** Reads and checks every file. Damaged files stay where they are until there are better. */
+  /**
+   * Reads and checks every file, and drops a log that its snapshot supersedes. Damaged files stay
+   * where they are until there are better.
+   *
+   * @throws UncheckedIOException if the process can open no file, which says nothing of the disk
+   */
   public DiskContents inspect() {
     try {
       return Files.exists(root) ? read() : DiskContents.EMPTY;
     } catch (IOException | RuntimeException e) {
+      if (String.valueOf(e.getMessage()).contains("Too many open files")) {
+        throw new UncheckedIOException(new IOException(e));
+      }
       LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString());
       return DiskContents.EMPTY;
     }
@@ -123,14 +153,24 @@ public final class LogDisk {
         || requireNonNull(members.get()).getConfigurationEntry().getPeersCount() < 1) {
       throw new IOException("its vote or its members are missing");
     }
-    replay(
-        entry -> {
-          last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
-          if (entry.hasConfigurationEntry()
-              && entry.getIndex() > requireNonNull(members.get()).getIndex()) {
-            members.set(entry);
-          }
-        });
+    boolean superseded =
+        Segments.read(
+            current,
+            snapshot.position(),
+            entry -> {
+              last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
+              if (entry.hasConfigurationEntry()
+                  && entry.getIndex() > requireNonNull(members.get()).getIndex()) {
+                members.set(entry);
+              }
+            });
+    if (superseded) {
+      // Ratis would append to the open segment, across the gap. A kill may have left the snapshot
+      // in place but not yet durable.
+      LOG.warn("The log ends before its snapshot, so its entries are dropped");
+      snapshots.sync();
+      Segments.deleteAll(current);
+    }
     return new DiskContents(
         readHistoryNumber(),
         Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
@@ -178,7 +218,7 @@ public final class LogDisk {
 
   /** Gives every entry after the latest snapshot, committed or not. */
   public void replay(Consumer<LogEntryProto> reader) throws IOException {
-    Segments.read(current, snapshots.latest().orElseThrow().position().index(), reader);
+    Segments.read(current, snapshots.latest().orElseThrow().position(), reader);
   }
 
   /** Starts over with no entries, ready to be sent a history. */
@@ -224,6 +264,41 @@ public final class LogDisk {
   /** Ratis never removes what an interrupted transfer leaves behind. */
   public void dropUnfinishedTransfers() throws IOException {
     DurableFiles.delete(group.resolve("tmp"));
+    for (Path child : DurableFiles.children(group)) {
+      // It gives the old snapshots this name before it deletes them.
+      if (child.getFileName().toString().startsWith("sm.tmp")) {
+        DurableFiles.delete(child);
+      }
+    }
+  }
+
+  /** Checks and syncs the snapshot that Ratis has received, before it replaces the old ones. */
+  public void checkReceivedSnapshot() throws IOException {
+    for (Path transfer : DurableFiles.children(group.resolve("tmp"))) {
+      snapshots.checkReceived(transfer);
+    }
+  }
+
+  /** Deletes the oldest log that was set aside, and returns whether there was one. */
+  public boolean dropOldestSetAside() throws IOException {
+    List<Path> earlier = DurableFiles.children(dataDir.resolve(SET_ASIDE));
+    if (!earlier.isEmpty()) {
+      LOG.warn("Deleting {}, to make room for a snapshot", earlier.get(0));
+      DurableFiles.delete(earlier.get(0));
+    }
+    return !earlier.isEmpty();
+  }
+
+  /**
+   * Deletes the snapshots, the entries and the members, and keeps the term and the vote. From the
+   * first step on, the disk counts as lost at a start.
+   */
+  public void dropState() throws IOException {
+    DurableFiles.delete(current.resolve("raft-meta.conf"));
+    Segments.deleteAll(current);
+    for (Path snapshot : DurableFiles.children(group.resolve("sm"))) {
+      DurableFiles.delete(snapshot);
+    }
   }
 
   private void setAside() throws IOException {
@@ -236,13 +311,14 @@ public final class LogDisk {
       DurableFiles.delete(root);
       return;
     }
-    Path aside = Files.createDirectories(dataDir.resolve("set-aside"));
+    Path aside = Files.createDirectories(dataDir.resolve(SET_ASIDE));
     List<Path> earlier = DurableFiles.children(aside);
     for (Path old : earlier.subList(0, Math.max(0, earlier.size() - MAX_SET_ASIDE + 1))) {
       DurableFiles.delete(old);
     }
     Path target = aside.resolve(Long.toString(clock.unixMs()));
     DurableFiles.move(root, target);
+    DurableFiles.sync(dataDir);
     LOG.warn("Set the old log aside in {}", target);
   }
 }

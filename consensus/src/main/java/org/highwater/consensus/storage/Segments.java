@@ -12,6 +12,7 @@ import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.SizeInBytes;
+import org.highwater.consensus.recovery.LogPosition;
 
 /** Reads Ratis's log files while Ratis is not running. */
 final class Segments {
@@ -21,16 +22,16 @@ final class Segments {
    * Gives the entries after a snapshot, in order. Only the open segment may end in a bad entry, as
    * after a kill in mid-write. If that hides real damage the disk is merely old, and recovery
    * assumes that of every disk.
+   *
+   * @return whether there are segments and the snapshot supersedes them all, as they end before it
+   *     or in an earlier term
    */
-  static void read(Path directory, long snapshotIndex, Consumer<LogEntryProto> reader)
+  static boolean read(Path directory, LogPosition snapshot, Consumer<LogEntryProto> reader)
       throws IOException {
-    List<LogSegmentPath> segments =
-        DurableFiles.children(directory).stream()
-            .map(LogSegmentPath::matchLogSegment)
-            .filter(Objects::nonNull)
-            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
-            .toList();
+    List<LogSegmentPath> segments = list(directory);
+    long snapshotIndex = snapshot.index();
     AtomicLong next = new AtomicLong(-1);
+    AtomicLong lastTerm = new AtomicLong(snapshot.term());
     for (LogSegmentPath segment : segments) {
       String[] range = segment.getPath().getFileName().toString().split("[_-]");
       boolean open = range[1].equals("inprogress");
@@ -47,7 +48,8 @@ final class Segments {
           null,
           entry -> {
             next.set(entry.getIndex() + 1);
-            if (entry.getIndex() > snapshotIndex) {
+            lastTerm.set(entry.getTerm());
+            if (entry.getIndex() > snapshotIndex && entry.getTerm() >= snapshot.term()) {
               reader.accept(entry);
             }
           });
@@ -55,5 +57,21 @@ final class Segments {
         throw new IOException(segment.getPath() + " is cut short");
       }
     }
+    return !segments.isEmpty() && (next.get() <= snapshotIndex || lastTerm.get() < snapshot.term());
+  }
+
+  /** The oldest goes first, so that a crash leaves no gap between those that remain. */
+  static void deleteAll(Path directory) throws IOException {
+    for (LogSegmentPath segment : list(directory)) {
+      DurableFiles.delete(segment.getPath());
+    }
+  }
+
+  private static List<LogSegmentPath> list(Path directory) throws IOException {
+    return DurableFiles.children(directory).stream()
+        .map(LogSegmentPath::matchLogSegment)
+        .filter(Objects::nonNull)
+        .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+        .toList();
   }
 }

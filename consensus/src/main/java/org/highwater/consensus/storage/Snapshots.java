@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.highwater.consensus.recovery.LogPosition;
 
@@ -25,13 +27,17 @@ import org.highwater.consensus.recovery.LogPosition;
 public final class Snapshots {
   private static final String CHECKSUMS = "checksums";
 
-  /** The one before the latest stays, as it may be on its way to another node. */
+  /** The one before the latest stays, as an operator may be copying it. */
   private static final int MAX_SNAPSHOTS = 2;
 
   /** One snapshot. */
   public record Snapshot(LogPosition position, Path directory) {
     public Path state() {
       return directory.resolve("state");
+    }
+
+    Path checksums() {
+      return directory.resolve(CHECKSUMS);
     }
 
     public List<Path> files() throws IOException {
@@ -45,11 +51,16 @@ public final class Snapshots {
   }
 
   private final Path root;
+  private final Supplier<Set<Long>> held;
 
   /** Most of a snapshot is hard links to the files of the last, which need not be read again. */
   private Map<List<Object>, Long> knownChecksums = Map.of();
 
-  Snapshots(Path root) {
+  /**
+   * @param held the indexes of the snapshots that are on their way to other nodes
+   */
+  Snapshots(Path root, Supplier<Set<Long>> held) {
+    this.held = held;
     this.root = root;
   }
 
@@ -59,13 +70,13 @@ public final class Snapshots {
       return copy;
     }
     Snapshot snapshot = new Snapshot(LogPosition.NONE, copy);
-    new Snapshots(copy).verify(snapshot);
+    new Snapshots(copy, Set::of).verify(snapshot);
     return snapshot.state();
   }
 
   public synchronized Snapshot take(LogPosition position, Saver saver) throws IOException {
     Snapshot draft = new Snapshot(position, root.resolve("draft"));
-    Path directory = root.resolve(position.term() + "_" + position.index());
+    Path directory = at(position).directory();
     DurableFiles.delete(draft.directory());
     try {
       Files.createDirectories(draft.directory());
@@ -77,18 +88,40 @@ public final class Snapshots {
     }
     List<Snapshot> all = all();
     for (Snapshot old : all.subList(0, Math.max(0, all.size() - MAX_SNAPSHOTS))) {
-      DurableFiles.delete(old.directory());
+      if (!held.get().contains(old.position().index())) {
+        DurableFiles.delete(old.directory());
+      }
     }
     return new Snapshot(position, directory);
   }
 
-  /** Checks and syncs the snapshot that Ratis has just received, as Ratis itself does not sync. */
+  /** Checks and syncs the snapshot in a transfer's directory, as Ratis itself does neither. */
+  synchronized void checkReceived(Path transfer) throws IOException {
+    for (Path directory : DurableFiles.children(transfer)) {
+      verify(new Snapshot(LogPosition.NONE, directory));
+    }
+    DurableFiles.syncTree(transfer);
+  }
+
+  /** Makes it durable that Ratis has moved a received snapshot into place. */
   public synchronized Snapshot adoptReceived() throws IOException {
     Snapshot received = latest().orElseThrow(() -> new IOException("no snapshot was received"));
-    verify(received);
-    DurableFiles.syncTree(root);
     DurableFiles.sync(requireNonNull(root.getParent()));
     return received;
+  }
+
+  void sync() throws IOException {
+    DurableFiles.syncTree(root);
+    DurableFiles.sync(requireNonNull(root.getParent()));
+  }
+
+  static String checksumLine(long checksum, long bytes, Path name) {
+    return Long.toHexString(checksum) + " " + bytes + " " + name;
+  }
+
+  /** Where the snapshot at this position is, if there is one. */
+  public Snapshot at(LogPosition position) {
+    return new Snapshot(position, root.resolve(position.term() + "_" + position.index()));
   }
 
   public Optional<Snapshot> latest() throws IOException {
@@ -97,7 +130,7 @@ public final class Snapshots {
 
   synchronized void verify(Snapshot snapshot) throws IOException {
     Files.createDirectories(snapshot.state());
-    String expected = Files.readString(snapshot.directory().resolve(CHECKSUMS));
+    String expected = Files.readString(snapshot.checksums());
     for (Path file : snapshot.files()) {
       // Ratis leaves one of these beside each file that it receives.
       if (file.toString().endsWith(".md5")
@@ -136,8 +169,7 @@ public final class Snapshots {
         List<Object> key = List.of(name, inode, facts.size(), facts.lastModifiedTime());
         long checksum = knownChecksums.containsKey(key) ? knownChecksums.get(key) : checksum(file);
         seen.put(key, checksum);
-        lines.append(Long.toHexString(checksum)).append(' ').append(facts.size());
-        lines.append(' ').append(name).append('\n');
+        lines.append(checksumLine(checksum, facts.size(), name)).append('\n');
       }
     }
     knownChecksums = seen;

@@ -2,6 +2,8 @@ package org.highwater.consensus.supervisor;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -11,6 +13,7 @@ import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,7 @@ final class RaftMaintenance {
 
   private static final int TRANSFER_GAP_MS = 15_000;
   private static final int CHANGE_GAP_MS = 250;
+  private static final int REPAIR_GAP_MS = 1_000;
 
   private final RaftNode node;
   private final RatisServer server;
@@ -48,6 +52,8 @@ final class RaftMaintenance {
   private long snapshotEpoch;
   private long purgedEpoch;
   private long nextChangeMs;
+  private @Nullable Throwable damage;
+  private long nextRepairMs;
   private long keptUpMs;
   private long lastApplied;
   private long appliedMs;
@@ -59,12 +65,14 @@ final class RaftMaintenance {
     this.clock = clock;
     long nowMs = clock.monotonicMs();
     nextChangeMs = nowMs;
+    nextRepairMs = nowMs;
     keptUpMs = nowMs;
     appliedMs = nowMs;
     nextTransferMs = nowMs;
   }
 
   void run(RaftMembers wanted, boolean excluded, Callable<StatusPoll> polling) throws Exception {
+    repairIfDamaged(polling);
     snapshotIfDue();
     purge();
     if (server.info().isLeaderReady()) {
@@ -78,6 +86,41 @@ final class RaftMaintenance {
     } else {
       keptUpMs = clock.monotonicMs();
       appliedMs = keptUpMs;
+    }
+  }
+
+  /**
+   * A node with a damaged snapshot leaves the lead to another, which can send a sound one. It
+   * restarts, and so gives up its disk, only when the others can admit it again. Until then its log
+   * and its vote may be needed.
+   */
+  private void repairIfDamaged(Callable<StatusPoll> polling) throws Exception {
+    long now = clock.monotonicMs();
+    if (now - nextRepairMs < 0) {
+      return;
+    }
+    Optional<Throwable> fresh = server.takeDiskSuspicion();
+    if (damage == null) {
+      if (fresh.isEmpty()) {
+        return;
+      }
+      damage = fresh.get();
+      LOG.error("This node cannot send its snapshot: {}", damage.toString());
+    }
+    nextRepairMs = now + REPAIR_GAP_MS;
+    Set<String> voters = server.members().voters().keySet();
+    Set<String> others = new TreeSet<>(voters);
+    others.remove(server.name());
+    long sound = polling.call().recoveredAmong(others);
+    if (server.info().isLeader()) {
+      // Not at once again, or two such nodes would leave the cluster with no leader at all.
+      if (fresh.isPresent() && sound > 0 && transfer.isDone() && now - nextTransferMs >= 0) {
+        nextTransferMs = now + TRANSFER_GAP_MS;
+        LOG.warn("This node's snapshot is damaged, so another is asked to lead");
+        transfer = node.resign();
+      }
+    } else if (sound > voters.size() / 2) {
+      throw new IOException(damage);
     }
   }
 

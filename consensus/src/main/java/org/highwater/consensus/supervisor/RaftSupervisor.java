@@ -24,6 +24,7 @@ import org.highwater.consensus.recovery.RejoinPolicy;
 import org.highwater.consensus.recovery.StartDecision;
 import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.consensus.storage.DiskContents;
+import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class RaftSupervisor {
   private static final long START_ABOVE_BYTES = 8 << 20;
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
   private static final int POLL_GAP_MS = 100;
+  private static final int SHORTAGE_SHOWN_MS = 2_000;
 
   private final NodeContext context;
   private final String name;
@@ -57,6 +59,8 @@ final class RaftSupervisor {
   private boolean inspected;
   private RaftMembers polled = RaftMembers.NONE;
   private long nextPollMs;
+  private String lacksRoom = "";
+  private long lacksRoomUntilMs;
 
   @SuppressWarnings("NullAway.Init")
   private RaftMaintenance maintenance;
@@ -70,6 +74,7 @@ final class RaftSupervisor {
     this.recovery = new Recovery(context);
     this.requests = new LeaderRequests(this::node, context.meters(), context.clock());
     this.nextPollMs = context.clock().monotonicMs();
+    this.lacksRoomUntilMs = nextPollMs;
   }
 
   /** After an exception, call {@link #onFailure} and try again later. */
@@ -80,7 +85,8 @@ final class RaftSupervisor {
     } else if (node != null && node.server().failure().isPresent()) {
       throw new IOException(node.server().failure().get());
     }
-    if (node == null && !inspected) {
+    if (node == null && (!inspected || recovery.isTimeToInspectAgain())) {
+      context.disk().dropUnfinishedTransfers();
       recovery.inspect();
       inspected = true;
     }
@@ -88,6 +94,8 @@ final class RaftSupervisor {
       waitReason =
           "room on the disk: %s is full, and the log needs %d MiB free"
               .formatted(context.settings().dataDir(), START_ABOVE_BYTES >> 20);
+      // First, since Raft cannot stop while the store waits for room.
+      context.disk().dropUnfinishedTransfers();
       stop();
       return;
     }
@@ -99,6 +107,10 @@ final class RaftSupervisor {
     }
     if (node == null && inspected && recovery.stage() == Stage.RECOVERED) {
       start(LogPosition.NONE, RaftMembers.NONE);
+    }
+    Optional<RaftNode.Shortage> shortage = node == null ? Optional.empty() : node.takeShortage();
+    if (shortage.isPresent()) {
+      makeRoom(shortage.get());
     }
     if (node != null) {
       maintain();
@@ -174,6 +186,43 @@ final class RaftSupervisor {
     barrier = null;
   }
 
+  /**
+   * Takes one step toward room for a snapshot, and gives up nothing unless that can be enough. The
+   * old state goes last. A majority without this disk holds all that the snapshot has, so a log
+   * that ends before it is nobody's needed copy.
+   */
+  private void makeRoom(RaftNode.Shortage shortage) throws IOException {
+    LogDisk disk = context.disk();
+    DiskContents old = held();
+    boolean holdsState = disk.snapshots().latest().isPresent();
+    lacksRoom =
+        "room on the disk: a snapshot needs %d MiB free in %s"
+            .formatted((shortage.bytes() >> 20) + 1, context.settings().dataDir());
+    lacksRoomUntilMs = context.clock().monotonicMs() + SHORTAGE_SHOWN_MS;
+    if (!holdsState) {
+      context.replica().releaseDisk();
+    }
+    long lacking = shortage.bytes() - disk.freeBytes();
+    if (lacking <= 0 || disk.usedBytes() < lacking || disk.dropOldestSetAside()) {
+      return;
+    }
+    if (holdsState && !old.last().reaches(shortage.snapshot())) {
+      LOG.warn("Deleting this node's state, up to {}, to make room for the leader's", old.last());
+      LogPosition minLog = requireNonNull(node).votes().minLog();
+      stop();
+      DiskContents last = disk.inspect();
+      if (last.history() != old.history() || last.last().reaches(shortage.snapshot())) {
+        // It is damaged, or has just caught up by other means. The next step starts it as usual.
+        return;
+      }
+      RaftMembers members = recovery.emptied(last);
+      context.replica().releaseDisk();
+      disk.dropState();
+      // It keeps its term and vote, and elects no log that is older than the one it had.
+      start(minLog.max(last.last()), members);
+    }
+  }
+
   /** Safe for any thread. The request lasts for one step. */
   void yieldLead() {
     yieldWanted.set(true);
@@ -208,6 +257,9 @@ final class RaftSupervisor {
   }
 
   private String whyNoQuorum(StatusPoll poll) {
+    if (context.clock().monotonicMs() - lacksRoomUntilMs < 0) {
+      return lacksRoom;
+    }
     RaftMembers members = poll.newest().members();
     if (!members.everyone().containsKey(name)) {
       return "an administrator to add " + name + " to the cluster's coordinators";

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
+  /** An inspection reads every file. Chosen by hand. */
+  private static final int INSPECTION_GAP_MS = 10_000;
+
   private final NodeContext context;
   private final String name;
   private volatile Stage stage = Stage.WAITING;
@@ -31,6 +34,7 @@ final class Recovery {
   private volatile DiskContents contents;
 
   private long mayPollMs;
+  private long inspectedMs;
 
   Recovery(NodeContext context) {
     this.context = context;
@@ -61,8 +65,15 @@ final class Recovery {
                 || !found.last().reaches(announced.entry())))) {
       startOver();
     }
-    diskLost |= found.history() == 0;
     contents = found;
+    inspectedMs = context.clock().monotonicMs();
+  }
+
+  /** A disk that could not be read may have had a passing error, or have been put back since. */
+  boolean isTimeToInspectAgain() {
+    return stage == Stage.WAITING
+        && contents.history() == 0
+        && context.clock().monotonicMs() - inspectedMs > INSPECTION_GAP_MS;
   }
 
   void startOver() {
@@ -98,6 +109,20 @@ final class Recovery {
     context.disk().enterTerm(decision.term());
     LOG.info("Joining in term {}; this disk reaches {}", decision.term(), contents.last());
     stage = Stage.ADMITTED;
+    return membersToKnow(known);
+  }
+
+  /**
+   * The disk is about to lose all but its term and vote. Gives the members that Ratis is to know.
+   */
+  RaftMembers emptied(DiskContents old) {
+    stage = Stage.ADMITTED;
+    diskLost = true;
+    contents = new DiskContents(old.history(), old.term(), LogPosition.NONE, RaftMembers.NONE);
+    return membersToKnow(old.members());
+  }
+
+  private RaftMembers membersToKnow(RaftMembers known) {
     if (known.voters().containsKey(name) || known.listeners().containsKey(name)) {
       return known;
     }
@@ -127,7 +152,7 @@ final class Recovery {
         hasMarks ? Math.max(held.term(), announced.term()) : held.term(),
         hasMarks ? held.last().max(announced.entry()) : held.last(),
         held.members(),
-        diskLost,
+        diskLost || held.history() == 0,
         reached != Stage.RECOVERED && context.bootstrap().forming(),
         context.crashes().records());
   }

@@ -2,6 +2,7 @@ package org.highwater.consensus.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ElectionBackoffTest {
@@ -28,5 +29,16 @@ class ElectionBackoffTest {
 
     backoff.onLeaderHeard(9, 33_000);
     assertThat(backoff.withholdsPreVote(33_000)).isFalse();
+  }
+
+  @Test
+  void roundsGrowWhileTermsPassWithNoWinnerAndOnlyThen() {
+    backoff.onLeaderHeard(7, 0);
+    assertThat(LongStream.rangeClosed(7, 14).mapToInt(backoff::extraRoundMs))
+        .containsExactly(0, 0, 0, 500, 1_000, 2_000, 4_000, 4_000);
+
+    backoff.onLeaderHeard(14, 20_000);
+    assertThat(backoff.extraRoundMs(14)).isZero();
+    assertThat(backoff.extraRoundMs(15)).isZero();
   }
 }

@@ -65,4 +65,46 @@ class LogDiskTest {
       assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
     }
   }
+
+  @Test
+  void aSnapshotThatIsBeingSentOutlastsLaterOnes() throws IOException {
+    Path sent = disk.snapshots().latest().orElseThrow().directory();
+    disk.holds().hold("b", 1);
+    for (int index = 2; index < 6; index++) {
+      disk.snapshots().take(new LogPosition(1, index), Files::createDirectory);
+    }
+    assertThat(sent).exists();
+
+    disk.holds().advance("b", 5, 5);
+    disk.snapshots().take(new LogPosition(1, 6), Files::createDirectory);
+    assertThat(sent).doesNotExist();
+  }
+
+  /**
+   * Ratis renames the old snapshots before it deletes them, and never looks for that name again.
+   */
+  @Test
+  void snapshotsThatAKillLeftHalfDeletedAreDropped() throws IOException {
+    Path snapshots = disk.snapshots().latest().orElseThrow().directory().getParent();
+    Path left = Files.createDirectory(snapshots.resolveSibling("sm.tmp20270105-120000_000"));
+    disk.dropUnfinishedTransfers();
+    assertThat(left).doesNotExist();
+    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void aReceivedSnapshotIsCheckedBeforeItReplacesTheOld() throws IOException {
+    Path taken =
+        disk.snapshots()
+            .take(
+                new LogPosition(1, 2),
+                to -> Files.writeString(Files.createDirectory(to).resolve("a"), "1"))
+            .directory();
+    Path transfer = Files.createDirectories(taken.getParent().resolveSibling("tmp/snapshot-x"));
+    Path received = Files.move(taken, transfer.resolve("1_2"));
+    disk.checkReceivedSnapshot();
+
+    Files.writeString(received.resolve("state/a"), "2");
+    assertThatThrownBy(disk::checkReceivedSnapshot).hasMessageContaining("fails its checksums");
+  }
 }

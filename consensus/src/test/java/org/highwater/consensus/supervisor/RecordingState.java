@@ -47,6 +47,9 @@ final class RecordingState implements ReplicatedState {
     lastIndex = -1;
   }
 
+  @Override
+  public void releaseDisk() {}
+
   /** While jammed it applies nothing, like a store whose disk refuses writes. */
   synchronized void jam(boolean on) {
     jammed = on;

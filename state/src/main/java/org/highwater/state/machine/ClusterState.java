@@ -240,6 +240,11 @@ public final class ClusterState implements ReplicatedState {
     listeners.forEach(Runnable::run);
   }
 
+  @Override
+  public synchronized void releaseDisk() throws IOException {
+    store.discard();
+  }
+
   /** Nothing that the lost history may have given out is given out again with a new meaning. */
   @Override
   public synchronized void beginHistory(long unixMs) {

@@ -17,8 +17,11 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
 
 /**
@@ -27,6 +30,9 @@ import org.rocksdb.WriteOptions;
  */
 final class Database implements AutoCloseable {
   private static final long MB = 1 << 20;
+
+  /** All the write buffers together, rounded up. */
+  static final long MAX_UNFLUSHED_BYTES = 64 * MB;
 
   private final List<AbstractNativeReference> settings = new ArrayList<>();
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -77,6 +83,23 @@ final class Database implements AutoCloseable {
 
   ColumnFamilyHandle family(Table table) {
     return families.get(table.ordinal());
+  }
+
+  /** The rows that are in no file yet, and would be lost by closing. */
+  Changes unflushedRows() throws RocksDBException {
+    Changes rows = new Changes();
+    try (ReadOptions inMemory = new ReadOptions()) {
+      inMemory.setReadTier(ReadTier.MEMTABLE_TIER);
+      for (Table table : Table.values()) {
+        try (RocksIterator each = rocks.newIterator(family(table), inMemory)) {
+          for (each.seekToFirst(); each.isValid(); each.next()) {
+            rows.put(table, each.key(), each.value());
+          }
+          each.status();
+        }
+      }
+    }
+    return rows;
   }
 
   private ColumnFamilyOptions tuned(Cache cache, long writeBufferBytes) {

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -41,6 +42,11 @@ public final class Store implements Tables, AutoCloseable {
   /** How often a write that the disk refused is tried again. Chosen by hand. */
   private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** A second, in which RocksDB may go on by itself. This and the next were chosen by hand. */
+  private static final int RETRIES_BEFORE_REOPENING = 5;
+
+  private static final long MIN_REOPENING_GAP_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private interface Use<T> {
     T of(Database database) throws RocksDBException;
   }
@@ -52,7 +58,8 @@ public final class Store implements Tables, AutoCloseable {
   /** Using a RocksDB that another thread closes would crash the process. */
   private final ReadWriteLock open = new ReentrantReadWriteLock();
 
-  private @Nullable Database database;
+  private volatile @Nullable Database database;
+  private long reopenedNanos = System.nanoTime() - MIN_REOPENING_GAP_NANOS;
   private volatile boolean closed;
   private volatile @Nullable String writeError;
 
@@ -102,16 +109,19 @@ public final class Store implements Tables, AutoCloseable {
   /**
    * Waits for as long as the disk refuses. A replica may fall behind, which it can say, but may not
    * skip a write, which would make it differ from the others unnoticed.
+   *
+   * @throws UncheckedIOException if the disk takes writes but the store cannot go on. A checkpoint
+   *     must then be loaded
    */
   @Override
   public void write(Changes changes) {
-    while (true) {
+    for (int failures = 1; ; failures++) {
       try {
         use(db -> writeOnce(db, changes));
         writeError = null;
         return;
       } catch (UncheckedIOException e) {
-        if (closed || Thread.currentThread().isInterrupted()) {
+        if (closed || database == null || Thread.currentThread().isInterrupted()) {
           throw e;
         }
         if (writeError == null) {
@@ -121,7 +131,54 @@ public final class Store implements Tables, AutoCloseable {
             "cannot write to " + directory + ": " + requireNonNull(e.getCause()).getMessage();
         writeRetries.increment();
         LockSupport.parkNanos(RETRY_NANOS);
+        if (failures % RETRIES_BEFORE_REOPENING == 0 && diskTakesWrites()) {
+          clearError(e);
+        }
       }
+    }
+  }
+
+  private boolean diskTakesWrites() {
+    Path probe = directory.resolve("probe");
+    try (FileChannel file =
+        FileChannel.open(
+            probe,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE)) {
+      file.write(ByteBuffer.allocate(4_096));
+      file.force(true);
+      return directory.toFile().getUsableSpace() >= Database.MAX_UNFLUSHED_BYTES;
+    } catch (IOException stillFailing) {
+      return false;
+    }
+  }
+
+  /**
+   * RocksDB refuses all writes after an error in a flush or a compaction, and clears only that of a
+   * full disk by itself. So it is opened again, and given the rows that it had only in memory.
+   */
+  private void clearError(UncheckedIOException error) {
+    // An error that comes back at once is in the files. Loading a checkpoint has them checked.
+    if (System.nanoTime() - reopenedNanos < MIN_REOPENING_GAP_NANOS
+        || !Files.exists(directory.resolve("CURRENT"))) {
+      throw error;
+    }
+    open.writeLock().lock();
+    try {
+      if (database != null) {
+        Changes unflushed = database.unflushedRows();
+        closeDatabase();
+        database = new Database(directory);
+        writeOnce(database, unflushed);
+        reopenedNanos = System.nanoTime();
+        LOG.warn("Opened {} again, now that the disk takes writes", directory);
+      }
+    } catch (RocksDBException e) {
+      closeDatabase();
+      throw new UncheckedIOException(new IOException(e.getMessage(), e));
+    } finally {
+      open.writeLock().unlock();
     }
   }
 
@@ -153,6 +210,17 @@ public final class Store implements Tables, AutoCloseable {
   public void loadCheckpoint(Path source) throws IOException {
     try (Stream<Path> files = Files.list(source)) {
       reopen(files.filter(Files::isRegularFile).toList());
+    }
+  }
+
+  @Override
+  public void discard() throws IOException {
+    open.writeLock().lock();
+    try {
+      closeDatabase();
+      emptyDirectory();
+    } finally {
+      open.writeLock().unlock();
     }
   }
 
@@ -218,6 +286,7 @@ public final class Store implements Tables, AutoCloseable {
       }
       Database.loadLibrary(directory);
       database = new Database(directory);
+      writeError = null;
     } catch (RocksDBException e) {
       throw new IOException("cannot open " + directory + ": " + e.getMessage(), e);
     } finally {

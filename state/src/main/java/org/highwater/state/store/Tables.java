@@ -18,4 +18,7 @@ public interface Tables {
   void checkpointTo(Path target) throws IOException;
 
   void loadCheckpoint(Path source) throws IOException;
+
+  /** Deletes every file. Until a checkpoint is loaded, reads and writes fail. */
+  void discard() throws IOException;
 }

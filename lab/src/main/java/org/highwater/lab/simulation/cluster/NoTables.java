@@ -55,4 +55,7 @@ final class NoTables implements Tables {
   private static UnsupportedOperationException unused() {
     return new UnsupportedOperationException("the simulation has no disk");
   }
+
+  @Override
+  public void discard() {}
 }

@@ -1,0 +1,25 @@
+# L-9. A coordinator whose store was at its default limit could not catch up by snapshot
+
+## How it showed
+
+The store may take half of the disk. A coordinator that had been away kept its old snapshot and was sent a new one, which filled the disk.
+It then waited for room for ever, with the unfinished transfer still on the disk.
+
+## Cause
+
+An unfinished transfer was dropped only when Raft started, which waited for room. Nothing ever made room for the new snapshot.
+
+## Fix
+
+Unfinished transfers are dropped whenever Raft stops, and as soon as the disk is full. A receiver refuses the first chunk of a snapshot that does not fit, and makes room if that can be enough.
+It deletes `set-aside/`, and then its own snapshots, entries and store. It keeps its term and vote, so it needs no roll call while another voter is away.
+[Recovery](../../docs/recovery.md#catching-up-by-snapshot) says why that is safe. If the snapshot cannot fit, nothing is deleted, and `/readyz` says how much is needed. The default limit stays at half of the disk.
+
+## Test
+
+`CombinedFaultsIT.aNodeWhoseStateTakesHalfItsDiskCatchesUpBySnapshot`, which first showed the bug, now passes. `aNodeMakesRoomForASnapshotWhileAnotherVoterIsAway` and
+`StoreErrorsTest.aDiscardedStoreHoldsNoFileAndNeverSaysThatARowIsAbsent` are new.
+
+## Cost
+
+A coordinator that has made room serves no answers until the copy ends, and its disk counts as lost if it restarts meanwhile. Logs in `set-aside/` can now go without an operator.
