@@ -1,0 +1,28 @@
+# I-3. A stalled writer, and drops that the switch caused, read as no traffic
+
+## How it showed
+
+While tcpdump was paused for 10 s, answers were `ok` with 2,000 and 0 of 10,000 packets. When the switch was paused for 3 s and tcpdump's buffer of 1 MB overflowed, the answer was `ok` with 6,585.
+
+## Cause
+
+`PipeSource` took 250 ms of silence as proof that the link was idle, and assumed that a writer which is made to wait loses nothing.
+
+## Fix
+
+An epoch ends only on one of three kinds of evidence: a later frame or record, a local tcpdump that Linux shows asleep in `poll` while the pipe is empty (`LocalCapture`), or the operator's `trust_silence`.
+The second keeps the documented set-up in the first answer on a link with no traffic at all. Without evidence the switch waits, and after 28 s gives the epoch up as `pipe_silences`.
+
+pcap does not record drops, but the kernel drops only while a backlog waits. `CaptureBacklog` works out the backlog at each frame's time. It spoils the epoch if over 100,000 frames waited,
+which the documented buffer might not hold, or if a backlog that was held up has a hole of over 50 ms, which a smaller buffer leaves. What it cannot see is under K-2.
+
+## Test
+
+`PipeGapsTest.aBacklogThatBreaksOffSpoilsTheEpochsOfTheHole`, `aBacklogThatNoBufferSurelyHoldsIsNotBelieved` and `aSilentWriterIsWaitedForAndThenGivenUp` fail without the fix. `LiveSourcesIT` stops a real tcpdump on a quiet link.
+
+On real processes, once each: the epochs in which tcpdump was paused came exactly in revision 1. The epoch of the overflow was `missing`, and the next was in revision 0. With steady traffic, and with none, every epoch was exact in revision 0.
+
+## Cost
+
+A quiet link behind any other writer, or behind a tcpdump that the switch may not inspect, misses the first answer unless `trust_silence` is set.
+A switch that was held up is `missing` where the traffic itself paused for 50 ms, or where over 100,000 frames waited, even if nothing was lost.

@@ -1,0 +1,22 @@
+# I-9. A pipe's switch counted frames that it could not read, and still contributed
+
+## How it showed
+
+With `tcpdump -s 30` the switch counted 39,999 damaged frames, and answered `ok` with a total of 0. Frames of an unknown link type, and drops that a pcapng capture declared, were ignored in the same way.
+
+## Cause
+
+`PipeSource` watched only the counters of skipped IPFIX sets, and `PcapngDecoder` read no counts of drops.
+
+## Fix
+
+Each step of a decoder now says whether it left out what may have been traffic. A pipe spoils the epoch for a frame that the capture cut before its addresses, ports or flags, that is of an unknown link, or that has no time.
+Drops in a packet block or a statistics block spoil every epoch that is not yet sealed. A frame that was malformed on the wire spoils nothing, or any sender could take the switch out (`CapturedFrame`).
+
+## Test
+
+Five cases of `PipeGapsTest` fail without the fix, and `aFrameThatWasMalformedOnTheWireSpoilsNothing` is their control. A real switch behind `tcpdump -s 30` was `missing` from both epochs that were judged.
+
+## Cost
+
+A sender on the link itself can take the switch out with more VLAN or MPLS tags than the captured 160 bytes hold.
