@@ -16,7 +16,7 @@ and sets are hashed with `Hashing.scramble`. The number of groups and the size o
 ## Test
 
 Two cases of `ClassifierTimeTest` are the first ones, and fail without the fix. `theLargestPlansCompileWithinHalfAnEpoch` compiles four plans of 50,000 entries, with 13 to 4,000 filters that all cross. They took 0.7 s together.
-`ClassifierTest` holds such a plan against trying each filter. RERUN_S2
+`ClassifierTest` holds such a plan against trying each filter. On real processes the 48 queries were admitted again, and the other query was `ok` in all 24 epochs.
 
 ## Cost
 

@@ -14,7 +14,7 @@ Every update names the numbers of all the plan's queries, as runs, and the switc
 
 ## Test
 
-`RetiredQueryTest` fails without the fix, and `PlanCodecTest` now retires queries in its random histories. RERUN_S4
+`RetiredQueryTest` fails without the fix, and `PlanCodecTest` now retires queries in its random histories. On real processes, after each of two such absences, the switch sent 33 kB in 10 s and its neighbour 32 kB.
 
 ## Cost
 
