@@ -1,5 +1,6 @@
 package org.highwater.admission;
 
+import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
@@ -37,7 +38,7 @@ public record BudgetLimits(
   private static final double LATE_DISTINCT_PART = 0.03;
 
   /** Every listed key goes through the log, to every disk and to every stream. */
-  private static final int ANSWER_KEYS = 200_000;
+  private static final int ANSWER_KEYS = KeyAllowance.KEYS_PER_EPOCH;
 
   /** Bounds the plan on the wire, and the tables that a switch compiles its filters into. */
   private static final int PLAN_ENTRIES = 50_000;

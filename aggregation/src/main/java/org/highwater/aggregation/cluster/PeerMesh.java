@@ -374,11 +374,12 @@ public final class PeerMesh implements Connection.Listener {
     return excludedAddresses;
   }
 
-  /** Whether every holder in the view has this node's frames of the epoch. */
+  /**
+   * Whether every other holder has this node's frames of the epoch. One that is out of the view
+   * counts too: without its copy, a switch's own may be the only other one.
+   */
   public boolean isReplicated(EpochReports reports) {
-    return peers.values().stream()
-        .allMatch(
-            peer -> !view.contains(peer.member.name()) || peer.replication.isComplete(reports));
+    return peers.values().stream().allMatch(peer -> peer.replication.isComplete(reports));
   }
 
   /** How many coordinators hold each switch's frames. */
@@ -462,7 +463,7 @@ public final class PeerMesh implements Connection.Listener {
       connection.close();
     } else if (Messages.isFrame(message)) {
       ReplicatedFrame copy = ReplicatedFrame.read(message);
-      store.add(copy.device(), copy.incarnation(), copy.frame(), false);
+      store.add(copy.device(), copy.incarnation(), copy.certificate(), copy.frame(), false);
       peer.spareNumber = Math.max(peer.spareNumber, copy.number());
     } else {
       PeerMessage parsed = Messages.parseControl(message, PeerMessage.parser());

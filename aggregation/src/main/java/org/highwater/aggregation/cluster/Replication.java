@@ -60,7 +60,11 @@ final class Replication {
           if (copyOf.applyAsInt(from.device()) == copy) {
             link.accept(
                 ReplicatedFrame.write(
-                    from.device(), from.incarnation(), ++lastNumber, frame.message()));
+                    from.device(),
+                    from.incarnation(),
+                    frame.certificate(),
+                    ++lastNumber,
+                    frame.message()));
             inFlight.add(
                 new InFlight(lastNumber, reports.epoch(), copy, next[copy], frame.length()));
             inFlightBytes += frame.length();

@@ -229,7 +229,12 @@ public final class Ingest implements Connection.Listener {
     if (!isSamplingAllowed(session, FrameHead.read(frame).seal())) {
       throw new BadFrameException("a sampling rate that the certificate does not allow");
     }
-    store.add(session.device, session.status.getIncarnation(), frame, true);
+    store.add(
+        session.device,
+        session.status.getIncarnation(),
+        session.identity.serial().longValue(),
+        frame,
+        true);
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {

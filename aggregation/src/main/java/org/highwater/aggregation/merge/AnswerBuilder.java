@@ -95,11 +95,17 @@ final class AnswerBuilder {
     this.unixMs = unixMs;
   }
 
+  /** With as many keys as any answer may list. */
+  Answer answer(Question question, KeyTable keys) {
+    return answer(question, keys, ListingCutoff.MAX_KEYS);
+  }
+
   /**
    * @param keys what was observed for every key that reaches the question's cutoff
+   * @param maxKeys if more reach it, the cutoff rises
    */
-  Answer answer(Question question, KeyTable keys) {
-    Finding finding = find(question, question.basis(), keys);
+  Answer answer(Question question, KeyTable keys, int maxKeys) {
+    Finding finding = find(question, question.basis(), keys, maxKeys);
     if (Double.isNaN(finding.epsilon())) {
       throw new ArithmeticException("an interval is not a number");
     }
@@ -268,7 +274,7 @@ final class AnswerBuilder {
     };
   }
 
-  private static Finding find(Question question, Basis basis, KeyTable observations) {
+  private static Finding find(Question question, Basis basis, KeyTable observations, int maxKeys) {
     Bound bound = question.bound();
     if (bound == null) {
       return new Finding(null, 0, List.of());
@@ -276,7 +282,7 @@ final class AnswerBuilder {
     PlannedQuery planned = question.wanted().query();
     double threshold = question.threshold();
     long cutoff = question.cutoff();
-    KeyTable.Top top = observations.top(cutoff, ListingCutoff.MAX_KEYS);
+    KeyTable.Top top = observations.top(cutoff, maxKeys);
     double epsilon =
         bound instanceof SampledSumBound sampled
             ? sampled.epsilonAt(top.cutoff())
@@ -303,6 +309,9 @@ final class AnswerBuilder {
       return new Finding(null, epsilon, keys);
     }
     boolean tooManyKeys = top.cutoff() > cutoff;
+    if (tooManyKeys && maxKeys < ListingCutoff.MAX_KEYS) {
+      return new Finding(DegradedReasons.beyondAllowance(maxKeys), epsilon, keys);
+    }
     String reason =
         bound instanceof SampledSumBound && !tooManyKeys
             ? basis.sampled().describe(planned.query())

@@ -3,7 +3,7 @@ package org.highwater.aggregation.merge;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,15 +12,20 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.KeyAllowance;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.frame.Frame;
+import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Declarations;
 import org.highwater.wire.message.Part;
@@ -57,7 +62,11 @@ final class Assembler {
   /**
    * @param scan the index of the scan that finds its keys; -1 if it needs none
    */
-  private record Asked(AnswerBuilder.Question question, int scan) {}
+  private record Asked(AnswerBuilder.Question question, int scan) {
+    PlannedQuery query() {
+      return question.wanted().query();
+    }
+  }
 
   private final Merge merge;
   private final int group;
@@ -168,7 +177,7 @@ final class Assembler {
           scanned.add(total);
         }
         Scan.Builder scan = planned.get(index).setLevel(question.declared().level());
-        scan.setExcluded(ByteString.copyFrom(excluded.toBitSet().toByteArray()));
+        scan.setExcluded(SwitchSets.write(excluded.toBitSet()));
         scan.setCutoff(Math.min(scan.getCutoff(), question.cutoff()));
       }
       questions.add(new Asked(question, index));
@@ -224,8 +233,7 @@ final class Assembler {
     List<Contributor> contributors = new ArrayList<>();
     for (int participant = 0; participant < all.size(); participant++) {
       Declarations from = all.get(participant);
-      BitSet ids =
-          BitSet.valueOf(from.getContributors(sets.get(participant)).asReadOnlyByteBuffer());
+      BitSet ids = SwitchSets.read(from.getContributors(sets.get(participant)));
       for (ByteSource seals = new ByteSource(from.getSeals().toByteArray());
           seals.remaining() > 0; ) {
         Contributor each = new Contributor((int) seals.varint(), Frame.readSeal(seals));
@@ -272,24 +280,77 @@ final class Assembler {
   /** Completes with the number of answers, once the log has decided. */
   private CompletableFuture<Integer> propose() {
     Map<Integer, List<Part>> totals = parts.stream().collect(groupingBy(Part::getScan));
-    Map<Integer, KeyTable> tables = new HashMap<>();
-    List<Answer> answers = new ArrayList<>();
-    for (Asked each : questions) {
-      answers.add(answer(each, totals.getOrDefault(each.scan(), List.of()), tables));
+    int[] allowed = allowedKeys(totals);
+    Answer[] made = new Answer[questions.size()];
+    // One scan's keys at a time, since all of them together may be far more than can be listed.
+    for (List<Integer> ofScan : placesByScan().values()) {
+      Map<Integer, KeyTable> table = new HashMap<>();
+      for (int place : ofScan) {
+        Asked asked = questions.get(place);
+        made[place] =
+            answer(asked, totals.getOrDefault(asked.scan(), List.of()), table, allowed[place]);
+      }
     }
+    List<Answer> answers = List.of(made);
     return answers.isEmpty()
         ? CompletableFuture.completedFuture(0)
         : merge.host.log().propose(answers, merge.catalog).thenApply(unused -> answers.size());
   }
 
+  /** By scan, the places in {@link #questions} of those that it serves. */
+  private Map<Integer, List<Integer>> placesByScan() {
+    return IntStream.range(0, questions.size())
+        .boxed()
+        .collect(groupingBy(place -> questions.get(place).scan()));
+  }
+
+  /** How many keys each of the questions' answers may list. */
+  private int[] allowedKeys(Map<Integer, List<Part>> totals) {
+    int[] wanted = new int[questions.size()];
+    int[] reserved = new int[questions.size()];
+    placesByScan()
+        .forEach(
+            (scan, places) -> {
+              LongArrayList sums = new LongArrayList();
+              for (Part part : totals.getOrDefault(scan, List.of())) {
+                KeyLayout layout = merge.layoutOf(questions.get(places.get(0)).query());
+                KeyTable.readSums(layout, part.getData().toByteArray(), sums::add);
+              }
+              long[] rising = sums.longStream().sorted().toArray();
+              for (int place : places) {
+                Asked asked = questions.get(place);
+                int count = countFrom(asked.question().cutoff(), rising);
+                wanted[place] = Math.min(ListingCutoff.MAX_KEYS, count);
+                reserved[place] = merge.reservedKeys(asked.query());
+              }
+            });
+    return KeyAllowance.share(wanted, reserved, merge.spareKeys(group));
+  }
+
+  private static int countFrom(long least, long[] rising) {
+    int low = 0;
+    for (int high = rising.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (rising[middle] < least) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return rising.length - low;
+  }
+
   /** An answer that cannot be computed says so, and leaves the group's others as they are. */
-  private Answer answer(Asked asked, List<Part> totals, Map<Integer, KeyTable> tables) {
+  private Answer answer(
+      Asked asked, List<Part> totals, Map<Integer, KeyTable> tables, int maxKeys) {
     AnswerBuilder.Question question = asked.question();
-    long query = question.wanted().query().number();
+    long query = asked.query().number();
     try {
       if (question.isAnswerable() && totals.stream().noneMatch(Part::getFailed)) {
         return merge.answers.answer(
-            question, tables.computeIfAbsent(asked.scan(), unused -> table(query, totals)));
+            question,
+            tables.computeIfAbsent(asked.scan(), unused -> table(query, totals)),
+            maxKeys);
       }
     } catch (RuntimeException e) {
       LOG.error("No answer could be computed for query {}", query, e);

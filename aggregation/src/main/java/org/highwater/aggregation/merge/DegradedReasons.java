@@ -26,6 +26,13 @@ final class DegradedReasons {
         : ofSum(planned, declared);
   }
 
+  static String beyondAllowance(int allowed) {
+    return format(
+        "the budget of listed keys was exceeded: more than %d keys are above the threshold, which is"
+            + " this query's reservation and its share of what was spare, so at most that many are listed",
+        allowed);
+  }
+
   private static String ofDistinctCount(PlannedQuery planned, ErrorSummary declared) {
     PairSampling sampling = PairSampling.of(planned.measurement());
     int needed =

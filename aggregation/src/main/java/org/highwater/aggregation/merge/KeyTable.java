@@ -3,11 +3,13 @@ package org.highwater.aggregation.merge;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.rows.Schema;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.KeyLayout;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table from packed keys to sums, which numbers the keys from 0 as they first come. It
@@ -44,6 +46,9 @@ final class KeyTable {
   private int[] cells = new int[4 * FIRST_CAPACITY];
 
   private int size;
+
+  /** Every key's number, by falling sum; null until {@link #top} needs them. */
+  private int @Nullable [] ranked;
 
   KeyTable(KeyLayout layout, long seed) {
     this.layout = layout;
@@ -142,6 +147,14 @@ final class KeyTable {
     }
   }
 
+  /** Passes on the sums that {@link #writeSum} wrote, without their keys. */
+  static void readSums(KeyLayout layout, byte[] written, LongConsumer to) {
+    for (ByteSource source = new ByteSource(written); source.remaining() > 0; ) {
+      source.skip(layout.bytes(source.oneByte() != 0));
+      to.accept(source.varint());
+    }
+  }
+
   /** The numbers of the keys at the cutoff or above, by falling sum, and at most so many. */
   int[] largest(long cutoff, int maxKeys) {
     int[] numbers = new int[size];
@@ -155,13 +168,15 @@ final class KeyTable {
     return Arrays.copyOf(numbers, Math.min(count, maxKeys));
   }
 
+  /** No sum may change after the first call, since many queries share one sort. */
   Top top(long cutoff, int maxKeys) {
-    int[] numbers = largest(cutoff, maxKeys + 1);
-    long least = numbers.length > maxKeys ? sums[numbers[maxKeys]] + 1 : cutoff;
+    ranked = ranked == null ? largest(0, size) : ranked;
+    int[] numbers = ranked;
+    long least = numbers.length > maxKeys ? Math.max(cutoff, sums[numbers[maxKeys]] + 1) : cutoff;
     return new Top(
         least,
         Arrays.stream(numbers)
-            .filter(number -> sums[number] >= least)
+            .takeWhile(number -> sums[number] >= least)
             .mapToObj(number -> new Observed(key(number), sums[number]))
             .toList());
   }

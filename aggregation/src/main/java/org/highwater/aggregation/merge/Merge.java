@@ -3,6 +3,7 @@ package org.highwater.aggregation.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +12,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.highwater.aggregation.rows.EpochRows;
+import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.Workers;
+import org.highwater.core.answer.KeyAllowance;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
@@ -70,8 +74,34 @@ final class Merge {
     return request.getParticipantsList();
   }
 
+  /**
+   * The certificates that were revoked before the epoch closed. The store drops their frames too,
+   * but may hear of a revocation a moment after this merge has.
+   */
+  LongSet revoked() {
+    return catalog.fleetChangedMs() < Epochs.closeMs(request.getEpoch())
+        ? ReportStore.certificates(catalog.revokedSerials())
+        : LongSet.of();
+  }
+
   int groupOf(PlannedQuery query) {
     return (int) (query.measurement().id() % request.getGroups());
+  }
+
+  int reservedKeys(PlannedQuery query) {
+    long reserved = catalog.reservedKeys().getOrDefault(query.number(), 0L);
+    return (int) Math.max(0, Math.min(ListingCutoff.MAX_KEYS, reserved));
+  }
+
+  /**
+   * A group's part of the keys that no query has reserved. Groups do not wait for each other, so it
+   * goes by their numbers of queries, but is always enough for one answer of the largest size.
+   */
+  long spareKeys(int group) {
+    List<PlannedQuery> all = catalog.plan().activeIn(request.getEpoch());
+    long spare = KeyAllowance.KEYS_PER_EPOCH - all.stream().mapToLong(this::reservedKeys).sum();
+    long ofGroup = all.stream().filter(query -> groupOf(query) == group).count();
+    return Math.max(ListingCutoff.MAX_KEYS, spare * ofGroup / Math.max(1, all.size()));
   }
 
   /** It changes with the epoch, so that the largest group does not always fall to one node. */

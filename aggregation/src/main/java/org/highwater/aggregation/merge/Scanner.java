@@ -3,6 +3,7 @@ package org.highwater.aggregation.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -15,6 +16,7 @@ import org.highwater.aggregation.store.Contribution;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Declarations;
@@ -49,10 +51,11 @@ final class Scanner {
     this.merge = merge;
     int withinMs = merge.request.getWithinMs();
     scanByMs = withinMs == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + withinMs;
+    LongSet revoked = merge.revoked();
     int place = merge.participants().indexOf(merge.host.name());
     BitSet.valueOf(merge.request.getSwitches(place).asReadOnlyByteBuffer()).stream()
         .mapToObj(merge.rows.frames()::wholeContribution)
-        .filter(contribution -> contribution != null)
+        .filter(contribution -> contribution != null && !contribution.wasSentWith(revoked))
         .forEach(given::add);
     given.forEach(merge.rows::queueFirst);
   }
@@ -144,7 +147,7 @@ final class Scanner {
                 devices[requireNonNull(indexes.get(each.device()))] = each.device();
               }
               int set = message.getContributorsCount();
-              message.addContributors(ByteString.copyFrom(ids.toByteArray()));
+              message.addContributors(SwitchSets.write(ids));
               Map<Long, Declaration.Builder> byMeasurement = new HashMap<>();
               for (PlannedQuery query : alike) {
                 RowScan rows =
@@ -173,7 +176,7 @@ final class Scanner {
 
   private RowScan rowsOf(Scan scan) {
     RowScan rows = requireNonNull(scans.get(scan.getQuery()));
-    BitSet excluded = BitSet.valueOf(scan.getExcluded().asReadOnlyByteBuffer());
+    BitSet excluded = SwitchSets.read(scan.getExcluded());
     return excluded.isEmpty() ? rows : rows.only(id -> !excluded.get(id));
   }
 

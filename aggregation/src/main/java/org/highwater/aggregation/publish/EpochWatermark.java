@@ -26,7 +26,7 @@ public final class EpochWatermark {
   static final int MAX_EPOCHS = Long.SIZE;
 
   /** Epochs stay open to revisions for this many after their own: 40 s from their close. */
-  private static final int REVISABLE_EPOCHS = 8;
+  static final int REVISABLE_EPOCHS = 8;
 
   /** An epoch that lacks answers when this many more have begun was caught in an outage. */
   private static final int OUTAGE_EPOCHS = REVISABLE_EPOCHS / 2;
@@ -35,6 +35,10 @@ public final class EpochWatermark {
   private final ReportStore store;
   private long windowStart;
   private long firstOpenEpoch;
+
+  /** The last closed epoch, if it had all its answers when last seen. */
+  private long answeredLastEpoch = Long.MIN_VALUE;
+
   private long outageStart;
   private long outageRevisableUntil = Long.MIN_VALUE;
 
@@ -62,6 +66,11 @@ public final class EpochWatermark {
       first = unpublished <= query.lastEpoch() ? Math.min(first, unpublished) : first;
     }
     firstOpenEpoch = first;
+    long lastClosed = currentEpoch - 1;
+    boolean answered =
+        catalog.plan().activeIn(lastClosed).stream()
+            .noneMatch(query -> lacks(log, query, lastClosed));
+    answeredLastEpoch = answered ? lastClosed : Long.MIN_VALUE;
     windowStart = Math.min(first, firstRevisable(currentEpoch));
     store.setFirstEpoch(windowStart);
     mayForget = new BitSet[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
@@ -126,6 +135,20 @@ public final class EpochWatermark {
     return inSomeAnswer;
   }
 
+  /** The switches that are in some answer of the epoch. */
+  public BitSet contributors(Catalog catalog, long epoch) {
+    BitSet switches = new BitSet();
+    DeviceSet last = null;
+    for (PlannedQuery query : catalog.plan().activeIn(epoch)) {
+      AnswerLog.Published latest = log.latest(query.number(), epoch);
+      if (latest != null && !latest.contributors().equals(last)) {
+        last = latest.contributors();
+        switches.or(last.toBitSet());
+      }
+    }
+    return switches;
+  }
+
   /** Reports of earlier epochs are of no more use. */
   public long windowStart() {
     return windowStart;
@@ -139,9 +162,8 @@ public final class EpochWatermark {
   /** Whether the epoch that closed last can still be on time, and lacked answers when last seen. */
   public boolean isClosing(long clusterTimeMs) {
     long lastClosed = Epochs.at(clusterTimeMs) - 1;
-    long offset = lastClosed - windowStart;
     return clusterTimeMs - Epochs.closeMs(lastClosed) < Epochs.DEADLINE_MS
-        && (offset >= mayForget.length || (offset >= 0 && mayForget[(int) offset] == null));
+        && lastClosed > answeredLastEpoch;
   }
 
   /** Tells a switch which epochs it may forget. */

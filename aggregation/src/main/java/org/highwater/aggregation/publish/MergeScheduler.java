@@ -157,8 +157,15 @@ public final class MergeScheduler {
     }
     long lastClosed = Epochs.at(mesh.clusterTimeMs()) - 1;
     consider(lastClosed, catalog, now);
-    // The oldest go first.
     if (isQuiet()) {
+      // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
+      long recent = lastClosed + 1 - EpochWatermark.REVISABLE_EPOCHS;
+      if (watermark.firstOpenEpoch() < recent) {
+        for (long epoch = recent; epoch < lastClosed && hasRoom(); epoch++) {
+          consider(epoch, catalog, now);
+        }
+      }
+      // Otherwise the oldest go first.
       long end = Math.min(lastClosed, watermark.windowStart() + EpochWatermark.MAX_EPOCHS);
       for (long epoch = watermark.firstOpenEpoch(); epoch < end && hasRoom(); epoch++) {
         consider(epoch, catalog, now);
@@ -197,10 +204,15 @@ public final class MergeScheduler {
       return;
     }
     BitSet available = locations.whole(epoch, view);
-    available.and(catalog.enrolled().toBitSet());
     List<PlannedQuery> active = catalog.plan().activeIn(epoch);
     List<PlannedQuery> unanswered =
         active.stream().filter(query -> EpochWatermark.lacks(host.log(), query, epoch)).toList();
+    BitSet wanted = catalog.enrolled().toBitSet();
+    if (unanswered.isEmpty() && !catalog.enrolled().containsAll(DeviceSet.copyOf(available))) {
+      // A revision needs every earlier contributor, even one that has been retired since.
+      wanted.or(watermark.contributors(catalog, epoch));
+    }
+    available.and(wanted);
     if (!unanswered.isEmpty()) {
       Trigger trigger = triggerOfFirstAnswers(epoch, catalog, available);
       if (trigger != null) {

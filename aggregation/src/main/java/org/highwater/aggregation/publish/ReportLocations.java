@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.Holding;
 
 /**
@@ -17,10 +18,22 @@ import org.highwater.wire.message.Holding;
  * the others when that changes, so any of them can start a merge at once.
  */
 public final class ReportLocations {
-  private record Held(BitSet whole, BitSet own, BitSet excused) {}
+  /**
+   * A heartbeat takes no further epoch beyond this size. One epoch is at most 400 kB, whatever the
+   * fleet, and about ten of 20,000 switches fit.
+   */
+  private static final int BYTES_PER_HEARTBEAT = 1 << 16;
+
+  private record Held(BitSet whole, BitSet own) {
+    static Held of(Holding holding) {
+      return new Held(SwitchSets.read(holding.getWhole()), SwitchSets.read(holding.getOwn()));
+    }
+  }
 
   private final ReportStore store;
-  private final NavigableMap<Long, Map<String, Held>> epochs = new TreeMap<>();
+
+  /** As they came, since a bit set is as long as its highest id. */
+  private final NavigableMap<Long, Map<String, Holding>> epochs = new TreeMap<>();
 
   /** By epoch, the version of this node's holding that the peers were last sent. */
   private final Map<Long, Integer> announced = new TreeMap<>();
@@ -29,7 +42,10 @@ public final class ReportLocations {
     this.store = store;
   }
 
-  /** What this node has not yet announced of the epochs before the current one. */
+  /**
+   * What this node has not yet announced of the epochs before the current one, as far as it fits
+   * one heartbeat. The newest epoch goes first, and then the oldest, as they are merged.
+   */
   public List<Holding> takeChanges(long currentEpoch) {
     List<Holding> changes = new ArrayList<>();
     for (long epoch : List.copyOf(announced.keySet())) {
@@ -38,19 +54,32 @@ public final class ReportLocations {
         changes.add(Holding.newBuilder().setEpoch(epoch).build());
       }
     }
-    for (EpochReports held : store.epochs().headMap(currentEpoch, false).values()) {
-      Integer before = announced.put(held.epoch(), held.version());
-      if (before == null || before != held.version()) {
-        changes.add(
-            Holding.newBuilder()
-                .setEpoch(held.epoch())
-                .setWhole(bytesOf(held.whole()))
-                .setOwn(bytesOf(held.own()))
-                .setExcused(bytesOf(held.excused()))
-                .build());
+    EpochReports newest = store.epochs().get(currentEpoch - 1);
+    int bytes = newest == null ? 0 : announce(newest, changes);
+    for (EpochReports held : store.epochs().headMap(currentEpoch - 1, false).values()) {
+      if (bytes >= BYTES_PER_HEARTBEAT) {
+        break;
       }
+      bytes += announce(held, changes);
     }
     return changes;
+  }
+
+  /** Returns the bytes that it added. */
+  private int announce(EpochReports held, List<Holding> changes) {
+    Integer before = announced.put(held.epoch(), held.version());
+    if (before != null && before == held.version()) {
+      return 0;
+    }
+    Holding holding =
+        Holding.newBuilder()
+            .setEpoch(held.epoch())
+            .setWhole(SwitchSets.write(held.whole()))
+            .setOwn(SwitchSets.write(held.own()))
+            .setExcused(SwitchSets.write(held.excused()))
+            .build();
+    changes.add(holding);
+    return holding.getSerializedSize();
   }
 
   /** A peer may have missed some of the changes. */
@@ -59,14 +88,7 @@ public final class ReportLocations {
   }
 
   public void onHolding(String coordinator, Holding holding) {
-    epochs
-        .computeIfAbsent(holding.getEpoch(), epoch -> new HashMap<>())
-        .put(
-            coordinator,
-            new Held(
-                bitsOf(holding.getWhole()),
-                bitsOf(holding.getOwn()),
-                bitsOf(holding.getExcused())));
+    epochs.computeIfAbsent(holding.getEpoch(), epoch -> new HashMap<>()).put(coordinator, holding);
   }
 
   /** That coordinator has restarted, and holds nothing. */
@@ -81,7 +103,7 @@ public final class ReportLocations {
   /** The switches that at least one of these coordinators has whole. */
   BitSet whole(long epoch, List<String> coordinators) {
     BitSet whole = new BitSet();
-    coordinators.forEach(each -> whole.or(heldBy(each, epoch).whole()));
+    coordinators.forEach(each -> whole.or(SwitchSets.read(heldBy(each, epoch).getWhole())));
     return whole;
   }
 
@@ -94,7 +116,10 @@ public final class ReportLocations {
   /** The switches that are known never to contribute to the epoch. */
   BitSet excused(long epoch) {
     BitSet excused = new BitSet();
-    epochs.getOrDefault(epoch, Map.of()).values().forEach(held -> excused.or(held.excused()));
+    epochs
+        .getOrDefault(epoch, Map.of())
+        .values()
+        .forEach(held -> excused.or(SwitchSets.read(held.getExcused())));
     return excused;
   }
 
@@ -104,7 +129,7 @@ public final class ReportLocations {
    */
   List<BitSet> assign(long epoch, List<String> coordinators, BitSet switches) {
     BitSet left = (BitSet) switches.clone();
-    List<Held> all = coordinators.stream().map(each -> heldBy(each, epoch)).toList();
+    List<Held> all = coordinators.stream().map(each -> Held.of(heldBy(each, epoch))).toList();
     List<BitSet> shares = new ArrayList<>();
     for (Held held : all) {
       BitSet share = (BitSet) left.clone();
@@ -127,16 +152,13 @@ public final class ReportLocations {
     return shares;
   }
 
-  private Held heldBy(String coordinator, long epoch) {
-    Held held = epochs.getOrDefault(epoch, Map.of()).get(coordinator);
-    return held == null ? new Held(new BitSet(), new BitSet(), new BitSet()) : held;
+  private Holding heldBy(String coordinator, long epoch) {
+    return epochs
+        .getOrDefault(epoch, Map.of())
+        .getOrDefault(coordinator, Holding.getDefaultInstance());
   }
 
   static ByteString bytesOf(BitSet bits) {
     return ByteString.copyFrom(bits.toByteArray());
-  }
-
-  private static BitSet bitsOf(ByteString bytes) {
-    return BitSet.valueOf(bytes.asReadOnlyByteBuffer());
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.report;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -65,6 +66,7 @@ public final class ReportNode {
   private final Tuner tuner = new Tuner();
   private final TrafficStatsQueue newStats = new TrafficStatsQueue();
   private final Workers workers;
+  private final ReportStore store;
   private final PeerMesh mesh;
   private final FleetRegistry fleet;
   private final EpochWatermark watermark;
@@ -84,7 +86,7 @@ public final class ReportNode {
     clock = on.clock();
     owner = on.owner();
     workers = new Workers(on.workers(), on.workerThreads(), owner);
-    ReportStore store = new ReportStore(on.pool(), this::currentEpoch, metrics);
+    store = new ReportStore(on.pool(), this::currentEpoch, metrics);
     long incarnation = on.random().nextLong() | 1;
     mesh =
         new PeerMesh(
@@ -173,6 +175,9 @@ public final class ReportNode {
     Catalog latest = log.catalog();
     if (latest != catalog) {
       boolean first = catalog == Catalog.EMPTY;
+      if (!latest.revokedSerials().equals(catalog.revokedSerials())) {
+        store.revoke(latest.revokedSerials(), epoch -> answeredBeforeRevocation(latest, epoch));
+      }
       catalog = latest;
       mesh.setCatalog(catalog);
       ingest.setCatalog(catalog);
@@ -181,6 +186,13 @@ public final class ReportNode {
         followLog();
       }
     }
+  }
+
+  /** Without these switches' frames, the epoch could have no revision for any other switch. */
+  private BitSet answeredBeforeRevocation(Catalog latest, long epoch) {
+    return Epochs.closeMs(epoch) <= latest.fleetChangedMs()
+        ? watermark.contributors(latest, epoch)
+        : new BitSet();
   }
 
   /** News of whole switches or of the view goes out at once, since merges and moves wait for it. */

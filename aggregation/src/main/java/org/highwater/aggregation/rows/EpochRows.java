@@ -173,7 +173,7 @@ public final class EpochRows {
       List<StoredFrame> frames = from.frames();
       if (done.framesTaken < frames.size() && !from.isDamaged()) {
         List<StoredFrame> fresh = List.copyOf(frames.subList(done.framesTaken, frames.size()));
-        SwitchQuota quota = quotas.computeIfAbsent(from.device(), id -> new SwitchQuota(pool));
+        SwitchQuota quota = quotas.computeIfAbsent(from.quotaNumber(), id -> new SwitchQuota(pool));
         task.inputs.add(new Input(from, fresh, quota));
         done.framesTaken = frames.size();
         done.tasksRunning++;

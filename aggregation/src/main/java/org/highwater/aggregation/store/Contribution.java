@@ -1,8 +1,10 @@
 package org.highwater.aggregation.store;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameHead;
 import org.jspecify.annotations.Nullable;
@@ -12,16 +14,18 @@ public final class Contribution {
   private final int index;
   private final int device;
   private final long incarnation;
+  private final int dropsBefore;
   private final List<StoredFrame> frames = new ArrayList<>();
   private final BitSet sequences = new BitSet();
   private int lastSequence = Integer.MAX_VALUE;
   private @Nullable EpochTrailer seal;
   boolean damaged;
 
-  Contribution(int index, int device, long incarnation) {
+  Contribution(int index, int device, long incarnation, int dropsBefore) {
     this.index = index;
     this.device = device;
     this.incarnation = incarnation;
+    this.dropsBefore = dropsBefore;
   }
 
   /** False for a frame that is held already. This is what makes a report count once. */
@@ -50,6 +54,12 @@ public final class Contribution {
     return damaged || (seal != null && seal.isPartial());
   }
 
+  /** Whether any of its frames was sent with one of these certificates. */
+  public boolean wasSentWith(LongSet certificates) {
+    return !certificates.isEmpty()
+        && frames.stream().anyMatch(frame -> certificates.contains(frame.certificate()));
+  }
+
   public boolean isDamaged() {
     return damaged;
   }
@@ -61,6 +71,11 @@ public final class Contribution {
 
   public int device() {
     return device;
+  }
+
+  /** A switch's runs share a quota, but those after a revocation do not share with those before. */
+  public int quotaNumber() {
+    return device + dropsBefore * DeviceSet.ID_LIMIT;
   }
 
   public long incarnation() {

@@ -2,6 +2,7 @@ package org.highwater.aggregation.store;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -25,13 +26,18 @@ public final class EpochReports {
     KEPT,
     REPEATED,
     OUT_OF_WINDOW,
-    NO_ROOM
+    NO_ROOM,
+    REVOKED
   }
 
   private final long epoch;
   private final Arena arena;
   private final Int2ObjectOpenHashMap<List<Contribution>> runs = new Int2ObjectOpenHashMap<>();
   private final Int2IntOpenHashMap bytesByDevice = new Int2IntOpenHashMap();
+
+  /** By switch, how often a revocation has dropped its frames. */
+  private final Int2IntOpenHashMap drops = new Int2IntOpenHashMap();
+
   private final List<Contribution> contributions = new ArrayList<>();
   private final List<StoredFrame> ownFrames = new ArrayList<>();
   private final List<Contribution> adopted = new ArrayList<>();
@@ -53,10 +59,16 @@ public final class EpochReports {
    * @param fromSwitch false for a spare copy
    */
   public Outcome add(int device, long incarnation, byte[] message, boolean fromSwitch) {
-    return add(device, incarnation, FrameHead.read(message), message, fromSwitch);
+    return add(device, incarnation, 0, FrameHead.read(message), message, fromSwitch);
   }
 
-  Outcome add(int device, long incarnation, FrameHead head, byte[] message, boolean fromSwitch) {
+  Outcome add(
+      int device,
+      long incarnation,
+      long certificate,
+      FrameHead head,
+      byte[] message,
+      boolean fromSwitch) {
     Contribution from = contributionFor(device, incarnation);
     if (from == null || bytesByDevice.get(device) > MAX_SWITCH_BYTES) {
       return Outcome.NO_ROOM;
@@ -73,7 +85,7 @@ public final class EpochReports {
       chunkUsed = 0;
     }
     System.arraycopy(message, 0, chunk, chunkUsed, message.length);
-    StoredFrame frame = new StoredFrame(from, chunk, chunkUsed, message.length);
+    StoredFrame frame = new StoredFrame(from, certificate, chunk, chunkUsed, message.length);
     chunkUsed += message.length;
     bytes += message.length;
     bytesByDevice.addTo(device, message.length);
@@ -98,7 +110,7 @@ public final class EpochReports {
     Contribution run = contribution(device, incarnation);
     List<Contribution> ofDevice = runs.computeIfAbsent(device, unused -> new ArrayList<>(1));
     if (run == null && ofDevice.size() < MAX_RUNS) {
-      run = new Contribution(contributions.size(), device, incarnation);
+      run = new Contribution(contributions.size(), device, incarnation, drops.get(device));
       ofDevice.add(run);
       contributions.add(run);
     }
@@ -148,6 +160,24 @@ public final class EpochReports {
   public void markDamaged(Contribution contribution) {
     contribution.damaged = true;
     review(contribution.device());
+  }
+
+  /**
+   * Forgets every run that has a frame sent with one of these certificates. The switch's limits
+   * start afresh, so that nothing which the former holder sent keeps its replacement out.
+   */
+  void drop(LongSet certificates, BitSet spared) {
+    for (Contribution run : contributions) {
+      int device = run.device();
+      if (!spared.get(device) && run.wasSentWith(certificates) && runs.get(device).remove(run)) {
+        // A merge may have been given it already.
+        run.damaged = true;
+        bytesByDevice.addTo(device, -run.frames().stream().mapToInt(StoredFrame::length).sum());
+        drops.addTo(device, 1);
+        excused.clear(device);
+        review(device);
+      }
+    }
   }
 
   private void review(int device) {

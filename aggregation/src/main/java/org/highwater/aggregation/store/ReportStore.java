@@ -5,14 +5,20 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.math.BigInteger;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.store.EpochReports.Outcome;
 import org.highwater.wire.frame.FrameHead;
@@ -31,6 +37,7 @@ public final class ReportStore {
 
   private final Map<Outcome, Counter> outcomes = new EnumMap<>(Outcome.class);
   private final Counter evicted;
+  private LongSet revoked = LongSet.of();
   private long firstEpoch = Long.MAX_VALUE;
   private long oldestArrival = Long.MAX_VALUE;
 
@@ -58,24 +65,48 @@ public final class ReportStore {
         .register(metrics);
   }
 
+  /** For a switch without a certificate, as in a merge within one process. */
+  public void add(int device, long incarnation, byte[] message, boolean fromSwitch) {
+    add(device, incarnation, 0, message, fromSwitch);
+  }
+
   /**
+   * @param certificate the lowest 64 bits of the serial number with which the switch sent it
    * @param message the frame as its switch sent it
    * @param fromSwitch false for a spare copy
    */
-  public void add(int device, long incarnation, byte[] message, boolean fromSwitch) {
+  public void add(
+      int device, long incarnation, long certificate, byte[] message, boolean fromSwitch) {
     FrameHead head = FrameHead.read(message);
     long epoch = head.epoch();
     Outcome outcome = Outcome.OUT_OF_WINDOW;
-    if (epoch >= firstEpoch
+    if (revoked.contains(certificate)) {
+      outcome = Outcome.REVOKED;
+    } else if (epoch >= firstEpoch
         && epoch <= currentEpoch.getAsLong() + EPOCHS_AHEAD
         && !closed.contains(epoch)) {
       outcome =
           epochs
               .computeIfAbsent(epoch, unused -> new EpochReports(epoch, pool))
-              .add(device, incarnation, head, message, fromSwitch);
+              .add(device, incarnation, certificate, head, message, fromSwitch);
     }
     oldestArrival = outcome == Outcome.KEPT ? Math.min(oldestArrival, epoch) : oldestArrival;
     requireNonNull(outcomes.get(outcome)).increment();
+  }
+
+  /**
+   * Drops what was sent with these certificates, and takes no more of it.
+   *
+   * @param spared by epoch, the switches whose frames stay all the same
+   */
+  public void revoke(Set<BigInteger> serials, LongFunction<BitSet> spared) {
+    revoked = certificates(serials);
+    epochs.forEach((epoch, held) -> held.drop(revoked, spared.apply(epoch)));
+  }
+
+  /** As frames name them. */
+  public static LongSet certificates(Set<BigInteger> serials) {
+    return LongOpenHashSet.toSet(serials.stream().mapToLong(BigInteger::longValue));
   }
 
   /** The oldest epoch that gained a frame since the last call; Long.MAX_VALUE if none did. */

@@ -5,12 +5,14 @@ import java.util.Arrays;
 /** Where a frame is held, byte for byte as its switch sent it. */
 public final class StoredFrame {
   private final Contribution from;
+  private final long certificate;
   private final byte[] chunk;
   private final int offset;
   private final int length;
 
-  StoredFrame(Contribution from, byte[] chunk, int offset, int length) {
+  StoredFrame(Contribution from, long certificate, byte[] chunk, int offset, int length) {
     this.from = from;
+    this.certificate = certificate;
     this.chunk = chunk;
     this.offset = offset;
     this.length = length;
@@ -18,6 +20,11 @@ public final class StoredFrame {
 
   public Contribution from() {
     return from;
+  }
+
+  /** The lowest 64 bits of the serial number with which its switch sent it. */
+  public long certificate() {
+    return certificate;
   }
 
   public int length() {

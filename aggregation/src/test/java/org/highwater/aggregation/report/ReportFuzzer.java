@@ -52,7 +52,7 @@ public final class ReportFuzzer {
     refusable(() -> readBlocks(Frame.fromSwitch(ReplicatedFrame.read(input).frame())));
     refusable(() -> readBlocks(Frame.fromSwitch(input)));
     ReplicatedFrame copy =
-        ReplicatedFrame.read(ReplicatedFrame.write(FuzzTargets.HOSTILE, 1, 1, input));
+        ReplicatedFrame.read(ReplicatedFrame.write(FuzzTargets.HOSTILE, 1, 1, 1, input));
     require(Arrays.equals(copy.frame(), input), "a spare copy differs");
   }
 

@@ -45,6 +45,7 @@ final class ReportNodeFixture implements AnswerLog {
   final List<byte[]> toHostile = new ArrayList<>();
   final Link honest;
   final Link hostile;
+  Catalog catalog = CATALOG;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Link> peerLinks = new ArrayList<>();
@@ -57,9 +58,13 @@ final class ReportNodeFixture implements AnswerLog {
     boolean closed;
 
     Link(Listener listener, Identity.Role role, String name, Consumer<byte[]> otherEnd) {
+      this(listener, new Identity(role, name, BigInteger.ONE), otherEnd);
+    }
+
+    private Link(Listener listener, Identity identity, Consumer<byte[]> otherEnd) {
       this.listener = listener;
       this.otherEnd = otherEnd;
-      tasks.add(() -> listener.opened(this, new Identity(role, name, BigInteger.ONE)));
+      tasks.add(() -> listener.opened(this, identity));
     }
 
     void receive(byte[] message) {
@@ -111,6 +116,14 @@ final class ReportNodeFixture implements AnswerLog {
     hostile.receive(status(true, 1));
   }
 
+  /** Connects as the hostile switch again, with another certificate. */
+  Link connectHostile(BigInteger serial, long incarnation) {
+    Identity identity = new Identity(Identity.Role.SWITCH, "switch-1", serial);
+    Link link = new Link(nodes.get("a").switches(), identity, toHostile::add);
+    link.receive(status(true, incarnation));
+    return link;
+  }
+
   byte[] status(boolean home, long incarnation) {
     SwitchStatus.Builder status =
         SwitchStatus.newBuilder().setIncarnation(incarnation).setHome(home).setUnixMs(nowMs);
@@ -158,7 +171,7 @@ final class ReportNodeFixture implements AnswerLog {
 
   @Override
   public Catalog catalog() {
-    return CATALOG;
+    return catalog;
   }
 
   @Override

@@ -3,7 +3,10 @@ package org.highwater.aggregation.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.math.BigInteger;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Set;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.EpochTrailer;
@@ -19,6 +22,18 @@ class ReportStoreTest {
 
   ReportStoreTest() {
     store.setFirstEpoch(EPOCH - 8);
+  }
+
+  @Test
+  void aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas() {
+    store.add(7, 1, 2, frame(EPOCH, 0, true), false);
+    store.add(8, 1, 2, frame(EPOCH, 0, true), false);
+    store.add(9, 1, 3, frame(EPOCH, 0, true), false);
+
+    store.revoke(Set.of(BigInteger.TWO), epoch -> BitSet.valueOf(new long[] {1 << 8}));
+    store.add(7, 2, 2, frame(EPOCH, 0, true), false);
+
+    assertThat(store.epochs().get(EPOCH).whole().stream()).containsExactly(8, 9);
   }
 
   @Test

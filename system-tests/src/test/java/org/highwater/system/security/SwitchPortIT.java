@@ -117,6 +117,6 @@ class SwitchPortIT extends SwitchPortAttack {
     FrameBuilder builder = new FrameBuilder((at, message, isSealed) -> sealed[0] = message);
     builder.open(epoch);
     builder.seal(new EpochTrailer(1, 0, 1_000, 1, 1));
-    return ReplicatedFrame.write(device, HostileSwitch.INCARNATION, 1, sealed[0]);
+    return ReplicatedFrame.write(device, HostileSwitch.INCARNATION, 1, 1, sealed[0]);
   }
 }

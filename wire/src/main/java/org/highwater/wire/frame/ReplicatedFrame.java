@@ -11,19 +11,23 @@ import org.highwater.wire.codec.Messages;
  * A switch's frame, unchanged, on its way from its home to another of its holders:
  *
  * <pre>
- * byte Messages.FRAME    varint device    8 bytes incarnation    varint number    the frame
+ * byte Messages.FRAME    varint device    8 bytes incarnation    8 bytes certificate
+ * varint number    the frame
  * </pre>
  *
+ * @param certificate the lowest 64 bits of the serial number with which the switch sent it
  * @param number rises with each copy for that peer, which acknowledges the last that it has
  */
 public record ReplicatedFrame(
     int device,
     long incarnation,
+    long certificate,
     long number,
     @SuppressWarnings("ArrayRecordComponent") byte[] frame) {
-  public static byte[] write(int device, long incarnation, long number, byte[] frame) {
+  public static byte[] write(
+      int device, long incarnation, long certificate, long number, byte[] frame) {
     ByteSink head = new ByteSink().oneByte(Messages.FRAME).varint(device);
-    head.fixed(incarnation, 8).varint(number);
+    head.fixed(incarnation, 8).fixed(certificate, 8).varint(number);
     byte[] message = Arrays.copyOf(head.array(), head.size() + frame.length);
     System.arraycopy(frame, 0, message, head.size(), frame.length);
     return message;
@@ -34,6 +38,7 @@ public record ReplicatedFrame(
     source.skip(1);
     int device = source.varintUpTo(DeviceSet.ID_LIMIT - 1);
     long incarnation = source.fixed(8);
+    long certificate = source.fixed(8);
     long number = source.varint();
     if (source.remaining() > Messages.MAX_UPSTREAM_BYTES) {
       throw new BadFrameException("a copy of a frame that no switch may send");
@@ -41,6 +46,7 @@ public record ReplicatedFrame(
     return new ReplicatedFrame(
         device,
         incarnation,
+        certificate,
         number,
         Arrays.copyOfRange(message, source.position(), message.length));
   }

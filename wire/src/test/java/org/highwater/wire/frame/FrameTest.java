@@ -143,11 +143,14 @@ class FrameTest {
   void aSpareCopyCarriesItsFrameUnchanged(
       @ForAll @IntRange(max = 19_999) int device,
       @ForAll long incarnation,
+      @ForAll long certificate,
       @ForAll @LongRange long number,
       @ForAll @Size(max = 300) byte[] frame) {
-    assertThat(ReplicatedFrame.read(ReplicatedFrame.write(device, incarnation, number, frame)))
+    assertThat(
+            ReplicatedFrame.read(
+                ReplicatedFrame.write(device, incarnation, certificate, number, frame)))
         .usingRecursiveComparison()
-        .isEqualTo(new ReplicatedFrame(device, incarnation, number, frame));
+        .isEqualTo(new ReplicatedFrame(device, incarnation, certificate, number, frame));
   }
 
   /**

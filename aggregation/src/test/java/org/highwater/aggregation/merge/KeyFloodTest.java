@@ -1,0 +1,47 @@
+package org.highwater.aggregation.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.highwater.core.answer.Answer;
+import org.junit.jupiter.api.Test;
+
+/** The n-th of 15,000 keys has n bytes, and many queries would list nearly all of them. */
+class KeyFloodTest {
+  private static final int KEYS = 15_000;
+
+  private final SharedMeasurement epoch = new SharedMeasurement();
+
+  @Test
+  void theEpochsKeysAreLimitedAndEveryBoundIsTrue() {
+    epoch.add(100, KEYS);
+    epoch.add(KEYS - 499, 0);
+    for (int i = 0; i < 30; i++) {
+      epoch.add(100, 40);
+    }
+
+    List<Answer> answers = epoch.merge(KEYS, 1, 1);
+
+    assertThat(answers.stream().mapToInt(answer -> answer.keys().size()).sum())
+        .isBetween(199_000, 200_000);
+    assertThat(answers.get(0).status()).as("within its reservation").isEqualTo(Answer.Status.OK);
+    assertThat(answers.get(1).status()).as("within its share").isEqualTo(Answer.Status.OK);
+    for (Answer cut : answers.subList(2, answers.size())) {
+      assertThat(cut.status()).isEqualTo(Answer.Status.DEGRADED);
+      assertThat(cut.reason()).contains("listed keys", Integer.toString(cut.keys().size()));
+      assertThat(cut.keys()).hasSameSizeAs(answers.get(2).keys());
+      double largestUnlisted = KEYS - cut.keys().size();
+      assertThat(cut.keys().get(cut.keys().size() - 1).lower()).isEqualTo(largestUnlisted + 1);
+      assertThat(largestUnlisted).isLessThanOrEqualTo((1 + cut.epsilon()) * cut.threshold());
+    }
+  }
+
+  @Test
+  void whileThereAreKeysToSpareNoReservationIsNeeded() {
+    for (int i = 0; i < 3; i++) {
+      epoch.add(100, 0);
+    }
+
+    assertThat(epoch.merge(KEYS, 1, 1)).allMatch(answer -> answer.status() == Answer.Status.OK);
+  }
+}
