@@ -348,4 +348,4 @@ By reading, keys cannot be made to collide in a table or a sketch, since each me
 
 - **A forecast of 999,000 pairs has the distinct count refused,** in 9 of 36 verdicts still and 8 of 35 with churn, as a sealed message [does](#what-still-gets-through). The three sums fit, and the refusal offers to leave the switch out. It was still refused a minute after the last forecast.
 - A switch that fills one partition and seals just before the cutoff added up to 1 s to the merge, on one thread. Beside full traffic, or with a failure, that could pass the deadline. It was not tried.
-- Frames that were sent up to 30 s ahead outlive a revocation. Spare copies do not name their certificate, so dropping them needs a change of the wire.
+- Frames that were sent up to 30 s ahead outlive a revocation. Spare copies do not name their certificate, so dropping them needs a change of the wire. ([That has been made since.](bugs/K-7-stolen-switch-key.md))

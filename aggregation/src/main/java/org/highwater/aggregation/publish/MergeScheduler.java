@@ -203,16 +203,10 @@ public final class MergeScheduler {
     if (isMerging(state) || now < state.restUntilMs || merges.isMerging(epoch, view)) {
       return;
     }
-    BitSet available = locations.whole(epoch, view);
+    BitSet available = available(epoch, view, catalog);
     List<PlannedQuery> active = catalog.plan().activeIn(epoch);
     List<PlannedQuery> unanswered =
         active.stream().filter(query -> EpochWatermark.lacks(host.log(), query, epoch)).toList();
-    BitSet wanted = catalog.enrolled().toBitSet();
-    if (unanswered.isEmpty() && !catalog.enrolled().containsAll(DeviceSet.copyOf(available))) {
-      // A revision needs every earlier contributor, even one that has been retired since.
-      wanted.or(watermark.contributors(catalog, epoch));
-    }
-    available.and(wanted);
     if (!unanswered.isEmpty()) {
       Trigger trigger = triggerOfFirstAnswers(epoch, catalog, available);
       if (trigger != null) {
@@ -231,6 +225,19 @@ public final class MergeScheduler {
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
+  }
+
+  /** The switches that the view has whole, less those that are retired and in no answer. */
+  private BitSet available(long epoch, List<String> view, Catalog catalog) {
+    BitSet available = locations.whole(epoch, view);
+    BitSet retired = (BitSet) available.clone();
+    retired.andNot(catalog.enrolled().toBitSet());
+    if (!retired.isEmpty()) {
+      // A revision needs every earlier contributor.
+      retired.andNot(watermark.contributors(catalog, epoch));
+      available.andNot(retired);
+    }
+    return available;
   }
 
   /** Returns null if it is not time yet. */

@@ -3,6 +3,8 @@ package org.highwater.aggregation.report;
 import static org.highwater.aggregation.report.FuzzTargets.require;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /** Two real report nodes on one thread, with the honest and the hostile switch at the first. */
 final class ReportNodeFixture implements AnswerLog {
@@ -46,6 +49,9 @@ final class ReportNodeFixture implements AnswerLog {
   final Link honest;
   final Link hostile;
   Catalog catalog = CATALOG;
+
+  /** What the second node's log has in its place, if that differs. */
+  @Nullable Catalog catalogOfSecond;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final List<Link> peerLinks = new ArrayList<>();
@@ -106,7 +112,13 @@ final class ReportNodeFixture implements AnswerLog {
               new SplittableRandom(name.hashCode()),
               new ChunkPool(64 << 20),
               TimeBudget.DEFAULT);
-      nodes.put(name, new ReportNode(name, this, environment, new CompositeMeterRegistry()));
+      nodes.put(
+          name,
+          new ReportNode(
+              name,
+              name.equals("a") ? this : logOfSecond(),
+              environment,
+              new CompositeMeterRegistry()));
     }
     run(600);
     Connection.Listener home = nodes.get("a").switches();
@@ -122,6 +134,17 @@ final class ReportNodeFixture implements AnswerLog {
     Link link = new Link(nodes.get("a").switches(), identity, toHostile::add);
     link.receive(status(true, incarnation));
     return link;
+  }
+
+  private AnswerLog logOfSecond() {
+    InvocationHandler calls =
+        (proxy, method, arguments) ->
+            method.getName().equals("catalog") && catalogOfSecond != null
+                ? catalogOfSecond
+                : method.invoke(this, arguments);
+    return (AnswerLog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {AnswerLog.class}, calls);
   }
 
   byte[] status(boolean home, long incarnation) {
