@@ -347,7 +347,7 @@ public final class Collector {
       lose(byArrival ? Counter.EXPORTER_STALLS : Counter.EXPORTER_CLOCK_WRONG);
       stream.stalls.mistimed(nowMs);
       stream.clockLagMs = nowMs - exportMs - HEADER_ERROR_MS / 2;
-    } else if (byArrival && stream.stalls.isBacklogOfEarlierEpoch()) {
+    } else if (byArrival && stream.stalls.endsInterruption()) {
       lose(Counter.EXPORTER_STALLS);
     } else if (!stream.carriesFlows
         && !settings.trustSilence()

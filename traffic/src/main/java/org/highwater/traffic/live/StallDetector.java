@@ -5,8 +5,8 @@ import org.highwater.core.time.Epochs;
 /**
  * Tells an exporter that was held up from one that had nothing to say. A silence is <i>unusual</i>
  * if it is over twice the stream's recent gaps. What comes next shows whether it was a stall: flow
- * records that are overdue, or a burst of samples. A stalled exporter may have lost traffic that it
- * never counted, and its samples arrive in the wrong epoch.
+ * records that are overdue, or samples that come at their old pace again. A stalled exporter may
+ * have lost traffic that it never counted, and its samples arrive in the wrong epoch.
  */
 final class StallDetector {
   /** A shorter silence moves no more traffic than the error that clocks are allowed. */
@@ -15,11 +15,14 @@ final class StallDetector {
   /** An agent that holds samples back sends them within a second, as sFlow requires. */
   private static final int SAMPLER_SILENCE_MS = 1_500;
 
-  /** More than the 2 s between an exporter's scans of its cache. */
-  private static final int SCAN_SILENCE_MS = 3_000;
+  /** The time between an exporter's scans of its cache, by which its records' ages vary. */
+  private static final int SCAN_MS = 2_000;
+
+  /** A longer silence is more than the wait for a scan. */
+  private static final int SCAN_SILENCE_MS = SCAN_MS + 1_000;
 
   /** Always unusual. With one flow and the documented timeout, softflowd speaks every 12 s. */
-  private static final int LONG_SILENCE_MS = 13_000;
+  private static final int LONG_SILENCE_MS = 12_500;
 
   /** Chosen, not measured: fewer gaps than this show no habit. */
   private static final int FEWEST_GAPS = 8;
@@ -27,10 +30,14 @@ final class StallDetector {
   /** Chosen, not measured: a backlog begins within this, though other datagrams may come first. */
   private static final int BACKLOG_MS = 1_000;
 
+  /** Random samples leave a gap that is worth so many datagrams about once in 500 million. */
+  private static final int FEWEST_MISSED_DATAGRAMS = 20;
+
   private final RecentMaximum gapsMs = new RecentMaximum();
   private final RecentMaximum agesMs = new RecentMaximum();
   private long lastMs = Long.MIN_VALUE;
   private long audibleSinceMs;
+  private long mistimedMs = Long.MIN_VALUE;
 
   // Of the last unusual silence.
   private long silentFromMs = Long.MIN_VALUE;
@@ -38,8 +45,11 @@ final class StallDetector {
   private long silenceMs;
   private long settledMs = Long.MIN_VALUE;
   private long usualGapMs;
-  private double burstDatagrams;
+  private double usualPerMs;
   private long datagramsSince;
+
+  /** Whether the last datagram is the first to show that the stream has its old pace again. */
+  private boolean backAtPace;
 
   /** Takes a datagram that arrived between these times. */
   void heard(long afterMs, long nowMs) {
@@ -50,14 +60,18 @@ final class StallDetector {
     }
     boolean unusual =
         gapsMs.count() >= FEWEST_GAPS && gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get());
+    long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
+    backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
       // A backlog may itself come in fits and starts.
       silenceMs = gapMs + (lastMs < settledMs + BACKLOG_MS ? silenceMs : 0);
       silentFromMs = lastMs;
       resumedMs = nowMs;
-      settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : SHORTEST_SILENCE_MS);
       usualGapMs = gapsMs.get();
-      burstDatagrams = Math.max(3, gapsMs.valuesPerMs() * (SHORTEST_SILENCE_MS + gapMs / 2.0));
+      usualPerMs = gapsMs.valuesPerMs();
+      long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestUsualGapMs());
+      settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : paceShowsMs);
+      backAtPace = false;
       datagramsSince = 0;
     }
     datagramsSince++;
@@ -67,8 +81,7 @@ final class StallDetector {
 
   /** The exporter's times have been wrong until now, so flows that it holds may seem overdue. */
   void mistimed(long nowMs) {
-    resumedMs = nowMs;
-    silenceMs = Integer.MAX_VALUE;
+    mistimedMs = nowMs;
   }
 
   /** Before this, a backlog may still begin, so being heard shows nothing. */
@@ -83,12 +96,10 @@ final class StallDetector {
 
   /** Takes a flow record, and says whether it is overdue because of the last unusual silence. */
   boolean heldUp(long startMs, long ageMs, long delayMs) {
-    boolean overdue =
-        ageMs > delayMs
-            || (silenceMs > SCAN_SILENCE_MS
-                && agesMs.count() > 0
-                && ageMs > agesMs.get() + SCAN_SILENCE_MS);
-    if (overdue && startMs <= resumedMs && ageMs - silenceMs <= delayMs) {
+    boolean older = agesMs.count() > 0 && ageMs > agesMs.get() + SCAN_MS;
+    boolean overdue = ageMs > delayMs || (older && silenceMs > SCAN_SILENCE_MS);
+    boolean mistimed = startMs <= mistimedMs && (older || ageMs > delayMs);
+    if (mistimed || (overdue && startMs <= resumedMs && ageMs - silenceMs <= delayMs)) {
       return stalled();
     }
     agesMs.add(ageMs, lastMs);
@@ -100,13 +111,23 @@ final class StallDetector {
     return datagramsSince == 1 && silentFromMs != Long.MIN_VALUE && gapMs() > SAMPLER_SILENCE_MS;
   }
 
-  /** Whether the last datagram is part of a backlog that belongs to an earlier epoch. */
-  boolean isBacklogOfEarlierEpoch() {
-    return silentFromMs != Long.MIN_VALUE
-        && lastMs <= resumedMs + SHORTEST_SILENCE_MS
-        && datagramsSince >= burstDatagrams
-        && Epochs.startMs(Epochs.at(resumedMs)) - silentFromMs > SHORTEST_SILENCE_MS
-        && stalled();
+  /**
+   * Whether the last datagram shows that a steady stream was interrupted, and that more than the
+   * allowed error is lost or has arrived in a later epoch.
+   */
+  boolean endsInterruption() {
+    if (!backAtPace
+        || silentFromMs == Long.MIN_VALUE
+        || gapMs() * usualPerMs < FEWEST_MISSED_DATAGRAMS) {
+      return false;
+    }
+    double lostMs = lastMs - silentFromMs - datagramsSince / usualPerMs;
+    long movedMs = Epochs.startMs(Epochs.at(resumedMs)) - silentFromMs;
+    return Math.max(lostMs, movedMs) > SHORTEST_SILENCE_MS && stalled();
+  }
+
+  private long longestUsualGapMs() {
+    return Math.max(SHORTEST_SILENCE_MS / 2, 2 * usualGapMs);
   }
 
   private long gapMs() {

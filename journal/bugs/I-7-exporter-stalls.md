@@ -1,0 +1,28 @@
+# I-7. An exporter that stalled gave short `ok` answers
+
+## How it showed
+
+An IPFIX exporter was silent for 15 s and then sent its backlog: revisions said `ok` with 49,000 and 30,000 of 50,000 packets. pmacct was paused for 2.5 s over a close: the first answer was `ok` with [26,012, 34,391] for a true 50,000.
+
+## Cause
+
+Any one datagram after the due time finalized every due epoch, however old its contents were and however long the silence before it.
+
+## Fix
+
+A datagram is evidence only up to the time in its header. `StallDetector` calls a silence unusual if it is over twice the stream's recent gaps, and nothing is finalized for up to a second after one. The open epochs are spoilt if overdue flow records follow,
+if a sampler was silent for over 1.5 s, or if samples come at their old pace again and over 250 ms' worth are lost or in the wrong epoch. Waiting for the backlog would not do, because softflowd and pmacct both lose packets in a pause and count none.
+Records that a stall explains no longer raise the delay, or keep the switch out for twice their age.
+
+A first attempt looked only for a burst after a short silence. The real pmacct, paused for a second, lost most of its packets and sent no such burst, and two answers were still wrong.
+A pause of softflowd between two exports shows in no datagram ([K-2](K-2-input-that-reads-too-low.md)), so its documented command now has a buffer of 64 MB.
+
+## Test
+
+In `ExportGapsTest`, `theFirstDatagramOfABacklogDoesNotFinalizeAnEpoch`, `aBacklogWithFreshHeadersCostsOnlyTheEpochsThatWereOpen`, `anExporterThatSpeaksEveryTwelveSecondsIsInEveryEpochAndBackSoonAfterAPause`,
+`samplesThatAnAgentHeldOverACloseSpoilBothEpochs` and `anAgentThatLosesPacketsInAShortPauseSpoilsOnlyThoseEpochs` failed before the fix. Two more hold healthy agents to every epoch.
+On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in pauses of 7 and 20 s over an export. Each was back in the first or second whole epoch after it.
+
+## Cost
+
+A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener. An epoch of flows is now given up after 29 s, and not 28.

@@ -1,0 +1,23 @@
+# I-8. A router's slow clock hid the start of an attack
+
+## How it showed
+
+A router's clock was 8 s behind, as every header showed. A long flow's first epoch was `ok` with 500 of 5,000,500 packets. A step of the switch's own clock put 8 s of sFlow samples into one complete epoch.
+
+## Cause
+
+Nothing compared a header's time with its arrival, and the listener did not notice its own clock's steps.
+
+## Fix
+
+A header that is over a second from its datagram's arrival, beyond the rounding to seconds, spoils the open epochs as `exporter_clock_wrong`. A smaller lag delays the epoch by as much. Where records are stamped by arrival, a change of the lag spoils them.
+The listener compares the wall clock with the monotonic one, and a step of over 250 ms spoils every epoch that it touches.
+
+## Test
+
+`ExportGapsTest.aClockThatEveryHeaderShowsToBeBehindDoesNotHideALongFlow`, `aWrongClockIsNamedAndCostsNothingOnceItIsSet` and `aStepOfTheSwitchsClockDoesNotPutEightSecondsOfSamplesInOneEpoch` failed before the fix.
+On real processes the switch was `missing`, and counted `exporter_clock_wrong`.
+
+## Cost
+
+A router whose clock is wrong by more than one or two seconds is `missing` until the clock is set, or `stamp_by_arrival` is.

@@ -1,0 +1,40 @@
+# K-2. Six kinds of input gave `ok` answers that were too low
+
+**Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. They also lack packets that an exporter loses without any trace in its datagrams.
+
+## How it showed
+
+The documents admitted six cases:
+
+1. One of several exporters was silent for a minute.
+2. A router's active timeout was raised, or one stream mixed monitors with different timeouts.
+3. `repeats_flow_start` was set, and the timeout was really longer than stated.
+4. A router dropped samples without counting them.
+5. The kernel dropped packets before tcpdump read them.
+6. A replayed file had sets that could not be read.
+
+## Cause
+
+In each, the switch took the absence of records for the absence of traffic.
+
+## Fix
+
+1. Fixed as [I-5](I-5-silent-line-card.md).
+2. **Partly fixed.** A longer timeout in options spoils whatever is open, and each monitor's statement is now kept by its scope. A record that is over 25 s old does so too, now even if its first epoch is still open, and a timeout that was seen is never forgotten ([I-10](I-10-active-timeout.md)).
+   What remains is the time between a silent raise and the first long record, and **no fix exists for that.** Take two routers with the same short flows. One has its timeout raised and holds a new long flow. The other has no such flow.
+   They send the same datagrams until that flow's first record, which may be 30 minutes later. A report is of use for only 30 s, so a switch that is right about the first router is `missing` for the second, which is healthy.
+   Watching for a long flow's overdue next record was considered. It would not see a new flow, and would put the switch out whenever a flow ends at an export. Have routers state their timeouts in options every 10 s, which closes this case.
+3. **Fixed, down to case 2.** A record begins where its flow's last one ended ([I-11](I-11-repeated-flow-start.md)). A longer timeout is then spread truly if it can be waited for, and otherwise keeps the switch out from the first such record.
+4. **Fixed where the agent counts its pool.** `SamplePool` compares the samples that arrive with sFlow's `sample_pool`, and spoils the open epochs once about 100 are lacking beyond a tenth, or 700 beyond a hundredth.
+   A smaller loss, such as of a few jumbo frames alone, cannot be told from chance. Packets that an exporter loses before any of its counters, while it keeps to its timeouts, change no datagram but for its totals, so the argument of case 2 holds for them.
+   The real softflowd did that in a pause of 7 s. Its documented command now has a buffer of 64 MB, with which two such pauses lost nothing.
+
+
+## Test
+
+In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `aRepeatedStartDoesNotHideATimeoutThatIsTooLong` and `samplesThatOnlyThePoolShowsToBeLostSpoilTheirEpochs` failed before the fixes.
+`aTimeoutThatIsRaisedWithoutAWordDoesNotHideAFlow` shows what remains of case 2, and is marked as expected to fail. The real pmacct, and a real sFlow capture, raised no false alarm.
+
+## Cost
+
+An sFlow agent whose pool is over 1% more than its samples and rate account for is `missing` from some epochs.
