@@ -95,6 +95,14 @@ public enum Element {
     return isSection() || (onlyLength == 0 ? length >= 1 && length <= 8 : length == onlyLength);
   }
 
+  /** Whether a field of variable length is read as this element, and not skipped. */
+  boolean mayVary() {
+    return switch (this) {
+      case EGRESS_INTERFACE, END_REASON, METERING_PROCESS, TEMPLATE_ID -> false;
+      default -> number < REVERSE;
+    };
+  }
+
   /** Whether it holds the first bytes of a packet. */
   boolean isSection() {
     return onlyLength == ANY_LENGTH;

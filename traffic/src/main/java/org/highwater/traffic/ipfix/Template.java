@@ -67,7 +67,9 @@ public final class Template {
       boolean variable = lengths[i] == VARIABLE;
       Element element = elements[i];
       // A repeated element describes an inner header, and the outermost counts.
-      if (element != null && (seen & bit(element)) == 0 && (variable || element.fits(lengths[i]))) {
+      if (element != null
+          && (seen & bit(element)) == 0
+          && (variable ? element.mayVary() : element.fits(lengths[i]))) {
         seen |= bit(element);
         place(element, offset, variable ? 1 : lengths[i]);
       } else {
