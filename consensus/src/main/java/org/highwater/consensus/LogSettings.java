@@ -15,7 +15,8 @@ import org.highwater.wire.tls.Credentials;
  * @param listen the host to bind to, if not the host of this member's log address
  * @param members those that the configuration file names, this one included. They form a new
  *     cluster; afterwards they are only where to look for it.
- * @param revoked whether the certificate with this serial number is revoked at the moment
+ * @param revoked whether to refuse the certificate with this serial number, beside those that the
+ *     cluster has revoked
  */
 public record LogSettings(
     String name,

@@ -1,7 +1,10 @@
 package org.highwater.consensus;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /** What the log's commands are applied to. One thread calls it at a time. */
 public interface ReplicatedState {
@@ -27,5 +30,22 @@ public interface ReplicatedState {
    * An operator is beginning a new history on this state, and the old one may have gone further.
    * Called on that one node alone, before the first snapshot.
    */
-  default void beginHistory(long unixMs) {}
+  void beginHistory(long unixMs);
+
+  /** The serial numbers of the certificates that the state has as revoked. For any thread. */
+  Set<BigInteger> revoked();
+
+  /**
+   * The same for what {@link #saveTo} wrote and the commands that follow it, which may not be
+   * committed. It leaves the state as it is.
+   */
+  Set<BigInteger> revokedIn(Path directory, Commands later) throws IOException;
+
+  /** These are all that this node knows to be revoked, from any source. It must not block. */
+  void onRevoked(Set<BigInteger> serials);
+
+  /** Reads commands in the order of the log. */
+  interface Commands {
+    void forEach(Consumer<byte[]> reader) throws IOException;
+  }
 }

@@ -122,7 +122,8 @@ public final class Coordinator implements AutoCloseable {
 
     Store store = owned(openStore());
     ClusterState state = new ClusterState(store, metrics);
-    RatisLog log = owned(RatisLog.start(logSettings(state), state, metrics, clock));
+    state.refuse(config.revokedSerials());
+    RatisLog log = owned(RatisLog.start(logSettings(), state, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     Admission admission = owned(Admission.start(config.admission(), fleet, state::catalog));
@@ -176,6 +177,7 @@ public final class Coordinator implements AutoCloseable {
   private void maintain(PeriodicCommands periodicCommands, ClusterState state, RatisLog log) {
     try {
       periodicCommands.run();
+      periodicCommands.carry(log.revoked());
       List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.
       if (log.recovered() && !members.isEmpty() && !members.equals(membersGivenToLog)) {
@@ -192,14 +194,14 @@ public final class Coordinator implements AutoCloseable {
     return fleet == null ? clock.unixMs() : fleet.clusterTimeMs();
   }
 
-  private LogSettings logSettings(ClusterState state) {
+  private LogSettings logSettings() {
     return new LogSettings(
         config.name(),
         config.dataDir(),
         Optional.ofNullable(config.listen()),
         config.coordinators(),
         config.tls(),
-        serial -> state.catalog().revokedSerials().contains(serial));
+        config.revokedSerials()::contains);
   }
 
   private ReportPath.Settings reportSettings() {

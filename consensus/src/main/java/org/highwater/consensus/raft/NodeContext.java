@@ -4,6 +4,7 @@ import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.recovery.CrashObserver;
 import org.highwater.consensus.recovery.DurabilityMarkSender;
 import org.highwater.consensus.storage.LogDisk;
+import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.transport.Links;
 import org.highwater.core.time.Clock;
 
@@ -16,5 +17,6 @@ public record NodeContext(
     Links links,
     DurabilityMarkSender marks,
     CrashObserver crashes,
+    RevokedSerials revoked,
     LogMeters meters,
     Clock clock) {}

@@ -1,13 +1,21 @@
 package org.highwater.consensus.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.highwater.consensus.ReplicatedState;
+import org.highwater.consensus.recovery.Lineage;
+import org.highwater.consensus.storage.DurableFiles;
+import org.highwater.consensus.storage.LogDisk;
 
 /**
  * This node's state and how far it has come. It outlives restarts of the Raft server within the
@@ -15,6 +23,9 @@ import org.highwater.consensus.ReplicatedState;
  */
 public final class Replica {
   private static final byte[] NOTHING = {};
+
+  /** Goes with each saved state, so that a restored snapshot continues the same cluster. */
+  private static final String CLUSTER_FILE = "cluster";
 
   private final ReplicatedState state;
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> waiting =
@@ -26,6 +37,7 @@ public final class Replica {
   private volatile boolean valid;
 
   private volatile boolean used;
+  private volatile long cluster = Lineage.UNKNOWN_CLUSTER;
 
   public Replica(ReplicatedState state) {
     this.state = state;
@@ -90,12 +102,38 @@ public final class Replica {
     furthest = -1;
   }
 
-  synchronized void beginHistory(long unixMs) {
+  public synchronized void beginHistory(long unixMs) {
     state.beginHistory(unixMs);
   }
 
   public synchronized void saveTo(Path directory) throws IOException {
     state.saveTo(directory);
+    DurableFiles.write(directory.resolve(CLUSTER_FILE), Long.toString(cluster).getBytes(UTF_8));
+  }
+
+  public void belongTo(long cluster) {
+    this.cluster = cluster;
+  }
+
+  /** The cluster that a state was saved in. */
+  public static long clusterOf(Path directory) throws IOException {
+    Path file = directory.resolve(CLUSTER_FILE);
+    return Files.exists(file) ? Long.parseLong(Files.readString(file)) : Lineage.UNKNOWN_CLUSTER;
+  }
+
+  /** The serial numbers of the certificates that the state has as revoked. */
+  public Set<BigInteger> revoked() {
+    return valid ? state.revoked() : Set.of();
+  }
+
+  /** The same for a log that has not been applied. */
+  public Set<BigInteger> revokedOn(LogDisk disk) throws IOException {
+    return state.revokedIn(
+        disk.snapshots().latest().orElseThrow().state(),
+        reader ->
+            disk.replay(
+                entry ->
+                    reader.accept(entry.getStateMachineLogEntry().getLogData().toByteArray())));
   }
 
   boolean isAt(long index) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.highwater.consensus.transport.LinkServer;
 
 /**
@@ -15,6 +16,7 @@ import org.highwater.consensus.transport.LinkServer;
 public final class CrashObserver implements LinkServer.PeerObserver {
   private final Map<String, Long> incarnations = new HashMap<>();
   private final Map<String, CrashRecord> crashes = new HashMap<>();
+  private List<Set<String>> voterSets = List.of();
 
   @Override
   public synchronized void onConnected(String name, long incarnation) {
@@ -37,7 +39,22 @@ public final class CrashObserver implements LinkServer.PeerObserver {
     }
   }
 
-  public synchronized List<CrashRecord> records() {
-    return List.copyOf(crashes.values());
+  /** Who can miss a return depends on the voters, so no record outlasts a change of them. */
+  public synchronized void onMembers(RaftMembers members) {
+    if (!members.voters().isEmpty() && !members.voterSets().equals(voterSets)) {
+      if (!voterSets.isEmpty()) {
+        forget();
+      }
+      voterSets = members.voterSets();
+    }
+  }
+
+  public synchronized void forget() {
+    crashes.clear();
+  }
+
+  /** The records that hold while these are the members. */
+  public synchronized List<CrashRecord> records(RaftMembers members) {
+    return members.voterSets().equals(voterSets) ? List.copyOf(crashes.values()) : List.of();
   }
 }

@@ -1,6 +1,8 @@
 package org.highwater.consensus.recovery;
 
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a coordinator says of itself when polled.
@@ -9,6 +11,8 @@ import java.util.List;
  *     restored or forced; 0 for an empty disk
  * @param diskLost it started with an empty or damaged disk and has not caught up yet
  * @param bootstrapping an operator asked it to form a cluster, and it has not yet seen one at work
+ * @param revoked the serial numbers of the certificates that it knows to be revoked
+ * @param applied the index of the last entry that it has applied, if it is recovered
  */
 public record NodeStatus(
     String name,
@@ -20,7 +24,36 @@ public record NodeStatus(
     RaftMembers members,
     boolean diskLost,
     boolean bootstrapping,
-    List<CrashRecord> crashes) {
+    List<CrashRecord> crashes,
+    Lineage lineage,
+    Set<BigInteger> revoked,
+    long applied) {
+
+  /** An earlier release sends no lineage and no revocations. */
+  public NodeStatus {
+    if (lineage == null || lineage.history() != history) {
+      lineage = Lineage.inferred(history, last);
+    }
+    revoked = revoked == null ? Set.of() : Set.copyOf(revoked);
+  }
+
+  /** This node, if its disk counts for nothing. */
+  NodeStatus withoutLog() {
+    return new NodeStatus(
+        name,
+        Stage.WAITING,
+        false,
+        0,
+        0,
+        LogPosition.NONE,
+        RaftMembers.NONE,
+        true,
+        false,
+        List.of(),
+        Lineage.NONE,
+        Set.of(),
+        -1);
+  }
 
   /** Every start goes through these, since a node cannot tell that its disk is old. */
   public enum Stage {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeer;
@@ -43,6 +44,14 @@ public record RaftMembers(
     all.putAll(listeners);
     all.putAll(voters);
     return all;
+  }
+
+  public RaftMembers without(Predicate<String> unwanted) {
+    Map<String, String> keptVoters = new TreeMap<>(voters);
+    Map<String, String> keptListeners = new TreeMap<>(listeners);
+    keptVoters.keySet().removeIf(unwanted);
+    keptListeners.keySet().removeIf(unwanted);
+    return new RaftMembers(keptVoters, formerVoters, keptListeners);
   }
 
   /** Whether this one could elect itself with no message sent. */

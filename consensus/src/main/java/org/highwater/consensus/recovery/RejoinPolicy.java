@@ -1,11 +1,16 @@
 package org.highwater.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.highwater.consensus.recovery.StatusPoll.Absence;
 
 /**
  * Decides when a starting coordinator, which cannot trust its own disk, may take part in Raft. No
@@ -18,7 +23,8 @@ import java.util.stream.Collectors;
  * new as any of theirs. These are rules 1 and 2 of docs/recovery.md, which has the argument.
  *
  * <p>A <em>history</em> numbers one life of the cluster: forming, forcing or restoring it begins a
- * new one. Terms and entries of different histories cannot be compared.
+ * new one. Terms and entries of different histories cannot be compared. The poll says which one
+ * this node belongs in.
  */
 public final class RejoinPolicy {
   private static final String HOW_TO_OVERRIDE =
@@ -50,6 +56,26 @@ public final class RejoinPolicy {
 
   /** For when nobody who answered has a log. The first by name of those told to form it does so. */
   private static StartDecision form(String self, Set<String> voters, StatusPoll poll) {
+    List<String> holders =
+        poll.present().values().stream()
+            .filter(status -> status.history() != 0)
+            .map(NodeStatus::name)
+            .toList();
+    if (!holders.isEmpty()) {
+      return differentClusters(holders);
+    }
+    List<String> distrusted =
+        voters.stream()
+            .filter(name -> poll.absences().get(name) == Absence.DISTRUSTED)
+            .sorted()
+            .toList();
+    if (!distrusted.isEmpty()) {
+      return new StartDecision.Wait(
+          "a coordinator that it can believe: this disk holds no log, and it has word of a revoked"
+              + " certificate against "
+              + names(distrusted)
+              + ". List the revoked ones in tls.revoked");
+    }
     List<String> absent = poll.absentAmong(voters);
     Optional<String> first =
         poll.present().values().stream()
@@ -71,16 +97,37 @@ public final class RejoinPolicy {
         : new StartDecision.Wait(first.get() + " to form the cluster");
   }
 
+  private static StartDecision differentClusters(List<String> names) {
+    return new StartDecision.Wait(
+        "an operator to empty the stray disk: those of %s belong to different clusters"
+            .formatted(names(names)));
+  }
+
   private StartDecision rejoin(String self, Set<String> configuredVoters) {
     RaftMembers members = newest.members();
     if (members.voters().isEmpty()) {
       return new StartDecision.Wait("a coordinator that holds the log");
+    }
+    List<String> unheard = unheardBeforeJoining(self, configuredVoters, members);
+    if (!unheard.isEmpty()) {
+      return new StartDecision.Wait(
+          names(unheard)
+              + ", which may know of revoked certificates that this disk does not. Take any that is"
+              + " gone for good out of this coordinator's configuration file");
     }
     Set<String> voters = new TreeSet<>();
     members.voterSets().forEach(voters::addAll);
     if (members.isSoleVoter(self)) {
       // The disk may date from before the others were added, and nobody else would say so.
       voters.addAll(configuredVoters);
+      // Or it may be from a trial with one coordinator.
+      Optional<NodeStatus> foreign =
+          poll.present().values().stream()
+              .filter(other -> other.history() != 0 && other.history() != history)
+              .findFirst();
+      if (foreign.isPresent() && poll.lineage().cluster() == history) {
+        return differentClusters(List.of(self, foreign.get().name()));
+      }
     }
     StartDecision byAllVoters = accountForAllVoters(voters, members);
     // Rule 1 is the fallback, since it admits the node without a vote.
@@ -93,18 +140,48 @@ public final class RejoinPolicy {
     return byAllVoters;
   }
 
+  /**
+   * Before it takes up a history that is not on its disk, a node gives enough of its configured
+   * voters the chance to say that the source is revoked. Returns whom it still has to hear.
+   */
+  private List<String> unheardBeforeJoining(
+      String self, Set<String> configuredVoters, RaftMembers members) {
+    long own = requireNonNull(poll.present().get(self)).history();
+    boolean isMember = members.everyone().containsKey(self);
+    List<String> unheard = new ArrayList<>();
+    for (String name : poll.absentAmong(configuredVoters)) {
+      Absence absence = poll.absences().get(name);
+      // A disk with a log knows of revocations by itself. An empty one has only the others' word.
+      boolean excused =
+          own != 0
+              ? absence != null
+              : absence == Absence.DISTRUSTED || (absence == Absence.REFUSING && isMember);
+      if (!excused) {
+        unheard.add(name);
+      }
+    }
+    long others = configuredVoters.stream().filter(name -> !name.equals(self)).count();
+    return own == history || meetsEveryMajority(others - unheard.size(), configuredVoters)
+        ? List.of()
+        : unheard;
+  }
+
   /** Rule 2: every voter has answered, or was seen to crash and still refuses connections. */
   private StartDecision accountForAllVoters(Set<String> voters, RaftMembers members) {
     List<String> missing = new ArrayList<>();
     List<CrashRecord> reliedOn = new ArrayList<>();
     for (String name : poll.absentAmong(voters)) {
       List<CrashRecord> crashes = crashesOf(name);
-      if (crashes.isEmpty()
+      if (!cannotReturnUnseen(name, members)
           || crashes.stream().anyMatch(CrashRecord::returned)
-          || !poll.refusing().contains(name)) {
+          || poll.absences().get(name) != Absence.REFUSING) {
         missing.add(name);
       }
-      reliedOn.addAll(crashes);
+      crashes.stream()
+          .max(
+              Comparator.comparingLong((CrashRecord crash) -> crash.mark().term())
+                  .thenComparing(crash -> crash.mark().entry()))
+          .ifPresent(reliedOn::add);
     }
     if (!missing.isEmpty()) {
       return new StartDecision.Wait(
@@ -114,16 +191,29 @@ public final class RejoinPolicy {
               + "). "
               + HOW_TO_OVERRIDE);
     }
+    // Only a voter can be elected, so an entry that no voter has cannot be kept.
+    LogPosition electable = LogPosition.NONE;
+    for (NodeStatus status : poll.present().values()) {
+      if (status.history() == history && voters.contains(status.name())) {
+        electable = electable.max(status.last());
+      }
+    }
     for (CrashRecord crash : crashes) {
-      if (voters.contains(crash.name()) && !newest.last().reaches(crash.mark().entry())) {
-        return new StartDecision.Wait(
-            "a disk with %s, which %s had acknowledged when it stopped (the newest log here is on %s, up to %s). %s"
-                .formatted(
-                    crash.mark().entry(),
-                    crash.name(),
-                    newest.name(),
-                    newest.last(),
-                    HOW_TO_OVERRIDE));
+      if (voters.contains(crash.name()) && !electable.reaches(crash.mark().entry())) {
+        return lacking(
+            crash.mark().entry() + ", which " + crash.name() + " had acknowledged when it stopped");
+      }
+    }
+    for (NodeStatus status : poll.present().values()) {
+      if (status.history() == history
+          && !voters.contains(status.name())
+          && status.applied() > electable.index()) {
+        return lacking(
+            "entry "
+                + status.applied()
+                + ", which only the non-voter "
+                + status.name()
+                + " has, though it was saved");
       }
     }
     for (Set<String> voterSet : members.voterSets()) {
@@ -135,7 +225,35 @@ public final class RejoinPolicy {
                 .formatted(String.join(" and ", lost), newest.name(), HOW_TO_OVERRIDE));
       }
     }
-    return new StartDecision.Admit(history, highestTerm(), newest.last(), members, reliedOn);
+    return new StartDecision.Admit(history, highestTerm(), electable, members, reliedOn);
+  }
+
+  private StartDecision lacking(String entry) {
+    return new StartDecision.Wait(
+        "a disk with %s (the newest log here is on %s, up to %s). %s"
+            .formatted(entry, newest.name(), newest.last(), HOW_TO_OVERRIDE));
+  }
+
+  /**
+   * Whether so many voters hold a record of its crash that it could not have been admitted again
+   * without meeting one of them: one of three, or two of five. Any other holder may have been away.
+   */
+  private boolean cannotReturnUnseen(String name, RaftMembers members) {
+    Set<String> holders =
+        poll.present().values().stream()
+            .filter(holder -> holder.stage() != NodeStatus.Stage.WAITING)
+            .filter(holder -> holder.members().voterSets().equals(members.voterSets()))
+            .filter(holder -> !Collections.disjoint(holder.crashes(), crashesOf(name)))
+            .map(NodeStatus::name)
+            .collect(Collectors.toSet());
+    for (Set<String> voterSet : members.voterSets()) {
+      long others =
+          voterSet.stream().filter(one -> !one.equals(name) && !holders.contains(one)).count();
+      if (!Collections.disjoint(voterSet, holders) && !meetsEveryMajority(others, voterSet)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** It has lost its disk, and nobody knows what was on it. */

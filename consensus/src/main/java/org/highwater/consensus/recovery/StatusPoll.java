@@ -1,74 +1,96 @@
 package org.highwater.consensus.recovery;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.highwater.consensus.transport.Links;
-import org.highwater.consensus.transport.MessageKind;
 
 /**
- * One round of asking the other coordinators for their {@link NodeStatus}.
+ * What a node may believe after a {@link StatusRound}. No I/O.
  *
- * @param present those that answered, and the one that asked
- * @param refusing those whose hosts say that no process is there
+ * @param present those that answered and are believed, and the one that asked
+ * @param absences what is known of the others
+ * @param history the one that the node which asked belongs in, by {@link HistoryChoice}
+ * @param lineage what that node is to record if it has to join that history
  */
-public record StatusPoll(Map<String, NodeStatus> present, Set<String> refusing) {
+public record StatusPoll(
+    Map<String, NodeStatus> present, Map<String, Absence> absences, long history, Lineage lineage) {
+
+  /** A status, and the serial number of the certificate that it came with. */
+  public record Reply(BigInteger serial, NodeStatus status) {}
+
+  /** Why a node is not present. */
+  public enum Absence {
+    /** Its host says that no process is there. */
+    REFUSING,
+    /** The last attempt to connect failed in another way. */
+    OUT_OF_REACH,
+    /** Someone knows that its certificate is revoked, or one that its history came through. */
+    DISTRUSTED
+  }
+
   /**
-   * A node that has not replied by then counts as absent. Chosen by hand: over three round trips of
-   * 120 ms.
+   * Leaves out every reply that any other gives reason to distrust. A node that has missed a
+   * revocation cannot tell which of two that accuse each other is right, so it believes neither.
    */
-  private static final int TIMEOUT_MS = 400;
-
-  private static final ObjectMapper JSON =
-      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-
-  public static StatusPoll take(Links links, NodeStatus self) throws IOException {
-    List<CompletableFuture<byte[]>> calls =
-        links.names().stream()
-            .map(name -> links.call(name, MessageKind.STATUS, 0, new byte[0]))
-            .map(call -> call.completeOnTimeout(null, TIMEOUT_MS, TimeUnit.MILLISECONDS))
+  public static StatusPoll of(
+      NodeStatus self,
+      Set<String> configuredVoters,
+      List<Reply> replies,
+      Map<String, Absence> known) {
+    List<Reply> heard = replies.stream().filter(reply -> !accuses(self, reply)).toList();
+    List<Reply> believed =
+        heard.stream()
+            .filter(reply -> heard.stream().noneMatch(other -> accuses(other.status(), reply)))
             .toList();
-    Map<String, NodeStatus> present = new TreeMap<>(Map.of(self.name(), self));
-    for (CompletableFuture<byte[]> call : calls) {
-      byte[] reply = call.exceptionally(absent -> null).join();
-      if (reply != null) {
-        NodeStatus status = JSON.readValue(reply, NodeStatus.class);
-        present.put(status.name(), status);
-      }
-    }
-    return new StatusPoll(
-        present, links.names().stream().filter(links::refuses).collect(Collectors.toSet()));
+    NodeStatus own =
+        believed.stream().anyMatch(reply -> disowns(reply.status(), self))
+            ? self.withoutLog()
+            : self;
+    Map<String, NodeStatus> present = new TreeMap<>(Map.of(own.name(), own));
+    believed.forEach(reply -> present.put(reply.status().name(), reply.status()));
+    Map<String, Absence> absences = new HashMap<>(known);
+    replies.forEach(reply -> absences.put(reply.status().name(), Absence.DISTRUSTED));
+    absences.keySet().removeAll(present.keySet());
+    long history = HistoryChoice.of(own, configuredVoters, present.values());
+    Lineage lineage =
+        believed.stream()
+            .filter(reply -> reply.status().history() == history && own.history() != history)
+            .min(
+                Comparator.comparing((Reply reply) -> reply.status().diskLost())
+                    .thenComparing(reply -> reply.status().lineage().sources().size()))
+            .map(reply -> reply.status().lineage().through(reply.serial()))
+            .orElse(own.lineage());
+    return new StatusPoll(present, absences, history, lineage);
   }
 
-  public static byte[] encode(NodeStatus self) {
-    try {
-      return JSON.writeValueAsBytes(self);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static boolean accuses(NodeStatus witness, Reply reply) {
+    return witness.revoked().contains(reply.serial()) || disowns(witness, reply.status());
   }
 
-  /** The latest history that anyone is at work in, or else the latest on any disk. */
-  public long history() {
+  /**
+   * Whether the other's history came through a certificate that was revoked in the history which it
+   * claims to replace. Otherwise a node that was misled would mislead the rest.
+   */
+  private static boolean disowns(NodeStatus witness, NodeStatus other) {
+    return other.lineage().supersedes(witness.lineage())
+        && !Collections.disjoint(witness.revoked(), other.lineage().sources());
+  }
+
+  /** The serial numbers that any of those present knows to be revoked. */
+  public Set<BigInteger> revoked() {
     return present.values().stream()
-        .filter(status -> status.stage() != NodeStatus.Stage.WAITING)
-        .mapToLong(NodeStatus::history)
-        .max()
-        .orElseGet(
-            () -> present.values().stream().mapToLong(NodeStatus::history).max().orElseThrow());
+        .flatMap(status -> status.revoked().stream())
+        .collect(Collectors.toSet());
   }
 
   /** The most up-to-date log of that history. */
   public NodeStatus newest() {
-    long history = history();
     return present.values().stream()
         .filter(status -> status.history() == history)
         .max((a, b) -> a.last().compareTo(b.last()))
@@ -76,7 +98,6 @@ public record StatusPoll(Map<String, NodeStatus> present, Set<String> refusing) 
   }
 
   public long recoveredAmong(Set<String> names) {
-    long history = history();
     return names.stream()
         .map(present::get)
         .filter(

@@ -7,8 +7,10 @@ import java.io.File;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
@@ -17,11 +19,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.util.ProtoUtils;
+import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.core.time.Clock;
@@ -33,11 +37,13 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * log/history                          the format of these files, and the number of their history
+ * log/lineage                          that history's cluster and sources
  * log/GROUP/current/raft-meta          term and vote
  * log/GROUP/current/raft-meta.conf     members
  * log/GROUP/current/log_*              entries
  * log/GROUP/sm/TERM_INDEX/             snapshots; every history begins with one
  * set-aside/MILLISECOND/               an earlier log/ that was damaged or superseded
+ * revoked                              see {@link RevokedSerials}
  * </pre>
  */
 public final class LogDisk {
@@ -56,6 +62,8 @@ public final class LogDisk {
   private static final int FORMAT = 2;
 
   private static final Pattern HISTORY_LINE = Pattern.compile("format (\\d+) history (\\d+)");
+  private static final Pattern LINEAGE_LINE =
+      Pattern.compile("cluster (\\d+) sources([ \\p{XDigit}]*)");
   private static final int MAX_SET_ASIDE = 3;
   private static final String SET_ASIDE = "set-aside";
 
@@ -172,7 +180,7 @@ public final class LogDisk {
       Segments.deleteAll(current);
     }
     return new DiskContents(
-        readHistoryNumber(),
+        lineage(readHistoryNumber(), requireNonNull(last.get())).history(),
         Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
         RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
@@ -204,12 +212,33 @@ public final class LogDisk {
             .group(2));
   }
 
-  /** The line is written twice, so that a flipped bit cannot pass for another history or format. */
+  /** Of the history on this disk, whose log ends at that position. */
+  public Lineage lineage(long history, LogPosition last) throws IOException {
+    if (history == 0 || !Files.exists(root.resolve("lineage"))) {
+      return Lineage.inferred(history, last);
+    }
+    Matcher line =
+        line("lineage", LINEAGE_LINE)
+            .orElseThrow(() -> new IOException("its lineage is unreadable"));
+    return new Lineage(
+        history,
+        Long.parseLong(line.group(1)),
+        Arrays.stream(line.group(2).split(" "))
+            .filter(serial -> !serial.isEmpty())
+            .map(serial -> new BigInteger(serial, 16))
+            .collect(Collectors.toSet()));
+  }
+
   private Optional<Matcher> historyLine() {
+    return line("history", HISTORY_LINE);
+  }
+
+  /** The line is written twice, so that a flipped bit cannot pass for another history or format. */
+  private Optional<Matcher> line(String file, Pattern pattern) {
     try {
-      List<String> copies = Files.readAllLines(root.resolve("history"));
+      List<String> copies = Files.readAllLines(root.resolve(file));
       return copies.size() == 2 && copies.get(0).equals(copies.get(1))
-          ? Optional.of(HISTORY_LINE.matcher(copies.get(0))).filter(Matcher::matches)
+          ? Optional.of(pattern.matcher(copies.get(0))).filter(Matcher::matches)
           : Optional.empty();
     } catch (IOException absentOrDamaged) {
       return Optional.empty();
@@ -222,11 +251,15 @@ public final class LogDisk {
   }
 
   /** Starts over with no entries, ready to be sent a history. */
-  public void reset(long history) throws IOException {
+  public void reset(Lineage lineage) throws IOException {
     setAside();
     Files.createDirectories(current);
     Files.createDirectories(group.resolve("sm"));
-    String line = "format " + FORMAT + " history " + history + "\n";
+    String sources =
+        lineage.sources().stream().map(one -> " " + one.toString(16)).collect(Collectors.joining());
+    String origin = "cluster " + lineage.cluster() + " sources" + sources + "\n";
+    DurableFiles.write(root.resolve("lineage"), origin.repeat(2).getBytes(UTF_8));
+    String line = "format " + FORMAT + " history " + lineage.history() + "\n";
     DurableFiles.write(root.resolve("history"), line.repeat(2).getBytes(UTF_8));
     DurableFiles.syncTree(root);
     DurableFiles.sync(dataDir);
@@ -240,11 +273,11 @@ public final class LogDisk {
 
   /** Begins a new history from a state, and only then sets the old one aside. */
   public void beginHistory(
-      long history, LogPosition start, RaftMembers members, Snapshots.Saver state)
+      Lineage lineage, LogPosition start, RaftMembers members, Snapshots.Saver state)
       throws IOException {
     LogDisk draft = new LogDisk(dataDir, "log.draft", clock);
     DurableFiles.delete(draft.root);
-    draft.reset(history);
+    draft.reset(lineage);
     draft.enterTerm(start.term());
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.raft.NodeContext;
 import org.highwater.consensus.raft.Replica;
+import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
@@ -44,7 +46,7 @@ final class Bootstrap {
     }
     RaftMembers everyone = MembershipChanges.membersOf(context.settings().members());
     LOG.info("Forming a new cluster of {}", everyone.everyone().keySet());
-    context.disk().beginHistory(history, new LogPosition(1, 1), everyone, replica::saveTo);
+    begin(history, new LogPosition(1, 1), everyone);
   }
 
   /** Why the request to force or restore would throw away data for nothing, if it would. */
@@ -65,7 +67,9 @@ final class Bootstrap {
 
   void override() throws IOException {
     try {
+      long cluster;
       if (context.bootstrap().forcing()) {
+        cluster = self.lineage().cluster();
         LOG.warn("Forcing a start as the only voter, from {}", self.last());
         // Every entry on this disk is kept, since any of them may have been acknowledged.
         Snapshot snapshot = context.disk().snapshots().latest().orElseThrow();
@@ -73,10 +77,12 @@ final class Bootstrap {
         context.disk().replay(replica::apply);
       } else {
         LOG.warn("Forming a new cluster from the backup, as its only voter");
+        cluster = Replica.clusterOf(context.bootstrap().backup());
         replica.discard();
         replica.load(0, context.bootstrap().backup());
       }
-      beginAsSoleVoter();
+      replica.beginHistory(history);
+      beginAsSoleVoter(cluster);
       context.bootstrap().clear();
     } finally {
       replica.discard();
@@ -87,11 +93,20 @@ final class Bootstrap {
    * The others rejoin as new members. Indexes must keep rising past those of the lost history,
    * which are unknown, but which cannot have outrun the milliseconds.
    */
-  private void beginAsSoleVoter() throws IOException {
+  private void beginAsSoleVoter(long cluster) throws IOException {
     LogSettings settings = context.settings();
     RaftMembers alone =
         new RaftMembers(Map.of(settings.name(), settings.self().logAddress()), Map.of(), Map.of());
     LogPosition start = new LogPosition(self.term() + 1, Math.max(history, replica.applied() + 1));
-    context.disk().beginHistory(history, start, alone, replica::saveTo);
+    begin(cluster, start, alone);
+  }
+
+  private void begin(long cluster, LogPosition start, RaftMembers members) throws IOException {
+    context.revoked().learn(poll.revoked());
+    context.revoked().save();
+    replica.belongTo(cluster);
+    // Those that join add this node's certificate, which they see for themselves, to the sources.
+    Lineage lineage = new Lineage(history, cluster, Set.of());
+    context.disk().beginHistory(lineage, start, members, replica::saveTo);
   }
 }

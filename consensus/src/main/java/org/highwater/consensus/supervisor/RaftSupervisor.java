@@ -23,6 +23,7 @@ import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.RejoinPolicy;
 import org.highwater.consensus.recovery.StartDecision;
 import org.highwater.consensus.recovery.StatusPoll;
+import org.highwater.consensus.recovery.StatusRound;
 import org.highwater.consensus.storage.DiskContents;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
@@ -46,6 +47,7 @@ final class RaftSupervisor {
   private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
   private static final int POLL_GAP_MS = 100;
   private static final int SHORTAGE_SHOWN_MS = 2_000;
+  private static final int WATCH_GAP_MS = 1_000;
 
   private final NodeContext context;
   private final String name;
@@ -61,6 +63,8 @@ final class RaftSupervisor {
   private long nextPollMs;
   private String lacksRoom = "";
   private long lacksRoomUntilMs;
+  private long nextWatchMs;
+  private @Nullable StatusRound watching;
 
   @SuppressWarnings("NullAway.Init")
   private RaftMaintenance maintenance;
@@ -75,11 +79,13 @@ final class RaftSupervisor {
     this.requests = new LeaderRequests(this::node, context.meters(), context.clock());
     this.nextPollMs = context.clock().monotonicMs();
     this.lacksRoomUntilMs = nextPollMs;
+    this.nextWatchMs = nextPollMs;
   }
 
   /** After an exception, call {@link #onFailure} and try again later. */
   void step() throws Exception {
     connect();
+    context.revoked().trySave();
     if (node != null && node.server().wasRemoved()) {
       stop();
     } else if (node != null && node.server().failure().isPresent()) {
@@ -101,6 +107,7 @@ final class RaftSupervisor {
     }
     if (inTouch() && !context.bootstrap().overriding()) {
       waitReason = "word from a majority of the voters";
+      watchForAnotherHistory();
     } else if (recovery.mayPoll() && context.clock().monotonicMs() >= nextPollMs) {
       onPoll(poll());
       nextPollMs = context.clock().monotonicMs() + POLL_GAP_MS;
@@ -117,8 +124,32 @@ final class RaftSupervisor {
     }
   }
 
-  private StatusPoll poll() throws IOException {
-    StatusPoll poll = StatusPoll.take(context.links(), requireNonNull(status()));
+  /** Otherwise a majority that missed a forced start would go on beside it. It never waits. */
+  private void watchForAnotherHistory() throws IOException {
+    if (watching == null && context.clock().monotonicMs() >= nextWatchMs) {
+      NodeStatus self = requireNonNull(recovery.status(recovery.contents(), true));
+      watching = new StatusRound(context.links(), self);
+    } else if (watching != null && watching.isDone()) {
+      StatusPoll poll = watching.finish(configured.voters().keySet());
+      watching = null;
+      nextWatchMs = context.clock().monotonicMs() + WATCH_GAP_MS;
+      if (poll.history() != recovery.contents().history()) {
+        leaveHistory();
+      }
+    }
+  }
+
+  private void leaveHistory() throws IOException {
+    LOG.warn("The cluster is in another history than this node, which now rejoins");
+    stop();
+    recovery.startOver();
+  }
+
+  private StatusPoll poll() {
+    watching = null;
+    StatusPoll poll =
+        new StatusRound(context.links(), requireNonNull(status()))
+            .finish(configured.voters().keySet());
     polled = poll.newest().members();
     return poll;
   }
@@ -128,15 +159,13 @@ final class RaftSupervisor {
       override(poll);
     } else if (recovery.stage() != Stage.WAITING
         && poll.history() != recovery.contents().history()) {
-      LOG.warn("The cluster was restored or forced to start without this node, which now rejoins");
-      stop();
-      recovery.startOver();
+      leaveHistory();
     } else if (recovery.stage() == Stage.RECOVERED) {
       waitReason = whyNoQuorum(poll);
     } else {
       StartDecision decision = RejoinPolicy.decide(name, configured.voters().keySet(), poll);
       if (decision instanceof StartDecision.Admit admit) {
-        admit(admit);
+        admit(admit, poll);
         waitReason = whyNoQuorum(poll);
       } else if (decision instanceof StartDecision.Wait wait) {
         waitReason = wait.reason();
@@ -166,9 +195,9 @@ final class RaftSupervisor {
   }
 
   /** Called again with each poll until caught up, since later evidence may free its vote. */
-  private void admit(StartDecision.Admit decision) throws IOException {
+  private void admit(StartDecision.Admit decision, StatusPoll poll) throws IOException {
     if (node == null) {
-      start(decision.minLog(), recovery.admit(decision));
+      start(decision.minLog(), recovery.admit(decision, poll));
     }
     if (!decision.minLog().equals(LogPosition.BEYOND)) {
       context.marks().inherit(decision.history(), decision.term(), decision.minLog());
@@ -237,7 +266,10 @@ final class RaftSupervisor {
       // Ratis takes up the role of a listener only as it starts.
       stop();
     } else {
-      maintenance.run(wanted, yieldWanted.getAndSet(false), this::poll);
+      // A voter that nobody may believe could never be accounted for. A new certificate brings it
+      // back.
+      maintenance.run(
+          wanted.without(context.links()::isRevoked), yieldWanted.getAndSet(false), this::poll);
     }
   }
 
@@ -284,6 +316,7 @@ final class RaftSupervisor {
     DiskContents own = node == null ? recovery.contents() : null;
     RaftMembers members =
         node != null ? node.server().members() : own != null ? own.members() : RaftMembers.NONE;
+    context.crashes().onMembers(members);
     for (RaftMembers known : List.of(configured, wanted, members, polled)) {
       known
           .everyone()

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,8 +34,9 @@ import org.highwater.consensus.recovery.CrashObserver;
 import org.highwater.consensus.recovery.DurabilityMarkSender;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.StatusPoll;
+import org.highwater.consensus.recovery.StatusRound;
 import org.highwater.consensus.storage.LogDisk;
+import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.transport.LinkServer;
 import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
@@ -102,17 +104,22 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       throws IOException {
     LogDisk disk = new LogDisk(settings.dataDir(), clock);
     disk.requireReadableFormat();
-    PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), settings.revoked());
+    Replica replica = new Replica(state);
+    RevokedSerials revoked =
+        new RevokedSerials(settings.dataDir(), replica::revoked, state::onRevoked);
+    PeerAuthorizer authorizer =
+        PeerAuthorizer.of(settings.credentials(), settings.revoked().or(revoked::contains));
     Links links = new Links(authorizer, clock);
     context =
         new NodeContext(
             settings,
             disk,
             new BootstrapRequests(settings.dataDir()),
-            new Replica(state),
+            replica,
             links,
             new DurabilityMarkSender(links),
             new CrashObserver(),
+            revoked,
             LogMeters.in(meters),
             clock);
     supervisor = new RaftSupervisor(context);
@@ -173,6 +180,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
    */
   public void reconcile(List<Member> members) {
     supervisor.want(MembershipChanges.membersOf(members));
+  }
+
+  /** Every revocation that this node knows of, in this history or in an earlier one. */
+  public Set<BigInteger> revoked() {
+    return context.revoked().all();
   }
 
   @Override
@@ -282,7 +294,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private CompletableFuture<byte[]> answer(NodeStatus status) {
     return status == null
         ? CompletableFuture.failedFuture(new IOException("still checking its disk"))
-        : CompletableFuture.completedFuture(StatusPoll.encode(status));
+        : CompletableFuture.completedFuture(StatusRound.encode(status));
   }
 
   private <T> CompletableFuture<T> completeOnCallbackThread(CompletableFuture<T> result) {

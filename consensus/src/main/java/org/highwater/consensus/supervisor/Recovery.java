@@ -1,16 +1,23 @@
 package org.highwater.consensus.supervisor;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.Map;
+import java.util.Set;
 import org.highwater.consensus.raft.NodeContext;
 import org.highwater.consensus.raft.VotePolicy;
 import org.highwater.consensus.recovery.DurabilityMark;
+import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.NodeStatus.Stage;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.StartDecision;
+import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.consensus.storage.DiskContents;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +40,7 @@ final class Recovery {
   @SuppressWarnings("NullAway.Init")
   private volatile DiskContents contents;
 
+  private volatile Lineage lineage = Lineage.NONE;
   private long mayPollMs;
   private long inspectedMs;
 
@@ -55,8 +63,12 @@ final class Recovery {
   }
 
   /** Before each start of Raft. A process that has run all along knows what it should find. */
-  void inspect() {
+  void inspect() throws IOException {
     DiskContents found = context.disk().inspect();
+    if (found.history() != 0 && stage == Stage.WAITING) {
+      // The file lacks a revocation that was saved but not yet applied, or by an earlier release.
+      learn(context.replica().revokedOn(context.disk()));
+    }
     DurabilityMark announced = context.marks().latest();
     if (stage == Stage.ADMITTED
         || (stage == Stage.RECOVERED
@@ -65,6 +77,12 @@ final class Recovery {
                 || !found.last().reaches(announced.entry())))) {
       startOver();
     }
+    hold(found);
+  }
+
+  private void hold(DiskContents found) throws IOException {
+    lineage = context.disk().lineage(found.history(), found.last());
+    context.replica().belongTo(lineage.cluster());
     contents = found;
     inspectedMs = context.clock().monotonicMs();
   }
@@ -74,6 +92,13 @@ final class Recovery {
     return stage == Stage.WAITING
         && contents.history() == 0
         && context.clock().monotonicMs() - inspectedMs > INSPECTION_GAP_MS;
+  }
+
+  /** A key that was not yet known to be revoked may have forged a crash record. */
+  private void learn(Set<BigInteger> revoked) {
+    if (context.revoked().learn(revoked)) {
+      context.crashes().forget();
+    }
   }
 
   void startOver() {
@@ -86,14 +111,21 @@ final class Recovery {
   }
 
   /** This disk begins a history, so there is nothing that it could have forgotten. */
-  void bootstrapped() {
-    contents = context.disk().inspect();
+  void bootstrapped() throws IOException {
+    hold(context.disk().inspect());
     diskLost = false;
     stage = Stage.ADMITTED;
   }
 
   /** Prepares the disk, and gives the members that Ratis is to know if the disk names none. */
-  RaftMembers admit(StartDecision.Admit decision) throws IOException {
+  RaftMembers admit(StartDecision.Admit decision, StatusPoll poll) throws IOException {
+    if (requireNonNull(poll.present().get(name)).history() != contents.history()) {
+      LOG.warn("This node's history came through a revoked certificate, and is given up");
+      context.replica().discard();
+      context.revoked().forget();
+    }
+    learn(poll.revoked());
+    context.revoked().save();
     RaftMembers known = decision.members();
     // Ratis elects a sole voter without asking, so an outdated list of one voter must not be
     // loaded.
@@ -103,8 +135,8 @@ final class Recovery {
         context.replica().discard();
       }
       diskLost = true;
-      contents = new DiskContents(decision.history(), 0, LogPosition.NONE, RaftMembers.NONE);
-      context.disk().reset(decision.history());
+      context.disk().reset(poll.lineage());
+      hold(new DiskContents(decision.history(), 0, LogPosition.NONE, RaftMembers.NONE));
     }
     context.disk().enterTerm(decision.term());
     LOG.info("Joining in term {}; this disk reaches {}", decision.term(), contents.last());
@@ -139,8 +171,15 @@ final class Recovery {
     LOG.info("Caught up, at {}", now.last());
   }
 
-  /** A recovered node reports its durability mark even while its Raft server is closing. */
-  NodeStatus status(DiskContents held, boolean inTouch) {
+  /**
+   * A recovered node reports its durability mark even while its Raft server is closing. Null in the
+   * moment in which the node changes its history.
+   */
+  @Nullable NodeStatus status(DiskContents held, boolean inTouch) {
+    Lineage origin = lineage;
+    if (origin.history() != held.history()) {
+      return null;
+    }
     Stage reached = stage;
     DurabilityMark announced = context.marks().latest();
     boolean hasMarks = reached == Stage.RECOVERED && announced.history() == held.history();
@@ -154,6 +193,9 @@ final class Recovery {
         held.members(),
         diskLost || held.history() == 0,
         reached != Stage.RECOVERED && context.bootstrap().forming(),
-        context.crashes().records());
+        context.crashes().records(held.members()),
+        origin,
+        context.revoked().all(),
+        hasMarks ? context.replica().applied() : -1);
   }
 }

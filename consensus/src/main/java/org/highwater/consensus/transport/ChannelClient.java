@@ -19,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.TlsConnection;
@@ -42,6 +43,7 @@ final class ChannelClient implements Connection.Listener {
   private final ChannelKind kind;
   private final PeerAuthorizer authorizer;
   private final long incarnation;
+  private final Consumer<Identity> onMet;
   private final TlsConnection connection = new TlsConnection(this, Runnable::run);
   private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
@@ -52,7 +54,16 @@ final class ChannelClient implements Connection.Listener {
 
   private volatile @Nullable Identity peer;
 
-  ChannelClient(String peerName, ChannelKind kind, PeerAuthorizer authorizer, long incarnation) {
+  /**
+   * @param onMet is told of a certificate with the expected name, even of one that is refused
+   */
+  ChannelClient(
+      String peerName,
+      ChannelKind kind,
+      PeerAuthorizer authorizer,
+      long incarnation,
+      Consumer<Identity> onMet) {
+    this.onMet = onMet;
     this.peerName = peerName;
     this.kind = kind;
     this.authorizer = authorizer;
@@ -138,7 +149,10 @@ final class ChannelClient implements Connection.Listener {
   public void opened(Connection opened, Identity other) {
     if (!other.name().equals(peerName)) {
       abort(new SSLPeerUnverifiedException("expected " + peerName + " but met " + other.name()));
-    } else if (authorize(other)) {
+      return;
+    }
+    onMet.accept(other);
+    if (authorize(other)) {
       byte[] hello = ByteBuffer.allocate(9).put((byte) kind.ordinal()).putLong(incarnation).array();
       opened.sendAtOnce(new LinkMessage(MessageKind.HELLO, 0, 0, hello).encode());
       peer = other;

@@ -36,6 +36,9 @@ public final class LinkServer implements AutoCloseable {
 
   private static final int HELLO_BYTES = 9;
 
+  /** A caller greets as soon as its handshake ends. Chosen by hand: over its time for that. */
+  private static final int HELLO_TIMEOUT_MS = 5_000;
+
   /** Answers calls. It runs on a socket's thread, so it must not block. */
   public interface Service {
     CompletableFuture<byte[]> serve(MessageKind kind, long history, byte[] body);
@@ -60,6 +63,7 @@ public final class LinkServer implements AutoCloseable {
   private final PeerAuthorizer authorizer;
   private final Service service;
   private final PeerObserver observer;
+  private final Consumer<String> dropped;
   private volatile boolean closing;
 
   /**
@@ -75,6 +79,7 @@ public final class LinkServer implements AutoCloseable {
     this.authorizer = authorizer;
     this.service = service;
     this.observer = observer;
+    this.dropped = dropped;
     try {
       new TlsPort(
               TlsPort.Limits.coordinators(LinkMessage.MAX_BYTES),
@@ -98,7 +103,10 @@ public final class LinkServer implements AutoCloseable {
   private final class Acceptor implements Connection.Listener {
     @Override
     public void opened(Connection connection, Identity peer) {
-      callers.put(connection, new Caller((TlsConnection) connection, peer));
+      Caller caller = new Caller((TlsConnection) connection, peer);
+      if (!caller.dropIfRefused()) {
+        callers.put(connection, caller);
+      }
     }
 
     @Override
@@ -125,15 +133,30 @@ public final class LinkServer implements AutoCloseable {
     private volatile @Nullable ChannelKind channel;
     private long incarnation;
     private byte[] lastMark = {};
+    private int ungreetedMs;
 
     Caller(TlsConnection connection, Identity peer) {
       this.connection = connection;
       this.peer = peer;
     }
 
+    boolean dropIfRefused() {
+      boolean refused = authorizer.refusal(peer).isPresent();
+      if (refused) {
+        drop("revoked");
+      }
+      return refused;
+    }
+
+    private void drop(String reason) {
+      if (!connection.wasAborted()) {
+        dropped.accept(reason);
+      }
+      connection.reset();
+    }
+
     void onMessage(LinkMessage message) {
-      if (authorizer.refusal(peer).isPresent()) {
-        connection.reset();
+      if (dropIfRefused()) {
         return;
       }
       switch (message.kind()) {
@@ -185,7 +208,16 @@ public final class LinkServer implements AutoCloseable {
      * Nothing is ever sent on the channel for marks: unread bytes would turn its FIN into a reset.
      */
     void keepAlive() {
-      if (channel != null && channel != ChannelKind.MARKS) {
+      if (dropIfRefused()) {
+        return;
+      }
+      if (channel == null) {
+        // Only a greeting counts a connection against its coordinator's three.
+        ungreetedMs += KEEPALIVE_MS;
+        if (ungreetedMs > HELLO_TIMEOUT_MS) {
+          drop("no_greeting");
+        }
+      } else if (channel != ChannelKind.MARKS) {
         send(MessageKind.KEEPALIVE, 0, new byte[0]);
       }
     }
@@ -196,7 +228,10 @@ public final class LinkServer implements AutoCloseable {
 
     void onClosed() {
       newest.remove(key(), this);
-      if (lastMark.length > 0 && !connection.wasAborted() && !closing) {
+      if (lastMark.length > 0
+          && !connection.wasAborted()
+          && !closing
+          && authorizer.refusal(peer).isEmpty()) {
         observer.onExit(peer.name(), incarnation, lastMark);
       }
     }

@@ -13,6 +13,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,6 +115,21 @@ public final class Links implements AutoCloseable {
     return peer != null && peer.refusing;
   }
 
+  /** Whether there is no connection, and not only because none has been tried yet. */
+  public boolean isOutOfReach(String name) {
+    Peer peer = peers.get(name);
+    return peer != null && peer.outOfReach;
+  }
+
+  /** The certificate that was last shown at its address, on the channel for its status. */
+  public Optional<Identity> lastMet(String name) {
+    return Optional.ofNullable(peers.get(name)).map(peer -> peer.met);
+  }
+
+  public boolean isRevoked(String name) {
+    return lastMet(name).flatMap(authorizer::refusal).isPresent();
+  }
+
   /** In words, why the last attempt to connect failed. */
   public String lastError(String name) {
     Peer peer = peers.get(name);
@@ -149,6 +166,8 @@ public final class Links implements AutoCloseable {
     final Map<String, Boolean> refusedAt = new HashMap<>();
     volatile List<String> addresses = List.of();
     volatile boolean refusing;
+    volatile boolean outOfReach;
+    volatile @Nullable Identity met;
     volatile String lastError = "no answer";
     @Nullable String address;
     int attempts;
@@ -165,6 +184,7 @@ public final class Links implements AutoCloseable {
       if (control != null && control.ready()) {
         refusedAt.clear();
         refusing = false;
+        outOfReach = false;
         lastError = "no answer";
         reopenIfEnded(ChannelKind.BULK);
         reopenIfEnded(ChannelKind.MARKS);
@@ -173,6 +193,7 @@ public final class Links implements AutoCloseable {
         if (control != null) {
           Throwable fault = control.fault();
           lastError = String.valueOf(requireNonNull(fault).getMessage());
+          outOfReach = true;
           // Netty's timeout is a ConnectException too, but has no cause.
           refusedAt.put(address, fault.getCause() instanceof ConnectException);
           refusing = known.stream().allMatch(each -> refusedAt.getOrDefault(each, false));
@@ -198,7 +219,9 @@ public final class Links implements AutoCloseable {
     void reopenIfEnded(ChannelKind channel) {
       ChannelClient last = channels.get(channel);
       if (last == null || last.fault() != null) {
-        ChannelClient next = new ChannelClient(name, channel, authorizer, incarnation);
+        ChannelClient next =
+            new ChannelClient(
+                name, channel, authorizer, incarnation, other -> onMet(channel, other));
         channels.put(channel, next);
         String target = address;
         EventLoop loop = channel == ChannelKind.BULK ? bulkLoop : controlLoop;
@@ -210,6 +233,12 @@ public final class Links implements AutoCloseable {
                 next.abort(e);
               }
             });
+      }
+    }
+
+    void onMet(ChannelKind channel, Identity other) {
+      if (channel == ChannelKind.CONTROL) {
+        met = other;
       }
     }
 

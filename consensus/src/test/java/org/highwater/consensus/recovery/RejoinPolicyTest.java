@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.consensus.recovery.NodeStatus.Stage.RECOVERED;
 import static org.highwater.consensus.recovery.NodeStatus.Stage.WAITING;
 
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,59 @@ class RejoinPolicyTest {
     NodeStatus foreign = status("a", WAITING, HISTORY + 1, at(99), THREE);
     assertThat(decide(Set.of(), foreign, working("b", 5), working("c", 5)))
         .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
-    assertWaits(decide(Set.of(), foreign, starting("b", 5), starting("c", 5)), "of b and c");
+    assertThat(decide(Set.of(), foreign, starting("b", 5), starting("c", 5)))
+        .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+    assertWaits(decide(Set.of(), foreign, starting("b", 5), empty("c", false)), "of b and c");
+  }
+
+  @Test
+  void aStrayDiskOfOneVoterNeitherServesNorIsCopied() {
+    NodeStatus stray = status("a", WAITING, HISTORY + 1, at(99), alone("a"));
+    assertWaits(decide(Set.of(), stray, starting("b", 5), empty("c", false)), "stray disk");
+    stray = status("c", WAITING, HISTORY + 1, at(99), alone("c"));
+    assertWaits(decide(Set.of(), empty("a", true), starting("b", 5), stray), "stray disk");
+  }
+
+  @Test
+  void aClustersLatestHistoryWinsWhateverItsStage() {
+    NodeStatus forced = with(status("b", WAITING, HISTORY + 1, at(9), alone("b")), HISTORY, -1);
+    assertThat(decide(Set.of(), starting("a", 5), forced, working("c", 5)))
+        .isEqualTo(new StartDecision.Admit(HISTORY + 1, 3, at(9), alone("b"), List.of()));
+  }
+
+  @Test
+  void ofTwoThatAccuseEachOtherAnEmptyDiskBelievesNeither() {
+    NodeStatus b = with(working("b", 5), HISTORY, 5, "c");
+    NodeStatus c = with(status("c", RECOVERED, HISTORY + 1, at(9), alone("c")), HISTORY, 9, "b");
+    assertWaits(decide(Set.of(), empty("a", false), b, c), "tls.revoked");
+  }
+
+  @Test
+  void ofFiveVotersTwoMustHaveSeenADeathAndTheLaterMarkIsKept() {
+    RaftMembers five =
+        new RaftMembers(Map.of("a", "", "b", "", "c", "", "d", "", "e", ""), Map.of(), Map.of());
+    NodeStatus a = status("a", WAITING, HISTORY, at(6), five);
+    NodeStatus b = status("b", RECOVERED, HISTORY, at(5), five, crash("e", 2, false));
+    NodeStatus c = status("c", WAITING, HISTORY, at(5), five);
+    NodeStatus d = status("d", RECOVERED, HISTORY, at(5), five);
+    assertWaits(decide(Set.of("e"), a, b, c, d), "e, which may hold");
+    d = status("d", RECOVERED, HISTORY, at(5), five, crash("e", 6, false));
+    assertThat(decide(Set.of("e"), a, b, c, d))
+        .isEqualTo(new StartDecision.Admit(HISTORY, 4, at(6), five, d.crashes()));
+  }
+
+  @Test
+  void whatOnlyANonVoterHasIsGivenUpUnlessItWasSaved() {
+    NodeStatus[] all = {empty("a", false), starting("b", 5), starting("c", 5), null};
+    all[3] = with(working("d", 6), HISTORY, 5);
+    assertThat(decide(Set.of(), all))
+        .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+    all[3] = with(working("d", 6), HISTORY, 6);
+    assertWaits(decide(Set.of(), all), "only the non-voter d");
+  }
+
+  private static RaftMembers alone(String name) {
+    return new RaftMembers(Map.of(name, ""), Map.of(), Map.of());
   }
 
   @Test
@@ -115,9 +168,37 @@ class RejoinPolicyTest {
   }
 
   private static StartDecision decide(Set<String> refusing, NodeStatus... present) {
-    Map<String, NodeStatus> byName =
-        Arrays.stream(present).collect(Collectors.toMap(NodeStatus::name, status -> status));
-    return RejoinPolicy.decide("a", THREE.voters().keySet(), new StatusPoll(byName, refusing));
+    Map<String, StatusPoll.Absence> absences =
+        refusing.stream()
+            .collect(Collectors.toMap(name -> name, name -> StatusPoll.Absence.REFUSING));
+    List<StatusPoll.Reply> replies =
+        Arrays.stream(present)
+            .skip(1)
+            .map(one -> new StatusPoll.Reply(serial(one.name()), one))
+            .toList();
+    Set<String> voters = THREE.voters().keySet();
+    return RejoinPolicy.decide("a", voters, StatusPoll.of(present[0], voters, replies, absences));
+  }
+
+  private static BigInteger serial(String name) {
+    return new BigInteger(name, 16);
+  }
+
+  private static NodeStatus with(NodeStatus one, long cluster, long applied, String... revoked) {
+    return new NodeStatus(
+        one.name(),
+        one.stage(),
+        one.inTouch(),
+        one.history(),
+        one.term(),
+        one.last(),
+        one.members(),
+        one.diskLost(),
+        one.bootstrapping(),
+        one.crashes(),
+        new Lineage(one.history(), cluster, Set.of()),
+        Arrays.stream(revoked).map(RejoinPolicyTest::serial).collect(Collectors.toSet()),
+        applied);
   }
 
   private static LogPosition at(long index) {
@@ -139,7 +220,10 @@ class RejoinPolicyTest {
         RaftMembers.NONE,
         true,
         bootstrapping,
-        List.of());
+        List.of(),
+        Lineage.NONE,
+        Set.of(),
+        -1);
   }
 
   private static NodeStatus starting(String name, long index) {
@@ -158,6 +242,18 @@ class RejoinPolicyTest {
       RaftMembers members,
       CrashRecord... seen) {
     return new NodeStatus(
-        name, stage, false, history, 3, last, members, false, false, List.of(seen));
+        name,
+        stage,
+        false,
+        history,
+        3,
+        last,
+        members,
+        false,
+        false,
+        List.of(seen),
+        new Lineage(history, history, Set.of()),
+        Set.of(),
+        -1);
   }
 }

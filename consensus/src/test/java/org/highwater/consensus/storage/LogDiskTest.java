@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
+import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.core.time.Clock;
@@ -16,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class LogDiskTest {
   private static final long HISTORY = 1_799_061_730_412L;
+  private static final Lineage LINEAGE = new Lineage(HISTORY, 7, Set.of(BigInteger.TEN));
 
   @TempDir Path directory;
 
@@ -26,7 +30,7 @@ class LogDiskTest {
   void beginHistory() throws IOException {
     disk = new LogDisk(directory, Clock.SYSTEM);
     RaftMembers members = new RaftMembers(Map.of("a", "localhost:8401"), Map.of(), Map.of());
-    disk.beginHistory(HISTORY, new LogPosition(1, 1), members, Files::createDirectory);
+    disk.beginHistory(LINEAGE, new LogPosition(1, 1), members, Files::createDirectory);
     historyFile = disk.root().resolve("history");
   }
 
@@ -35,6 +39,19 @@ class LogDiskTest {
     disk.requireReadableFormat();
 
     assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void itsLineageIsReadOrElseInferredButNeverMisread() throws IOException {
+    LogPosition last = disk.inspect().last();
+    assertThat(disk.lineage(HISTORY, last)).isEqualTo(LINEAGE);
+
+    Path file = disk.root().resolve("lineage");
+    Files.writeString(file, Files.readString(file).replaceFirst("7", "6"));
+    assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+
+    Files.delete(file);
+    assertThat(disk.lineage(disk.inspect().history(), last).cluster()).isEqualTo(HISTORY);
   }
 
   @Test

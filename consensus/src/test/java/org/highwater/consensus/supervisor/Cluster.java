@@ -65,6 +65,11 @@ final class Cluster implements AutoCloseable {
     return node;
   }
 
+  void renewCertificate(Node node) throws IOException {
+    node.credentials =
+        authority.issueCoordinator(node.name, List.of("localhost"), directory.resolve("renewed"));
+  }
+
   /** Below the range for outgoing connections, which could take the port while its node is down. */
   static int freePort() {
     while (true) {

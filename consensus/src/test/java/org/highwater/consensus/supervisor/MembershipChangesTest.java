@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
@@ -80,8 +81,13 @@ class MembershipChangesTest {
                         RaftMembers.NONE,
                         false,
                         false,
-                        List.of()))
+                        List.of(),
+                        Lineage.NONE,
+                        Set.of(),
+                        -1))
             .collect(Collectors.toMap(NodeStatus::name, status -> status)),
-        Set.of());
+        Map.of(),
+        1,
+        Lineage.NONE);
   }
 }

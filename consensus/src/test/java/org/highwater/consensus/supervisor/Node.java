@@ -25,11 +25,11 @@ final class Node {
   final int port;
   final Path disk;
   private final Path output;
-  private final Credentials credentials;
   private final AtomicLong lastCall = new AtomicLong();
   private volatile Run run;
   volatile boolean voter = true;
   String members;
+  Credentials credentials;
 
   /** Ballast in each snapshot that the node takes. */
   int snapshotMegabytes;

@@ -3,14 +3,21 @@ package org.highwater.consensus.supervisor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedState;
 
 /** A state that notes the first word of each command, in order. The rest is ballast. */
 final class RecordingState implements ReplicatedState {
+  /** A note that begins so revokes the serial number that follows. */
+  static final String REVOKE = "revoke-";
+
+  private volatile Set<BigInteger> revoked = Set.of();
   private final List<String> notes = new ArrayList<>();
   private long lastIndex = -1;
   private boolean jammed;
@@ -28,7 +35,10 @@ final class RecordingState implements ReplicatedState {
       }
     }
     lastIndex = index;
-    notes.add(new String(command, 0, Math.min(command.length, 40), UTF_8).split(" ")[0]);
+    notes.add(noteIn(command));
+    if (noteIn(command).startsWith(REVOKE)) {
+      revoked = revokedBy(notes);
+    }
     return Integer.toString(notes.size()).getBytes(UTF_8);
   }
 
@@ -44,11 +54,41 @@ final class RecordingState implements ReplicatedState {
   public synchronized void loadFrom(Path directory) throws IOException {
     notes.clear();
     notes.addAll(Files.readAllLines(directory.resolve("notes")));
+    revoked = revokedBy(notes);
     lastIndex = -1;
   }
 
   @Override
   public void releaseDisk() {}
+
+  @Override
+  public void beginHistory(long unixMs) {}
+
+  @Override
+  public Set<BigInteger> revoked() {
+    return revoked;
+  }
+
+  @Override
+  public Set<BigInteger> revokedIn(Path directory, Commands later) throws IOException {
+    List<String> all = new ArrayList<>(Files.readAllLines(directory.resolve("notes")));
+    later.forEach(command -> all.add(noteIn(command)));
+    return revokedBy(all);
+  }
+
+  @Override
+  public void onRevoked(Set<BigInteger> serials) {}
+
+  private static String noteIn(byte[] command) {
+    return new String(command, 0, Math.min(command.length, 60), UTF_8).split(" ")[0];
+  }
+
+  private static Set<BigInteger> revokedBy(List<String> notes) {
+    return notes.stream()
+        .filter(note -> note.startsWith(REVOKE))
+        .map(note -> new BigInteger(note.substring(REVOKE.length()), 16))
+        .collect(Collectors.toSet());
+  }
 
   /** While jammed it applies nothing, like a store whose disk refuses writes. */
   synchronized void jam(boolean on) {

@@ -26,9 +26,13 @@ import org.highwater.core.time.Clock;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.tls.Credentials;
+import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,6 +45,7 @@ class LinksTest implements LinkServer.PeerObserver {
   private final AtomicInteger served = new AtomicInteger();
   private final Semaphore greetings = new Semaphore(0);
   private final BlockingQueue<Byte> lastMarks = new LinkedBlockingQueue<>();
+  private final BlockingQueue<String> drops = new LinkedBlockingQueue<>();
   private Authority authority;
   private LinkServer server;
   private Map<String, Set<String>> address;
@@ -62,7 +67,7 @@ class LinksTest implements LinkServer.PeerObserver {
               return CompletableFuture.completedFuture(body);
             },
             this,
-            reason -> {});
+            drops::add);
   }
 
   @AfterEach
@@ -97,6 +102,42 @@ class LinksTest implements LinkServer.PeerObserver {
       assertThat(answers(links, "server")).isFalse();
     }
     assertTurnedAway(client, address);
+  }
+
+  @Test
+  @Tag("slow")
+  void aRevokedOrSilentCallerHoldsNoConnection() throws Exception {
+    Credentials client = coordinator("client");
+    assertDropped(client, "no_greeting");
+    revoked.add(NodeCertificate.read(client.certificate()).identity().serial());
+    assertDropped(client, "revoked");
+  }
+
+  private void assertDropped(Credentials client, String reason) throws Exception {
+    Semaphore closed = new Semaphore(0);
+    Connection.Listener silent =
+        new Connection.Listener() {
+          @Override
+          public void opened(Connection connection, Identity peer) {}
+
+          @Override
+          public void received(Connection connection, byte[] message) {}
+
+          @Override
+          public void closed(Connection connection) {
+            closed.release();
+          }
+        };
+    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try {
+      new TlsConnection(silent, Runnable::run)
+          .dial(
+              address.get("server").iterator().next(), client.clientContext(), loops, socket -> {});
+      closed.acquire();
+      assertThat(drops.poll()).isEqualTo(reason);
+    } finally {
+      loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
+    }
   }
 
   @Test
@@ -137,7 +178,8 @@ class LinksTest implements LinkServer.PeerObserver {
     EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {
       for (int i = 0; i < 100; i++) {
-        ChannelClient channel = new ChannelClient("server", ChannelKind.BULK, authorizer, 1);
+        ChannelClient channel =
+            new ChannelClient("server", ChannelKind.BULK, authorizer, 1, met -> {});
         channel.open(loops.next(), target);
         until(() -> channel.ready() || channel.fault() != null);
         Future<?> closing = loops.next().submit(() -> channel.abort(cause));

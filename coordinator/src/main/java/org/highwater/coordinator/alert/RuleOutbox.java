@@ -186,6 +186,7 @@ final class RuleOutbox {
             (query, epoch) -> query == rule.getQuery() && epoch >= firstEpoch && epoch <= lastEpoch,
             PAGE_BYTES);
     for (StreamEvent event : page.events()) {
+      skipLostEpochs(follower, event.position());
       for (Alert alert : follower.accept(AnswerJson.parse(event.json()))) {
         alerts.add(alert);
         if (alert.firing()) {
@@ -202,7 +203,17 @@ final class RuleOutbox {
         return event.position();
       }
     }
+    skipLostEpochs(follower, page.throughPosition());
     return page.throughPosition();
+  }
+
+  /** Epochs that a new history closed will never have the answers that the rule waits for. */
+  private void skipLostEpochs(RevisionFollower follower, long position) {
+    long epoch = state.answers().firstEpochAfter(position);
+    if (follower.nextEpoch() < epoch) {
+      meters.skippedEpochs.increment(epoch - follower.nextEpoch());
+      follower.skipTo(epoch);
+    }
   }
 
   /**

@@ -1,10 +1,13 @@
 package org.highwater.coordinator.config;
 
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.aggregation.report.ReportPath;
 import org.highwater.core.answer.DeviceSet;
@@ -18,6 +21,7 @@ import org.highwater.wire.tls.Credentials;
 /**
  * A coordinator's one configuration file. docs/reference/configuration.md describes every key.
  *
+ * @param revokedSerials of certificates to refuse, beside those that the cluster has revoked
  * @param listen the host to bind the log, peer and switch ports to; null for each one's own host
  * @param coordinators the members that it knows, itself included
  * @param switches enrolled when the cluster is formed
@@ -29,6 +33,7 @@ public record CoordinatorConfig(
     String name,
     Path dataDir,
     Credentials tls,
+    Set<BigInteger> revokedSerials,
     String listen,
     List<Member> coordinators,
     DeviceSet switches,
@@ -65,7 +70,7 @@ public record CoordinatorConfig(
     if (members.stream().noneMatch(member -> member.name().equals(name))) {
       throw root.get("name").wrong("\"" + name + "\" is not among the coordinators");
     }
-    Setting tls = root.get("tls").allowing("authority", "certificate", "key");
+    Setting tls = root.get("tls").allowing("authority", "certificate", "key", "revoked");
     return new CoordinatorConfig(
         name,
         dataDir(root.get("data_dir")),
@@ -73,6 +78,7 @@ public record CoordinatorConfig(
             tls.get("authority").readableFile(),
             tls.get("certificate").readableFile(),
             tls.get("key").readableFile()),
+        tls.get("revoked").or(Set.of(), CoordinatorConfig::serials),
         root.get("listen").or(null, Setting::text),
         members,
         root.get("switches")
@@ -92,6 +98,12 @@ public record CoordinatorConfig(
   public InetSocketAddress bindAddress(String address) {
     InetSocketAddress named = Addresses.hostAndPort(address);
     return new InetSocketAddress(listen != null ? listen : named.getHostString(), named.getPort());
+  }
+
+  private static Set<BigInteger> serials(Setting list) {
+    return list.items().stream()
+        .map(serial -> serial.parsed("a serial number in hex", hex -> new BigInteger(hex, 16)))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static TimeBudget timeBudget(Setting network) {

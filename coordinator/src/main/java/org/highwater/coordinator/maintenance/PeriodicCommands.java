@@ -1,7 +1,9 @@
 package org.highwater.coordinator.maintenance;
 
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -12,6 +14,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.machine.SecretRotation;
+import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.RotateSecret;
@@ -85,6 +88,24 @@ public final class PeriodicCommands implements Runnable {
       return;
     }
     pending = log.append(command.build().toByteArray(), TIMEOUT);
+  }
+
+  /**
+   * Saves again the revocations that this node knows of, and a forced start or restore has lost.
+   */
+  public void carry(Set<BigInteger> known) {
+    if (!pending.isDone() || !log.inTouch() || !knowsTime.getAsBoolean() || !state.isFormed()) {
+      return;
+    }
+    Set<BigInteger> saved = state.revoked();
+    CarryRevocations.Builder lost = CarryRevocations.newBuilder();
+    known.stream()
+        .filter(one -> !saved.contains(one))
+        .forEach(one -> lost.addSerials(one.toString(16)));
+    if (lost.getSerialsCount() > 0) {
+      Command.Builder command = Command.newBuilder().setTimestampMs(clusterTimeMs.getAsLong());
+      pending = log.append(command.setCarryRevocations(lost).build().toByteArray(), TIMEOUT);
+    }
   }
 
   /** Whether this coordinator is the one that gives such commands. Safe for any thread. */

@@ -15,6 +15,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import org.highwater.admission.AdmissionSettings;
@@ -100,6 +101,7 @@ final class Node implements AutoCloseable {
             name,
             directory,
             null,
+            Set.of(),
             null,
             List.of(new Member("a", "h:1", "h:2", "h:3", NEIGHBOUR, true)),
             DeviceSet.parse("0-15"),

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
@@ -225,6 +226,10 @@ public final class AlertState {
         .forEach(
             rule ->
                 rules.put(rule.getNumber(), rule.toBuilder().setFirstEpoch(firstEpoch).build()));
+  }
+
+  void skipNumbers(LongUnaryOperator skip) {
+    lastNumber = skip.applyAsLong(lastNumber);
   }
 
   SavedAlerts save() {

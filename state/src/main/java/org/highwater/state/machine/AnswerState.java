@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.Plan;
@@ -18,6 +19,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.AnswerHead;
 import org.highwater.state.message.EpochSpan;
+import org.highwater.state.message.LostEpochs;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.model.StoredQuery;
@@ -60,6 +62,7 @@ public final class AnswerState {
   private final Tables store;
   private volatile RecentEvents tail;
   private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
+  private final List<LostEpochs> lost = new CopyOnWriteArrayList<>();
   private volatile long lastPosition;
   private volatile long goneThroughPosition;
   private volatile long droppedThroughPosition;
@@ -75,6 +78,7 @@ public final class AnswerState {
     oldestEpoch = saved.getOldestEpoch();
     highestEpoch = saved.getHighestEpoch();
     saved.getSpansList().forEach(span -> spans.put(span.getEpoch(), span));
+    lost.addAll(saved.getLostList());
     revisions = new Revisions(saved);
     tail = new RecentEvents(lastPosition + 1);
   }
@@ -96,6 +100,21 @@ public final class AnswerState {
   /** Every event after this position is still kept. Rises before anything is deleted. */
   public long goneThroughPosition() {
     return goneThroughPosition;
+  }
+
+  /** Whether what this epoch lacks may have been published in a history that was lost. */
+  public boolean isLost(long epoch) {
+    return lost.stream()
+        .anyMatch(gap -> gap.getFirstEpoch() <= epoch && epoch < gap.getNextEpoch());
+  }
+
+  /** After this position of the stream, a lost history keeps all earlier epochs from an answer. */
+  public long firstEpochAfter(long position) {
+    return lost.stream()
+        .filter(gap -> gap.getPosition() <= position)
+        .mapToLong(LostEpochs::getNextEpoch)
+        .max()
+        .orElse(0);
   }
 
   /** A position before every answer, past or future, of this epoch and later ones. */
@@ -235,6 +254,7 @@ public final class AnswerState {
     long limit = Math.min(Epochs.at(beforeMs), revisions.finalizedBelowEpoch());
     long spared = spans.keySet().stream().skip(EPOCHS_PER_TICK).findFirst().orElse(limit);
     oldestEpoch = firstWrittenSince(beforeMs, oldestEpoch, Math.min(limit, spared));
+    lost.removeIf(gap -> gap.getNextEpoch() <= oldestEpoch);
     Map<Long, EpochSpan> expired = spans.headMap(oldestEpoch);
     if (!expired.isEmpty()) {
       for (EpochSpan span : expired.values()) {
@@ -256,6 +276,22 @@ public final class AnswerState {
   }
 
   /**
+   * Closes every epoch before this one, since the lost history may have published or revised it.
+   * The answers that are here stay readable.
+   */
+  void beginHistory(long epoch, long nowMs) {
+    skipPositions(nowMs);
+    long first = revisions.finalizedBelowEpoch();
+    revisions.finalizeBelow(Math.max(epoch, highestEpoch + 1));
+    lost.add(
+        LostEpochs.newBuilder()
+            .setFirstEpoch(first)
+            .setNextEpoch(revisions.finalizedBelowEpoch())
+            .setPosition(lastPosition)
+            .build());
+  }
+
+  /**
    * Puts every position of an earlier history in the past, where a client that resumes is told of
    * the gap. Positions stay below 2^53, which browsers can count to.
    */
@@ -274,6 +310,7 @@ public final class AnswerState {
             .setDroppedThroughPosition(droppedThroughPosition)
             .setOldestEpoch(oldestEpoch)
             .setHighestEpoch(highestEpoch)
+            .addAllLost(lost)
             .addAllSpans(spans.values());
     revisions.saveTo(saved);
     return saved.build();

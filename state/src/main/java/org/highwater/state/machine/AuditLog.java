@@ -4,6 +4,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongUnaryOperator;
 import org.highwater.state.message.AuditEntry;
 import org.highwater.state.store.Changes;
 import org.highwater.state.store.Keys;
@@ -22,14 +26,39 @@ public final class AuditLog {
   private final Tables store;
   private volatile long lastSequence;
 
-  AuditLog(Tables store, long lastSequence) {
+  /** From the number that a new history went on after, to the last one before it. */
+  private final NavigableMap<Long, Long> gaps = new ConcurrentSkipListMap<>();
+
+  AuditLog(Tables store, long lastSequence, Map<Long, Long> gaps) {
     this.store = store;
     this.lastSequence = lastSequence;
+    this.gaps.putAll(gaps);
   }
 
-  /** Entries are numbered from 1, without gaps. */
+  /** Entries are numbered from 1, with a gap only where a new history began. */
   public long lastSequence() {
     return lastSequence;
+  }
+
+  /** The number that the newest {@code count} entries come after. */
+  public long sequenceBeforeNewest(long count) {
+    long sequence = lastSequence - count;
+    for (Map.Entry<Long, Long> gap : gaps.descendingMap().entrySet()) {
+      if (sequence < gap.getKey()) {
+        sequence -= gap.getKey() - gap.getValue();
+      }
+    }
+    return Math.max(0, sequence);
+  }
+
+  Map<Long, Long> gaps() {
+    return gaps;
+  }
+
+  void skipNumbers(LongUnaryOperator skip) {
+    long next = skip.applyAsLong(lastSequence);
+    gaps.put(next, lastSequence);
+    lastSequence = next;
   }
 
   /** Oldest first. Reads the disk. */
@@ -54,7 +83,7 @@ public final class AuditLog {
     Changes changes = new Changes();
     changes.put(Table.AUDIT, Keys.of(sequence), entry.setSequence(sequence).build().toByteArray());
     if (sequence > ENTRIES_KEPT && sequence % DROP_EVERY == 0) {
-      changes.dropBelow(Table.AUDIT, sequence - ENTRIES_KEPT);
+      changes.dropBelow(Table.AUDIT, sequenceBeforeNewest(ENTRIES_KEPT - 1));
     }
     store.write(changes);
     lastSequence = sequence;

@@ -7,17 +7,21 @@ import io.micrometer.core.instrument.Timer;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
@@ -50,6 +54,11 @@ public final class ClusterState implements ReplicatedState {
   private final Timer applying;
   private final Timer saving;
   private volatile StateParts parts;
+
+  /** These two are this node's own, and so affect only the catalog. */
+  private volatile Set<BigInteger> configuredRevoked = Set.of();
+
+  private volatile Set<BigInteger> knownRevoked = Set.of();
   private volatile Catalog catalog = Catalog.EMPTY;
 
   public ClusterState(Tables store, MeterRegistry metrics) {
@@ -195,6 +204,11 @@ public final class ClusterState implements ReplicatedState {
         new RequestApplier(parts).rotateSecret(command);
         refreshCatalog();
       }
+      case CARRY_REVOCATIONS -> {
+        parts.cluster.revoke(command.getCarryRevocations().getSerialsList());
+        parts.queries.rotation.expose();
+        refreshCatalog();
+      }
       // Skipping it would leave this replica different from the others.
       case KIND_NOT_SET -> throw new IllegalStateException("a command of a newer version: upgrade");
       default -> {
@@ -250,16 +264,46 @@ public final class ClusterState implements ReplicatedState {
   public synchronized void beginHistory(long unixMs) {
     if (parts.isFormed()) {
       parts.queries.rebase(unixMs);
-      parts.answers.skipPositions(unixMs);
+      parts.skipIds(unixMs);
+      // The switches measured the epochs until then by the lost plan.
+      parts.answers.beginHistory(Epochs.at(unixMs + RequestApplier.NOTICE_MS) + 1, unixMs);
+      // The lost history may have dismissed a node that knows the secrets.
+      parts.queries.rotation.expose();
       refreshCatalog();
     }
   }
 
+  @Override
+  public Set<BigInteger> revoked() {
+    return parts.cluster.revokedSerials();
+  }
+
+  @Override
+  public Set<BigInteger> revokedIn(Path directory, Commands later) throws IOException {
+    RevocationScan scan =
+        new RevocationScan(
+            Snapshot.parseFrom(Files.readAllBytes(directory.resolve(SNAPSHOT_FILE))));
+    later.forEach(scan::read);
+    return scan.serials();
+  }
+
+  @Override
+  public void onRevoked(Set<BigInteger> serials) {
+    knownRevoked = serials;
+  }
+
+  /** Has this node's catalog list these as revoked too. Call it before the log starts. */
+  public void refuse(Set<BigInteger> configured) {
+    configuredRevoked = configured;
+  }
+
   /** Keeps the old object if nothing changed, since a new one sets others to work. */
   private void refreshCatalog() {
+    Set<BigInteger> revoked = new HashSet<>(configuredRevoked);
+    revoked.addAll(knownRevoked);
     Catalog fresh =
         parts.isFormed()
-            ? parts.cluster.catalog(parts.queries.plan(), parts.queries.reservedKeys())
+            ? parts.cluster.catalog(parts.queries.plan(), parts.queries.reservedKeys(), revoked)
             : Catalog.EMPTY;
     if (!fresh.equals(catalog)) {
       catalog = fresh;

@@ -4,13 +4,12 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -28,7 +27,6 @@ public final class MembershipState {
   private static final int REMOVED_KEPT = 16;
 
   private final SortedMap<String, SavedMember> members = new TreeMap<>();
-  private final SortedSet<BigInteger> revokedSerials = new TreeSet<>();
   private DeviceSet enrolled;
   private long fleetChangedMs;
 
@@ -36,6 +34,8 @@ public final class MembershipState {
   private volatile Map<Integer, String> deviceNames = Map.of();
 
   private volatile List<Member> removed;
+
+  private volatile Set<BigInteger> revokedSerials = Set.of();
 
   MembershipState(SavedCluster saved) {
     removed = saved.getRemovedMembersList().stream().map(MembershipState::member).toList();
@@ -49,7 +49,7 @@ public final class MembershipState {
     enrolled = DeviceSet.parse(saved.getEnrolled());
     deviceNames = Map.of();
     name(saved.getDeviceNamesList());
-    saved.getRevokedSerialsList().forEach(this::revoke);
+    revoke(saved.getRevokedSerialsList());
   }
 
   DeviceSet enrolled() {
@@ -97,8 +97,14 @@ public final class MembershipState {
     enrolled = enrolled.minus(DeviceSet.parse(ids));
   }
 
-  void revoke(String serial) {
-    revokedSerials.add(new BigInteger(serial, 16));
+  Set<BigInteger> revokedSerials() {
+    return revokedSerials;
+  }
+
+  void revoke(List<String> serials) {
+    Set<BigInteger> more = new HashSet<>(revokedSerials);
+    serials.forEach(serial -> more.add(new BigInteger(serial, 16)));
+    revokedSerials = Set.copyOf(more);
   }
 
   void put(SavedMember member) {
@@ -129,12 +135,17 @@ public final class MembershipState {
     return removed;
   }
 
-  Catalog catalog(Plan plan, Map<Long, Long> reservedKeys) {
+  /**
+   * @param alsoRevoked what this node knows from outside the state
+   */
+  Catalog catalog(Plan plan, Map<Long, Long> reservedKeys, Set<BigInteger> alsoRevoked) {
+    Set<BigInteger> revoked = new HashSet<>(revokedSerials);
+    revoked.addAll(alsoRevoked);
     return new Catalog(
         plan,
         enrolled,
         members.values().stream().map(MembershipState::member).toList(),
-        Set.copyOf(revokedSerials),
+        Set.copyOf(revoked),
         fleetChangedMs,
         reservedKeys);
   }
@@ -154,7 +165,8 @@ public final class MembershipState {
                 .toList())
         .addAllMembers(members.values())
         .addAllRemovedMembers(removed.stream().map(MembershipState::saved).toList())
-        .addAllRevokedSerials(revokedSerials.stream().map(serial -> serial.toString(16)).toList())
+        .addAllRevokedSerials(
+            revokedSerials.stream().sorted().map(serial -> serial.toString(16)).toList())
         .build();
   }
 

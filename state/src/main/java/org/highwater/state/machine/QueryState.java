@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
@@ -37,12 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The queries, and the plan that follows from them. Any thread may call the public methods. */
 public final class QueryState {
-
-  /**
-   * A lost cluster may have given out ids that this state never saw, and none may be reused. This
-   * is 115 days of one new query a second.
-   */
-  private static final long NUMBERS_SKIPPED_AFTER_LOSS = 10_000_000;
 
   /** How many idempotency keys with a 422 the first release kept. */
   private static final int MAX_REFUSED_KEYS = 10_000;
@@ -408,8 +403,11 @@ public final class QueryState {
     raiseVersion(nowMs);
     baseVersion = version;
     all().forEach(query -> put(query.rebased(query.planned().firstEpoch(), version)));
-    lastNumber += NUMBERS_SKIPPED_AFTER_LOSS;
     replan();
+  }
+
+  void skipNumbers(LongUnaryOperator skip) {
+    lastNumber = skip.applyAsLong(lastNumber);
   }
 
   SavedQueries save() {

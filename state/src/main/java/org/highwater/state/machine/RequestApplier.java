@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestApplier {
 
   /** How long a new query's plan has to reach every switch. Chosen by hand: half an epoch. */
-  private static final long NOTICE_MS = 2_500;
+  static final long NOTICE_MS = 2_500;
 
   /**
    * The most by which a slow command for a prefix list is moved up to the present. Chosen by hand.
@@ -235,7 +235,7 @@ final class RequestApplier {
       case RETIRE -> parts.cluster.retire(command.getRetire());
       case PUT_MEMBER -> parts.cluster.put(command.getPutMember());
       case REMOVE_MEMBER -> parts.cluster.remove(command.getRemoveMember());
-      case REVOKE_CERTIFICATE -> parts.cluster.revoke(command.getRevokeCertificate());
+      case REVOKE_CERTIFICATE -> parts.cluster.revoke(List.of(command.getRevokeCertificate()));
       case RESTORE -> restore(command.getRestore(), firstEpoch(command));
       default -> throw new IllegalStateException("not a request: " + command.getKindCase());
     }
@@ -291,6 +291,11 @@ final class RequestApplier {
     parts.alerts.restore(backup.getAlerts(), firstEpoch);
     parts.answers.restartAt(firstEpoch);
     parts.queries.restore(backup.getQueries(), queries, lists, firstEpoch, parts.timeMs);
+    if (backup.getIdsFromClock()) {
+      parts.skipIds(parts.timeMs);
+    } else {
+      parts.queries.skipNumbers(last -> last + StateParts.IDS_SKIPPED);
+    }
   }
 
   /** The first to start after the notice, and never one that is known to have begun. */

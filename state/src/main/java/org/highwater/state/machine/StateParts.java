@@ -1,5 +1,6 @@
 package org.highwater.state.machine;
 
+import java.util.function.LongUnaryOperator;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Backup;
@@ -17,6 +18,9 @@ final class StateParts {
 
   /** A tick is sent for 2 s at most, so one that is further behind than this was not just slow. */
   private static final long MAX_TICK_AGE_MS = Epochs.LENGTH_MS;
+
+  /** How far ids jump where the clock is of no use. This is 115 days of one new id a second. */
+  static final long IDS_SKIPPED = 10_000_000;
 
   final MembershipState cluster;
   final QueryState queries;
@@ -36,7 +40,7 @@ final class StateParts {
     queries = new QueryState(saved.getQueries(), cluster.enrolled().size());
     answers = new AnswerState(store, saved.getAnswers());
     tokens = new TokenState(saved.getTokensList());
-    audit = new AuditLog(store, saved.getAuditSequence());
+    audit = new AuditLog(store, saved.getAuditSequence(), saved.getAuditGapsMap());
     alerts = new AlertState(saved.getAlerts());
     outcomes = new Outcomes(saved);
     stamps = new ChangeStamps(saved.getStamps());
@@ -91,6 +95,17 @@ final class StateParts {
     outcomes.tick(nowMs, keyRetentionMs);
   }
 
+  /**
+   * Passes over every id that a lost history may have given out. No history gives out ids faster
+   * than the milliseconds pass, so this holds however often one copy is restored.
+   */
+  void skipIds(long nowMs) {
+    LongUnaryOperator skip = last -> last < nowMs ? nowMs : last + IDS_SKIPPED;
+    queries.skipNumbers(skip);
+    alerts.skipNumbers(skip);
+    audit.skipNumbers(skip);
+  }
+
   Snapshot save() {
     return outcomes
         .addTo(Snapshot.newBuilder())
@@ -101,6 +116,7 @@ final class StateParts {
         .addAllTokens(tokens.all())
         .setStamps(stamps.save())
         .setAlerts(alerts.save())
+        .putAllAuditGaps(audit.gaps())
         .setAuditSequence(audit.lastSequence())
         .build();
   }

@@ -226,7 +226,7 @@ class ClusterStateTest {
     long lost = state.answers().lastPosition() + 500;
     replica.nowMs += 1_000;
     state.beginHistory(replica.nowMs);
-    replica.run(1);
+    replica.run(2);
 
     Plan plan = state.catalog().plan();
     assertThat(plan.baseVersion()).isGreaterThan(query.addedVersion());
@@ -237,7 +237,7 @@ class ClusterStateTest {
     assertThat(
             answers.storedAfter(answers.positionBefore(0), (q, e) -> true, 1 << 20).get().events())
         .extracting(StreamEvent::epoch)
-        .containsExactly(query.firstEpoch(), query.firstEpoch() + 1, query.firstEpoch() + 2);
+        .containsExactly(query.firstEpoch(), query.firstEpoch() + 1, query.firstEpoch() + 3);
   }
 
   @Test

@@ -45,14 +45,22 @@ final class AnswerReads {
     }
     long epoch = when.contains(":") ? Call.epochAt("epoch", when) : Call.wholeNumber("epoch", when);
     long revision = revision(call);
-    long query = Queries.find(backend, call.pathParameter("id")).number();
+    PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
     if (revision == LATEST) {
       backend.catchUp();
     }
     return backend
-        .lookUp(() -> Optional.ofNullable(readKept(query, epoch, revision)))
+        .lookUp(() -> Optional.ofNullable(readKept(query.number(), epoch, revision)))
         .map(Reply::json)
-        .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "this answer is not published"));
+        .orElseThrow(() -> absence(query, epoch));
+  }
+
+  private Problem absence(PlannedQuery query, long epoch) {
+    return query.isActiveIn(epoch) && backend.state().answers().isLost(epoch)
+        ? new Problem(
+            Problem.Kind.GONE,
+            "if this answer was published, it was lost when the cluster was forced to start or restored")
+        : new Problem(Problem.Kind.NOT_FOUND, "this answer is not published");
   }
 
   private Reply latest(Call call) {

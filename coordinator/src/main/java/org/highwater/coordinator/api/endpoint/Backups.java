@@ -54,7 +54,7 @@ public final class Backups {
     Backup backup =
         whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
     requireRestorable(backup, Problem.Kind.TOO_LARGE);
-    backend.change(call, Command.newBuilder().setRestore(backup));
+    backend.change(call, Command.newBuilder().setRestore(backup.toBuilder().setIdsFromClock(true)));
     backend.catchUp();
     ObjectNode json =
         Json.object()

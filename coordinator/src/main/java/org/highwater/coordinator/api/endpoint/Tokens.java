@@ -116,7 +116,7 @@ public final class Tokens {
     int limit = (int) Math.max(1, Math.min(MAX_AUDIT_ENTRIES, asked));
     backend.catchUp();
     AuditLog audit = backend.state().audit();
-    long after = call.number("after").orElse(Math.max(0, audit.lastSequence() - limit));
+    long after = call.number("after").orElse(audit.sequenceBeforeNewest(limit));
     ObjectNode json = Json.object();
     ArrayNode entries = json.putArray("entries");
     for (AuditEntry entry : audit.after(after, limit)) {

@@ -1,0 +1,54 @@
+package org.highwater.consensus.recovery;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Decides which history a node belongs in. Within one cluster it is the latest, whatever the stage
+ * of those that hold it. A node leaves its cluster only for one that most of its configured voters
+ * hold. No I/O.
+ */
+final class HistoryChoice {
+  private HistoryChoice() {}
+
+  /** Returns 0 if nobody has a log, or if this node has none and cannot choose between clusters. */
+  static long of(NodeStatus self, Set<String> configuredVoters, Collection<NodeStatus> all) {
+    Map<Long, List<NodeStatus>> clusters =
+        all.stream()
+            .filter(status -> status.history() != 0)
+            .collect(Collectors.groupingBy(status -> latestOf(status, all)));
+    List<Long> inTouch =
+        clusters.entrySet().stream()
+            .filter(cluster -> cluster.getValue().stream().anyMatch(NodeStatus::inTouch))
+            .map(Map.Entry::getKey)
+            .toList();
+    Optional<Long> heldByMost =
+        clusters.entrySet().stream()
+            .filter(cluster -> isHeldByMost(cluster.getValue(), configuredVoters))
+            .map(Map.Entry::getKey)
+            .findAny();
+    if (self.history() != 0) {
+      long own = latestOf(self, all);
+      return inTouch.contains(own) ? own : heldByMost.orElse(own);
+    }
+    Collection<Long> candidates = inTouch.isEmpty() ? clusters.keySet() : inTouch;
+    return heldByMost.orElse(candidates.size() == 1 ? candidates.iterator().next() : 0L);
+  }
+
+  private static long latestOf(NodeStatus status, Collection<NodeStatus> all) {
+    return all.stream()
+        .filter(other -> other.lineage().supersedes(status.lineage()))
+        .mapToLong(NodeStatus::history)
+        .max()
+        .orElse(status.history());
+  }
+
+  private static boolean isHeldByMost(List<NodeStatus> holders, Set<String> voters) {
+    return holders.stream().filter(one -> !one.diskLost() && voters.contains(one.name())).count()
+        > voters.size() / 2;
+  }
+}

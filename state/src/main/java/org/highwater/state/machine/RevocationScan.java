@@ -1,0 +1,62 @@
+package org.highwater.state.machine;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Token;
+
+/**
+ * Finds the revoked certificates in a snapshot and the commands after it, without applying them. A
+ * starting coordinator needs them before it may believe anyone, and so before it may apply.
+ */
+final class RevocationScan {
+  private final List<String> serials = new ArrayList<>();
+  private final Map<String, Token> tokens = new HashMap<>();
+
+  RevocationScan(Snapshot snapshot) {
+    serials.addAll(snapshot.getCluster().getRevokedSerialsList());
+    snapshot.getTokensList().forEach(token -> tokens.put(token.getId(), token));
+  }
+
+  void read(byte[] bytes) {
+    Command command;
+    try {
+      command = Command.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException reportedWhenApplied) {
+      return;
+    }
+    // The API has checked the caller's role, but its token may have ended on the way to the log.
+    Token caller = tokens.getOrDefault(command.getCaller().getToken(), Token.getDefaultInstance());
+    if (!TokenState.isValid(caller, command.getTimestampMs())) {
+      return;
+    }
+    switch (command.getKindCase()) {
+      case REVOKE_CERTIFICATE -> serials.add(command.getRevokeCertificate());
+      case CARRY_REVOCATIONS -> serials.addAll(command.getCarryRevocations().getSerialsList());
+      case RESTORE -> serials.addAll(command.getRestore().getCluster().getRevokedSerialsList());
+      case ISSUE_TOKEN ->
+          tokens.putIfAbsent(command.getIssueToken().getId(), command.getIssueToken());
+      case REVOKE_TOKEN -> {
+        // A token may fail to revoke itself, as the last administrator's does.
+        if (!command.getRevokeToken().equals(command.getCaller().getToken())) {
+          tokens.put(command.getRevokeToken(), Token.newBuilder().setRevokedAtMs(1).build());
+        }
+      }
+      default -> {}
+    }
+  }
+
+  Set<BigInteger> serials() {
+    return serials.stream()
+        .filter(serial -> serial.matches("\\p{XDigit}+"))
+        .map(serial -> new BigInteger(serial, 16))
+        .collect(Collectors.toSet());
+  }
+}

@@ -1,0 +1,165 @@
+package org.highwater.system.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.system.support.Shell.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.highwater.consensus.storage.LogDisk;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabProcess;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What clients see when a coordinator is forced to start, on the whole product. */
+@Timeout(240)
+class HistoriesIT {
+  private final HttpClient http = HttpClient.newHttpClient();
+
+  @TempDir Path directory;
+  private Cluster cluster;
+  private LabProcess a;
+  private LabProcess b;
+  private LabProcess c;
+
+  private record Reply(int status, String body) {
+    JsonNode json() throws IOException {
+      return new JsonMapper().readTree(body);
+    }
+  }
+
+  @BeforeEach
+  void up() throws IOException {
+    cluster = RotatingPortTraffic.up(directory, 3);
+    a = cluster.coordinators().get(0);
+    b = cluster.coordinators().get(1);
+    c = cluster.coordinators().get(2);
+  }
+
+  @AfterEach
+  void down() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aForcedStartGivesNoIdOrEpochANewMeaningAndItsQueriesAreMeasured() throws Exception {
+    String standing = add(a, "standing").path("id").asText();
+    read(c, "/v1/queries/" + standing);
+    cluster.kill(c.name());
+    JsonNode lost = add(a, "lost");
+    String published = answerPath(standing, lost.path("first_epoch").asLong());
+    read(a, published);
+    Run.on(cluster, "query cancel", standing).ok();
+    // The switches have heard of the cancel by the time that they seal another epoch.
+    read(a, answerPath(lost.path("id").asText(), Epochs.at(System.currentTimeMillis())));
+    cluster.kill(a.name(), b.name());
+
+    force(c);
+    cluster.restart(a.name(), b.name());
+    read(a, "/readyz");
+    read(b, "/readyz");
+    JsonNode added = add(c, "added");
+    long epoch = added.path("first_epoch").asLong() + 1;
+    assertThat(added.path("id")).isNotEqualTo(lost.path("id"));
+    for (String id : List.of(standing, added.path("id").asText())) {
+      assertThat(read(a, answerPath(id, epoch)).at("/keys/0/key/0").asInt())
+          .isEqualTo(RotatingPortTraffic.portOf(epoch));
+    }
+    assertThat(get(c, published).status()).isEqualTo(410);
+  }
+
+  @Test
+  void aRevokedCoordinatorTakesOverNothingAndARestoreKeepsItsRevocation() throws Exception {
+    read(c, "/readyz");
+    cluster.kill(c.name());
+    Path certificate = cluster.directory().resolve("tls").resolve(c.name() + ".pem");
+    Run.on(cluster, "members remove", c.name()).ok();
+    Run.on(cluster, "cert revoke", certificate).ok();
+    String saved = "/v1/queries/" + add(a, "saved").path("id").asText();
+    JsonNode revocations = read(b, "/v1/revocations");
+    force(c);
+    Path snapshot =
+        new LogDisk(Path.of(c.dataDir()), Clock.SYSTEM).snapshots().latest().get().directory();
+
+    // The revocation is then only in the log, as in a data directory of an earlier release.
+    cluster.kill(a.name());
+    Files.delete(Path.of(a.dataDir(), "revoked"));
+    cluster.restart(a.name());
+    read(a, saved);
+    cluster.kill(b.name());
+    cluster.wipe(b.name());
+    cluster.restart(b.name());
+    read(b, saved);
+    assertThat(read(b, "/v1/revocations")).isEqualTo(revocations);
+
+    cluster.kill(a.name(), b.name(), c.name());
+    cluster.wipe(a.name());
+    Run.of("coordinator", "restore", "--from", "" + snapshot, "--config", configuration(a)).ok();
+    cluster.restart(a.name());
+    read(a, "/readyz");
+    cluster.restart(b.name());
+    await("the revocation", () -> read(a, "/v1/revocations").equals(revocations));
+  }
+
+  private static String configuration(LabProcess coordinator) {
+    List<String> command = coordinator.command();
+    return command.get(command.indexOf("--config") + 1);
+  }
+
+  private JsonNode add(LabProcess through, String name) throws Exception {
+    Run.on(cluster, "query add -n " + name, RotatingPortTraffic.QUERY).ok();
+    for (JsonNode query : read(through, "/v1/queries").path("queries")) {
+      if (name.equals(query.findValuesAsText("name").get(0))) {
+        return query;
+      }
+    }
+    throw new AssertionError(name + " is not listed");
+  }
+
+  private void force(LabProcess coordinator) throws Exception {
+    Run.of("coordinator", "recover", "--accept-data-loss", "--config", configuration(coordinator))
+        .ok();
+    cluster.restart(coordinator.name());
+    read(coordinator, "/readyz");
+  }
+
+  private static String answerPath(String query, long epoch) {
+    return "/v1/queries/" + query + "/answers/" + epoch;
+  }
+
+  private JsonNode read(LabProcess coordinator, String path) throws Exception {
+    Reply[] last = new Reply[1];
+    await(
+        path + " on " + coordinator.name(),
+        () -> (last[0] = get(coordinator, path)).status() == 200);
+    return last[0].json();
+  }
+
+  private Reply get(LabProcess coordinator, String path) throws InterruptedException {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(coordinator.api() + path))
+            .header("Authorization", "Bearer " + cluster.token())
+            .timeout(Duration.ofSeconds(10))
+            .build();
+    try {
+      HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
+      return new Reply(reply.statusCode(), reply.body());
+    } catch (IOException notListening) {
+      return new Reply(0, "");
+    }
+  }
+}
