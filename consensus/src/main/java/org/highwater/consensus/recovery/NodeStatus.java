@@ -29,7 +29,7 @@ public record NodeStatus(
     Set<BigInteger> revoked,
     long applied) {
 
-  /** An earlier release sends no lineage and no revocations. */
+  /** A peer's status may lack parts, or contradict itself. */
   public NodeStatus {
     if (lineage == null || lineage.history() != history) {
       lineage = Lineage.inferred(history, last);

@@ -124,7 +124,6 @@ final class Recovery {
       context.replica().discard();
       context.revoked().forget();
     }
-    learn(poll.revoked());
     context.revoked().save();
     RaftMembers known = decision.members();
     // Ratis elects a sole voter without asking, so an outdated list of one voter must not be
@@ -138,6 +137,9 @@ final class Recovery {
       context.disk().reset(poll.lineage());
       hold(new DiskContents(decision.history(), 0, LogPosition.NONE, RaftMembers.NONE));
     }
+    // Only now: beside the old history, a later one's revocations would speak against that one.
+    learn(poll.revoked());
+    context.revoked().save();
     context.disk().enterTerm(decision.term());
     LOG.info("Joining in term {}; this disk reaches {}", decision.term(), contents.last());
     stage = Stage.ADMITTED;
@@ -176,6 +178,8 @@ final class Recovery {
    * moment in which the node changes its history.
    */
   @Nullable NodeStatus status(DiskContents held, boolean inTouch) {
+    // In this order, so that these are never from a later history than the one reported.
+    Set<BigInteger> revoked = context.revoked().all();
     Lineage origin = lineage;
     if (origin.history() != held.history()) {
       return null;
@@ -195,7 +199,7 @@ final class Recovery {
         reached != Stage.RECOVERED && context.bootstrap().forming(),
         context.crashes().records(held.members()),
         origin,
-        context.revoked().all(),
+        revoked,
         hasMarks ? context.replica().applied() : -1);
   }
 }

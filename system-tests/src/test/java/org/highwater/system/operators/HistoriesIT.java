@@ -142,11 +142,9 @@ class HistoriesIT {
   }
 
   private JsonNode read(LabProcess coordinator, String path) throws Exception {
-    Reply[] last = new Reply[1];
-    await(
-        path + " on " + coordinator.name(),
-        () -> (last[0] = get(coordinator, path)).status() == 200);
-    return last[0].json();
+    await(path + " on " + coordinator.name(), () -> get(coordinator, path).status() == 200);
+    Reply reply = get(coordinator, path);
+    return reply.status() == 200 ? reply.json() : read(coordinator, path);
   }
 
   private Reply get(LabProcess coordinator, String path) throws InterruptedException {
