@@ -33,10 +33,17 @@ final class StallDetector {
   /** Random samples leave a gap that is worth so many datagrams about once in 500 million. */
   private static final int FEWEST_MISSED_DATAGRAMS = 20;
 
+  /** Random gaps are about as long as the longest so many times in a row once in 30,000. */
+  private static final int FEWEST_BEATS = 3;
+
   private final RecentMaximum gapsMs = new RecentMaximum();
   private final RecentMaximum agesMs = new RecentMaximum();
   private long lastMs = Long.MIN_VALUE;
   private long audibleSinceMs;
+
+  /** How often in a row a long gap was as long as usual, as when an agent speaks by a timer. */
+  private long beats;
+
   private long mistimedMs = Long.MIN_VALUE;
 
   // Of the last unusual silence.
@@ -46,6 +53,7 @@ final class StallDetector {
   private long settledMs = Long.MIN_VALUE;
   private long usualGapMs;
   private double usualPerMs;
+  private boolean hadBeat;
   private long datagramsSince;
 
   /** Whether the last datagram is the first to show that the stream has its old pace again. */
@@ -71,8 +79,12 @@ final class StallDetector {
       usualPerMs = gapsMs.valuesPerMs();
       long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestUsualGapMs());
       settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : paceShowsMs);
+      hadBeat = beats >= FEWEST_BEATS;
       backAtPace = false;
       datagramsSince = 0;
+    }
+    if (gapMs > gapsMs.get() / 4) {
+      beats = Math.abs(gapMs - gapsMs.get()) <= gapsMs.get() / 10 ? beats + 1 : 0;
     }
     datagramsSince++;
     gapsMs.add(gapMs, nowMs);
@@ -106,9 +118,16 @@ final class StallDetector {
     return false;
   }
 
-  /** Whether the last datagram ends a silence too long for an agent that samples. */
+  /**
+   * Whether the last datagram ends a silence too long for an agent that samples, and for chance.
+   */
   boolean endsSamplerSilence() {
-    return datagramsSince == 1 && silentFromMs != Long.MIN_VALUE && gapMs() > SAMPLER_SILENCE_MS;
+    return datagramsSince == 1
+        && silentFromMs != Long.MIN_VALUE
+        && gapMs() > SAMPLER_SILENCE_MS
+        && (hadBeat
+            || gapMs() * usualPerMs >= FEWEST_MISSED_DATAGRAMS
+            || gapMs() > SCAN_SILENCE_MS);
   }
 
   /**
