@@ -98,7 +98,8 @@ final class Reducer {
     return reduced;
   }
 
-  private ByteString totals(Scan scan, List<byte[]> counts) {
+  /** The keys that reach the cutoff, from all participants' counts of one partition. */
+  ByteString totals(Scan scan, List<byte[]> counts) {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     KeyTable keys = merge.newTable(scan.getQuery());
     if (measurement.measure().isDistinct()) {

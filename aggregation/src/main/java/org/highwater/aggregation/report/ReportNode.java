@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import org.highwater.aggregation.publish.LastResort;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.List;
@@ -75,6 +76,7 @@ public final class ReportNode {
   private final Decoder decoder;
   private final MergeDispatcher merges;
   private final MergeScheduler scheduler;
+  private final LastResort lastResort;
   private Catalog catalog = Catalog.EMPTY;
   private long heartbeatMs;
   private long ingestMs;
@@ -119,6 +121,7 @@ public final class ReportNode {
             fleet::keepingUpWithin,
             on.random().split(),
             metrics);
+    lastResort = new LastResort(host, on.budget(), on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
   }
@@ -160,6 +163,7 @@ public final class ReportNode {
       decoder.tick(catalog.plan());
       merges.tick();
       scheduler.tick(catalog);
+      lastResort.tick(catalog, inTouch, mesh.view().congested());
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * One revision of one query's answer for one epoch.
  *
  * @param query the query's number
- * @param reason why the answer is degraded; otherwise null
+ * @param reason why the answer is degraded, or was made without the merge; otherwise null
  * @param total the exact sum that a share is taken of; null for an absolute threshold
  * @param epsilon the bound that this answer really achieved
  * @param keys sorted by falling estimate

@@ -45,6 +45,11 @@ public interface AnswerLog {
    */
   CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy);
 
+  /** Whether that coordinator leads the log, as far as this node knows. */
+  default boolean isLeader(String name) {
+    return false;
+  }
+
   /** If this node leads the log, asks another to. It returns at once, and may be called often. */
   void yieldLead();
 }

@@ -65,6 +65,18 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** The pacer's sliding window. A switch plans no more for after the close than fits in one. */
   public static final int UPLINK_WINDOW_MS = 1_060;
 
+  /**
+   * Before the {@linkplain #lastResortMs last resort}, each coordinator has this long to merge the
+   * switches that it holds. Its work is sized for a third of what is left after decoding.
+   */
+  public static final int SOLO_MERGE_MS = 450;
+
+  /** The first part of that, in which it decodes spare copies. */
+  public static final int SOLO_DECODING_MS = 90;
+
+  /** At the last resort, the leader's proposal is this far ahead of the next that may be needed. */
+  public static final int LAST_RESORT_TURN_MS = 2 * HEARTBEAT_MS;
+
   /** The contract's tolerance for clocks. */
   public static final int CLOCK_ERROR_MS = 250;
 
@@ -148,6 +160,23 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** From the close: scans that end later than this make the answers miss the deadline. */
   public int lastScanMs() {
     return Epochs.DEADLINE_MS - commitMs() - messagesMs();
+  }
+
+  /**
+   * From the close: when the answers that are at hand are proposed in place of those of a merge.
+   * Two turns follow it, and then a commit, with a heartbeat to spare.
+   *
+   * @param overloaded whether the commit must be allowed a lost packet or a pause
+   */
+  public int lastResortMs(boolean overloaded) {
+    int latestMs = Epochs.DEADLINE_MS - commitMs() - 2 * LAST_RESORT_TURN_MS - HEARTBEAT_MS;
+    return latestMs - (overloaded ? PAUSE_TOLERANCE_MS : 0);
+  }
+
+  /** The most bytes of frames that a coordinator with so many cores merges alone. */
+  public static long soloMergeBytes(int cores) {
+    double workMs = (SOLO_MERGE_MS - SOLO_DECODING_MS) / 3.0;
+    return (long) (workMs * 1e6 * cores / LOADED_MERGE_NANOS_PER_BYTE);
   }
 
   /** How many reports so many cores can scan in that time. */
@@ -243,7 +272,8 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return LEAD_TRANSFER_MS + 2 * ELECTION_TIMEOUT_MS + 3 * roundTripMs;
   }
 
-  private int commitMs() {
+  /** From a proposal until every coordinator can show it. */
+  public int commitMs() {
     return COMMIT_MS + 2 * roundTripMs;
   }
 }

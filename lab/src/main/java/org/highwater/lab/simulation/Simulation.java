@@ -61,7 +61,7 @@ public final class Simulation {
     List<String> violations = new ArrayList<>();
     try {
       timeline.runUntil(faults.endMs() + CALM_MS);
-      check(scenario, new Evidence(cluster, faults), checks, violations);
+      check(new Evidence(cluster, faults), checks, violations);
     } catch (RuntimeException e) {
       violations.add(
           "Threw: at "
@@ -77,8 +77,8 @@ public final class Simulation {
   }
 
   private static void check(
-      Scenario scenario, Evidence evidence, Map<String, Long> checks, List<String> violations) {
-    for (Invariant invariant : Invariant.of(scenario)) {
+      Evidence evidence, Map<String, Long> checks, List<String> violations) {
+    for (Invariant invariant : Invariant.all()) {
       String name = invariant.getClass().getSimpleName();
       Findings findings = new Findings();
       invariant.check(evidence, findings);

@@ -118,6 +118,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public boolean isLeader(String name) {
+    return log.leader().filter(name::equals).isPresent();
+  }
+
+  @Override
   public void yieldLead() {
     log.yieldLead();
   }

@@ -213,10 +213,11 @@ final class Injection {
 
   private Fault narrowLink(Host host) {
     long bytesPerSecond = random.nextInt(200, 2_000) * 1_000L / 8;
+    int longerQueueMs = random.nextBoolean() ? 950 : 0;
     for (Link link : List.of(host.inbound, host.outbound)) {
       long takenAway = Math.max(0, link.bytesPerSecond() - bytesPerSecond);
       change(by -> link.setBytesPerSecond(link.bytesPerSecond() - by), (int) takenAway);
-      change(by -> link.bufferMs += by, 950);
+      change(by -> link.bufferMs += by, longerQueueMs);
     }
     return impairing(List.of(host));
   }

@@ -8,16 +8,6 @@ import org.highwater.lab.simulation.cluster.Scenario;
 public interface Invariant {
   void check(Evidence run, Findings findings);
 
-  /** Without spare copies a failover may cost contributors, and nothing else. */
-  static List<Invariant> of(Scenario scenario) {
-    Set<Class<?>> ofContributors =
-        Set.of(HealthySwitchesContribute.class, LateReportsRevised.class, LateNotLost.class);
-    return all().stream()
-        .filter(
-            each -> scenario != Scenario.FULL_LINKS || !ofContributors.contains(each.getClass()))
-        .toList();
-  }
-
   static List<Invariant> all() {
     return List.of(
         new Saved(),

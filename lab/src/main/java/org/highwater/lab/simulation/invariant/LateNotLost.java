@@ -40,7 +40,8 @@ final class LateNotLost implements Invariant {
     if (wasKilled(run, device, startMs, faults) || wasUninformed(run, expected, device)) {
       return true;
     }
-    if (run.cluster.traffic.isBusy(device.identity().switchId())) {
+    int id = device.identity().switchId();
+    if (run.cluster.traffic.isBusy(id) || run.cluster.traffic.isPadding(id)) {
       // Its send buffer holds only a few epochs.
       return !faults.isEmpty();
     }

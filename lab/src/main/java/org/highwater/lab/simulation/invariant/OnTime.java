@@ -8,7 +8,7 @@ import org.highwater.lab.simulation.world.Host;
 
 /**
  * While a majority is healthy, each of its coordinators shows every answer within 3 s of the close,
- * by the true time. That holds through an election too, unless other faults come on top of it.
+ * by the true time. That holds through an election too.
  */
 final class OnTime implements Invariant {
   @Override
@@ -17,8 +17,7 @@ final class OnTime implements Invariant {
       long deadlineMs = expected.closeMs() + Epochs.DEADLINE_MS;
       List<Fault> faults = run.faults.during(expected.closeMs(), deadlineMs);
       boolean majority = Faults.failures(faults) <= run.cluster.coordinators.size() / 2;
-      boolean election = !run.seen.leaderless.subSet(expected.closeMs(), deadlineMs).isEmpty();
-      if (expected.revisions().isEmpty() || !majority || (election && faults.size() > 1)) {
+      if (expected.revisions().isEmpty() || !majority) {
         continue;
       }
       for (Host host : run.cluster.coordinatorHosts()) {

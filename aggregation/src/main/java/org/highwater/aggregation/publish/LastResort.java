@@ -1,0 +1,199 @@
+package org.highwater.aggregation.publish;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.highwater.aggregation.merge.MergeDispatcher;
+import org.highwater.aggregation.merge.SoloMerge;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the deadline rest on one commit of the log. While an epoch's merge is overdue, every
+ * coordinator prepares answers over the switches that it holds itself, in a {@link SoloMerge}. At
+ * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
+ * view. The log keeps the first answer that it is offered, and revisions add the other switches.
+ *
+ * <p>The log's leader goes first, since its proposal has the shortest way, and then the others
+ * seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator that
+ * holds nothing or whose workers have made nothing. journal/deadline.md has the measurements.
+ */
+public final class LastResort {
+  private static final Logger LOG = LoggerFactory.getLogger(LastResort.class);
+
+  private final MergeDispatcher.Host host;
+  private final TimeBudget budget;
+  private final SplittableRandom random;
+  private final Counter partial;
+  private final Counter empty;
+
+  /** The queries whose answer has been proposed, and not given up. */
+  private final Set<Long> proposed = new HashSet<>();
+
+  private long epoch;
+  private @Nullable SoloMerge solo;
+  private long soloSinceMs;
+  private boolean done;
+
+  /** The last epoch around whose close this node's log was current. */
+  private long owedEpoch;
+
+  private long outOfTouchMs;
+
+  /**
+   * @param random secret
+   */
+  public LastResort(
+      MergeDispatcher.Host host,
+      TimeBudget budget,
+      SplittableRandom random,
+      MeterRegistry metrics) {
+    this.host = host;
+    this.budget = budget;
+    this.random = random;
+    partial = proposals("some", metrics);
+    empty = proposals("none", metrics);
+    outOfTouchMs = host.clock().monotonicMs();
+  }
+
+  private static Counter proposals(String contributors, MeterRegistry metrics) {
+    return Counter.builder("highwater.answers.last.resort")
+        .description("Answers proposed over this coordinator's switches alone, as a merge was late")
+        .tag("contributors", contributors)
+        .register(metrics);
+  }
+
+  /**
+   * Call it every few milliseconds.
+   *
+   * @param inTouch whether the log was current just before the catalog was read
+   * @param overloaded whether a commit may take longer than usual
+   */
+  public void tick(Catalog catalog, boolean inTouch, boolean overloaded) {
+    long now = host.clock().monotonicMs();
+    long clusterMs = host.clusterTimeMs().getAsLong();
+    follow(clusterMs, inTouch, now);
+    long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
+    int momentMs = budget.lastResortMs(overloaded);
+    // An epoch that closed in an outage has no deadline, and is better answered whole. Nor could a
+    // node that was out of touch be sure to know the epoch's queries and lists.
+    if (done || owedEpoch < epoch || sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS) {
+      return;
+    }
+    List<PlannedQuery> lacking =
+        catalog.plan().activeIn(epoch).stream()
+            .filter(query -> EpochWatermark.lacks(host.log(), query, epoch))
+            .toList();
+    // Once the deadline has passed, only an overload is a reason not to wait for a whole answer.
+    if (lacking.isEmpty() || (sinceCloseMs >= Epochs.DEADLINE_MS && !overloaded)) {
+      stop();
+      return;
+    }
+    if (solo == null) {
+      long maxBytes = TimeBudget.soloMergeBytes(host.workers().threads());
+      solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
+      soloSinceMs = now;
+    }
+    if (now - soloSinceMs >= TimeBudget.SOLO_DECODING_MS) {
+      solo.scan();
+    }
+    // After an election, the answers of a merge that waited for the log go first.
+    if (now - outOfTouchMs > budget.commitMs()) {
+      long overdueMs =
+          Math.min(sinceCloseMs - momentMs, now - soloSinceMs - TimeBudget.SOLO_DECODING_MS * 2L);
+      propose(solo, lacking, overdueMs, clusterMs);
+    }
+  }
+
+  private void follow(long clusterMs, boolean inTouch, long now) {
+    long lastClosed = Epochs.at(clusterMs) - 1;
+    if (lastClosed != epoch) {
+      stop();
+      epoch = lastClosed;
+      done = false;
+    }
+    long nearest = Epochs.at(clusterMs + Epochs.LENGTH_MS / 2) - 1;
+    if (inTouch && Math.abs(clusterMs - Epochs.closeMs(nearest)) <= TimeBudget.SILENCE_MS) {
+      owedEpoch = nearest;
+    }
+    outOfTouchMs = inTouch ? outOfTouchMs : now;
+  }
+
+  private void propose(SoloMerge from, List<PlannedQuery> lacking, long overdueMs, long clusterMs) {
+    if (overdueMs < (host.log().isLeader(host.name()) ? 0 : TimeBudget.LAST_RESORT_TURN_MS)) {
+      return;
+    }
+    List<Answer> answers = new ArrayList<>();
+    for (PlannedQuery query : lacking) {
+      Answer answer = from.answerTo(query);
+      boolean ready = answer != null || overdueMs >= 2 * TimeBudget.LAST_RESORT_TURN_MS;
+      if (ready && proposed.add(query.number())) {
+        (answer == null ? empty : partial).increment();
+        answers.add(explained(answer == null ? from.emptyAnswerTo(query) : answer, clusterMs));
+      }
+    }
+    if (answers.isEmpty()) {
+      return;
+    }
+    LOG.info(
+        "The merge of epoch {} is late: proposing {} answers over {} switches after {} ms",
+        epoch,
+        answers.size(),
+        answers.get(0).contributors().size(),
+        clusterMs - Epochs.closeMs(epoch));
+    // If the log does not decide, the scheduler's merges still owe these answers.
+    var unused = host.log().propose(answers, from.catalog());
+  }
+
+  private Answer explained(Answer answer, long clusterMs) {
+    long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
+    String why =
+        String.format(
+            Locale.ROOT,
+            "the coordinators' merge had not ended %d ms after the close, so this has only the %d"
+                + " switches that %s could merge alone; revisions add the others that have reported",
+            sinceCloseMs,
+            answer.contributors().size(),
+            host.name());
+    return new Answer(
+        answer.query(),
+        epoch,
+        0,
+        answer.status(),
+        answer.missing().isEmpty()
+            ? answer.reason()
+            : answer.reason() == null ? why : answer.reason() + "; " + why,
+        clusterMs,
+        sinceCloseMs > Epochs.DEADLINE_MS,
+        answer.contributors(),
+        answer.missing(),
+        answer.total(),
+        answer.threshold(),
+        answer.epsilon(),
+        answer.delta(),
+        answer.keys(),
+        answer.traffic(),
+        answer.lists(),
+        answer.sampled());
+  }
+
+  private void stop() {
+    if (solo != null) {
+      solo.stop();
+    }
+    solo = null;
+    proposed.clear();
+    done = true;
+  }
+}
