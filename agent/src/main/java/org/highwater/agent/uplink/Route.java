@@ -41,6 +41,11 @@ final class Route {
   /** Frames on this connection. */
   long framesSent;
 
+  Credit credit = new Credit();
+
+  /** Whether it last said that it may be slow for a reason that another home would not mend. */
+  boolean congested;
+
   Route(String address) {
     this.address = address;
   }
@@ -78,6 +83,8 @@ final class Route {
   void hear(Downstream downstream, long nowMs) {
     healthySinceMs = serving ? healthySinceMs : nowMs;
     serving = downstream.getServing();
+    congested = downstream.getCongested();
+    credit.hear(downstream);
     heard = true;
     heardMs = nowMs;
     failures = 0;
@@ -103,5 +110,6 @@ final class Route {
     serving = false;
     probePending = false;
     framesSent = 0;
+    credit = new Credit();
   }
 }

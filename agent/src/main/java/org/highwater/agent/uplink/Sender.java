@@ -1,5 +1,8 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.message.CreditRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -53,6 +56,16 @@ final class Sender {
    */
   private int waitingBytes;
 
+  /** A statistics message that waits for credit. */
+  private byte @Nullable [] stats;
+
+  /** By the last statistics, and as it is stated for the newest epoch and for those before. */
+  private long trafficBytes;
+
+  private long newestEpoch;
+  private long newestTrafficBytes;
+  private long formerTrafficBytes;
+
   private long backfillCredit;
   private int bytesInFlight;
   private long waitingSinceMs;
@@ -67,6 +80,21 @@ final class Sender {
   void enqueue(long epoch, byte[] frame, boolean sealed) {
     buffer.add(epoch, frame, sealed);
     sealedEpoch = sealed ? epoch : sealedEpoch;
+    if (epoch != newestEpoch) {
+      newestEpoch = epoch;
+      formerTrafficBytes = newestTrafficBytes;
+      newestTrafficBytes = trafficBytes;
+    }
+  }
+
+  /** A fleet's statistics are enough to fill a narrow link, so on one they need credit too. */
+  boolean enqueueStats(Route home, byte[] message, long epochTrafficBytes) {
+    trafficBytes = epochTrafficBytes;
+    if (stats != null) {
+      return false;
+    }
+    stats = home.credit.isPaced() ? message : null;
+    return stats != null || enqueueControl(message);
   }
 
   /** Returns false if too many bytes of such messages are waiting already. */
@@ -131,16 +159,68 @@ final class Sender {
       }
       controlMessages.remove();
     }
-    return sendFrames(home, now);
+    if (stats != null && areStatsNext(home) && home.credit.left() >= stats.length) {
+      if (!tryToWrite(home, stats, now)) {
+        return true;
+      }
+      home.credit.spend(stats.length);
+      stats = null;
+    }
+    boolean waiting = !areStatsNext(home) && sendFrames(home, now);
+    if (home.credit.isPaced()) {
+      askForCredit(home, now);
+    }
+    return waiting || stats != null;
+  }
+
+  /** They wait for the frames of an epoch that has closed and can still be on time. */
+  private boolean areStatsNext(Route home) {
+    if (stats == null || !home.credit.isPaced()) {
+      return stats != null;
+    }
+    SendBuffer.Held next = buffer.next(firstTimelyEpoch(), true);
+    return (next == null || next.epoch > sealedEpoch)
+        && (unfinished == null || unfinished.held.epoch != sealedEpoch || sealedEpoch < firstTimelyEpoch());
+  }
+
+  private void askForCredit(Route home, long now) {
+    CreditRequest.Builder purpose = CreditRequest.newBuilder().setTimelyBytes(timelyBytes());
+    long bytes;
+    if (stats != null && areStatsNext(home)) {
+      bytes = stats.length;
+      purpose.setStatistics(true);
+    } else {
+      SendBuffer.Held next = nextToSend(firstTimelyEpoch());
+      // A frame that has been begun holds up all others, so it is as urgent as they are.
+      long epoch = next == null ? Long.MIN_VALUE : next.epoch;
+      bytes = 0;
+      if (unfinished != null) {
+        bytes = unfinished.frame.length - unfinished.sentBytes;
+        boolean timely = unfinished.held.epoch >= firstTimelyEpoch();
+        epoch = timely || next == null ? unfinished.held.epoch : epoch;
+      }
+      bytes += buffer.unsentBytes(epoch) - buffer.unsentBytes(epoch + 1);
+      purpose.setEpoch(epoch);
+      purpose.setTrafficBytes(epoch < newestEpoch ? formerTrafficBytes : newestTrafficBytes);
+    }
+    CreditRequest request = home.credit.requestFor(bytes, purpose);
+    if (request != null
+        && tryToWrite(
+            home, Messages.control(Upstream.newBuilder().setCreditRequest(request).build()), now)) {
+      home.credit.onAsked(request);
+    }
+  }
+
+  private SendBuffer.@Nullable Held nextToSend(long firstTimely) {
+    return buffer.next(firstTimely, isNearClose(clock.unixMs()) || backfillCredit <= 0);
   }
 
   private boolean sendFrames(Route home, long now) {
     long firstTimely = firstTimelyEpoch();
-    boolean nearClose = isNearClose(clock.unixMs());
     while (true) {
       InFlight next = unfinished;
       if (next == null) {
-        SendBuffer.Held held = buffer.next(firstTimely, nearClose || backfillCredit <= 0);
+        SendBuffer.Held held = nextToSend(firstTimely);
         if (held == null) {
           return false;
         }
@@ -171,6 +251,7 @@ final class Sender {
   private boolean sendWhatFits(Route home, InFlight next, long now) {
     int restBytes = next.frame.length - next.sentBytes;
     int bytes = Math.min(restBytes, pacer.roomForReports(now) - FrameFragments.MAX_HEADER_BYTES);
+    bytes = (int) Math.min(bytes, home.credit.left());
     if (waitingBytes > 0 || bytes < Math.min(restBytes, MIN_FRAGMENT_BYTES)) {
       return false;
     }
@@ -181,6 +262,7 @@ final class Sender {
     if (!tryToWrite(home, message, now)) {
       return false;
     }
+    home.credit.spend(bytes);
     next.sentBytes += bytes;
     next.wireBytes += Pacer.wireBytes(message.length);
     bytesInFlight += Pacer.wireBytes(message.length);

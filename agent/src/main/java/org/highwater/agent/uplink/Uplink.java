@@ -94,7 +94,11 @@ public final class Uplink implements Connection.Listener {
   /** Sends a message that may be lost, ahead of the frames. False if there is no home or room. */
   public boolean offer(Upstream message) {
     boolean queued =
-        home != null && home.serving && sender.enqueueControl(Messages.control(message));
+        home != null
+            && home.serving
+            && (message.hasStats()
+                ? sender.enqueueStats(home, Messages.control(message), message.getStats().getBytes())
+                : sender.enqueueControl(Messages.control(message)));
     sendFrames(clock.monotonicMs());
     return queued;
   }
@@ -121,7 +125,8 @@ public final class Uplink implements Connection.Listener {
       return Long.MIN_VALUE;
     }
     long heartbeatDueMs = home.heardMs + TimeBudget.SWITCH_HEARTBEAT_MS;
-    return Math.min(sender.waitingSinceMs(), heartbeatDueMs) + TimeBudget.SILENCE_MS;
+    int patienceMs = home.congested ? TimeBudget.CONGESTED_SILENCE_MS : TimeBudget.SILENCE_MS;
+    return Math.min(sender.waitingSinceMs(), heartbeatDueMs) + patienceMs;
   }
 
   /** Keeps as many working connections as there are holders, and keeps trying the preferred. */

@@ -58,6 +58,14 @@ final class Peer implements Connection.Listener {
 
   final ClockOffset offset = new ClockOffset();
   final Replication replication = new Replication();
+  final CopyRate copyRate = new CopyRate();
+  QueueDelay delay = new QueueDelay();
+
+  /** The most bytes of spare copies a second that it is to send here. */
+  long copyBytesPerSecond = CopyRate.UNLIMITED;
+
+  /** When the view last had it, or a majority did not leave it out. */
+  long includedMs = NEVER;
 
   /** As of the last tick. */
   boolean reachable;
@@ -165,6 +173,10 @@ final class Peer implements Connection.Listener {
     if (isOpen()) {
       heartbeat.setHears(incarnation).setHeardSentMs(heardSentMs).setHeardAgoMs(now - heardMs);
       heartbeat.setSpareNumber(spareNumber).setMergeNumber(mergeNumber);
+      heartbeat.clearCopyBytesPerSecond();
+      if (copyBytesPerSecond != CopyRate.UNLIMITED) {
+        heartbeat.setCopyBytesPerSecond(copyBytesPerSecond);
+      }
       PeerMessage message = PeerMessage.newBuilder().setHeartbeat(heartbeat).build();
       send(Channel.HEARTBEATS, Messages.control(message));
     }
@@ -194,6 +206,10 @@ final class Peer implements Connection.Listener {
     incarnation = heartbeat.getIncarnation();
     heardSentMs = heartbeat.getLinks(0).getSentMs();
     heardMs = now;
+    delay = restarted ? new QueueDelay() : delay;
+    delay.onHeartbeat(heardSentMs, now);
+    replication.limitTo(
+        heartbeat.hasCopyBytesPerSecond() ? heartbeat.getCopyBytesPerSecond() : CopyRate.UNLIMITED);
     offset.sample(heartbeat.getUnixMs(), now);
     if (heartbeat.getHears() == ownIncarnation && isOpen()) {
       acknowledgedMs = Math.max(acknowledgedMs, heartbeat.getHeardSentMs());

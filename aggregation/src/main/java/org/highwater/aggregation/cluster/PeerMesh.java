@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -41,6 +42,9 @@ public final class PeerMesh implements Connection.Listener {
   /** A coordinator that has stopped is known to be quiet a little before its links are late. */
   private static final int FRESH_MS = TimeBudget.PAUSE_TOLERANCE_MS - TimeBudget.HEARTBEAT_MS;
 
+  /** Statistics take at most an eighth of a paced link. Chosen by judgement. */
+  private static final int STATS_SHARE_DIVISOR = 8;
+
   /** What the rest of the report path hears from its peers. */
   public interface Listener {
     void onHeartbeat(String peer, PeerHeartbeat heartbeat);
@@ -64,6 +68,7 @@ public final class PeerMesh implements Connection.Listener {
   private final ReportStore store;
   private final Listener listener;
   private final MajorityTracker majority;
+  private final InboundLink link = new InboundLink();
   private final Counter peersLost;
   private final Counter stalls;
   private final Counter exclusions;
@@ -81,6 +86,10 @@ public final class PeerMesh implements Connection.Listener {
   private volatile MembershipView view = MembershipView.NONE;
   private long heldDownUntilMs = Long.MIN_VALUE;
   private long starvedUntilMs = Long.MIN_VALUE;
+  private long narrowUntilMs = Long.MIN_VALUE;
+  private long strainedUntilMs = Long.MIN_VALUE;
+  private long servingMs = Long.MIN_VALUE / 2;
+  private boolean overloaded;
   private long behindSinceMs = Long.MAX_VALUE;
   private long firstOpenEpoch;
   private long tickedMs;
@@ -125,6 +134,10 @@ public final class PeerMesh implements Connection.Listener {
         .register(metrics);
     Gauge.builder("highwater.view.congested", this, mesh -> mesh.view.congested() ? 1 : 0)
         .description("1 while more links between coordinators are late than failures can explain")
+        .register(metrics);
+    Gauge.builder("highwater.link.paced", link, own -> own.isPaced() ? own.bytesPerSecond() : 0)
+        .description("What this coordinator's link is taken to carry a second; 0 unless it is paced")
+        .baseUnit("bytes")
         .register(metrics);
     mergeBytes =
         Counter.builder("highwater.merge.sent.bytes")
@@ -178,11 +191,13 @@ public final class PeerMesh implements Connection.Listener {
     long now = clock.monotonicMs();
     firstOpenEpoch = firstOpen;
     detectOwnStall(now);
+    limitWhatArrives(now);
     LinkState.Builder links = LinkState.newBuilder().setName(name).setIncarnation(incarnation);
     for (Peer peer : peers.values()) {
       peer.keepConnected(dialer, now);
       addLinkState(peer, links, now);
       // Second copies leave the links to the merge, after which most are no longer needed.
+      peer.replication.refill(now);
       replicate(peer, closing ? 1 : Placement.MAX_FAILURES);
     }
     majority.count(self, peers.values(), now);
@@ -192,9 +207,42 @@ public final class PeerMesh implements Connection.Listener {
     behindSinceMs = behindOthers ? Math.min(behindSinceMs, now) : Long.MAX_VALUE;
     boolean behind = behindOthers && now - behindSinceMs > budget.suspicionMs();
     links.setSteadyMs(majority.steadyForMs());
-    links.setInTouch(inTouch).setLogBehind(behind).setStarved(now < starvedUntilMs);
+    links.setInTouch(inTouch).setLogBehind(behind).setStarved(asksToBeLeftOut(now));
+    boolean strained = starved || link.isPaced();
+    strainedUntilMs = strained ? now + TimeBudget.HOLD_DOWN_MS : strainedUntilMs;
+    links.setPaced(link.isPaced()).setStrained(now < strainedUntilMs);
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
+    servingMs = isServing() ? now : servingMs;
+  }
+
+  private void limitWhatArrives(long now) {
+    link.tick(peers.values().stream().map(peer -> peer.delay).toList(), now);
+    long allCopies = link.copyBytesPerSecond(now);
+    for (Peer peer : peers.values()) {
+      long share = allCopies == CopyRate.UNLIMITED ? allCopies : allCopies / peers.size();
+      peer.copyBytesPerSecond = Math.min(share, peer.copyRate.bytesPerSecond(peer.delay, now));
+    }
+    // A narrow link is this node's own fault only if the others could take over its switches.
+    if (areTooMany(LinkState::getPaced, now)) {
+      narrowUntilMs = Long.MIN_VALUE;
+    } else if (link.isOverwhelmed(now)) {
+      narrowUntilMs = now + TimeBudget.HOLD_DOWN_MS;
+    }
+  }
+
+  private boolean asksToBeLeftOut(long now) {
+    return now < Math.max(starvedUntilMs, narrowUntilMs);
+  }
+
+  /** Whether more coordinators have lately said so than failures are tolerated. */
+  private boolean areTooMany(Predicate<LinkState> statement, long now) {
+    long others =
+        linkStates.values().stream()
+            .filter(heard -> now - heard.atMs() < TimeBudget.HOLD_DOWN_MS)
+            .filter(heard -> statement.test(heard.state()))
+            .count();
+    return others + (statement.test(ownLinks) ? 1 : 0) >= Math.max(2, holders);
   }
 
   private boolean isAnyPeerInTouch(long now) {
@@ -204,6 +252,13 @@ public final class PeerMesh implements Connection.Listener {
 
   private void detectOwnStall(long now) {
     long gapMs = now - tickedMs;
+    if (gapMs > TimeBudget.HEARTBEAT_MS) {
+      peers.values().forEach(peer -> peer.delay.excuse(now));
+    }
+    if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS && gapMs <= TimeBudget.SILENCE_MS) {
+      // Anything longer is a pause, and no shortage of processors.
+      strainedUntilMs = now + TimeBudget.HOLD_DOWN_MS;
+    }
     if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2) {
       stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
       for (Peer peer : peers.values()) {
@@ -308,11 +363,27 @@ public final class PeerMesh implements Connection.Listener {
         catalog.members().stream().map(Member::name).filter(each -> !next.contains(each)).toList();
     ownLinks = ownLinks.toBuilder().addAllExcluded(out).build();
     states.set(0, ownLinks);
+    overloaded = (view.congested() || link.isFull()) && areTooMany(LinkState::getStrained, now);
+    List<Member> byMajority = view.excludedByMajority(catalog.members(), states);
+    for (Peer peer : peers.values()) {
+      peer.includedMs = byMajority.contains(peer.member) ? peer.includedMs : now;
+    }
     List<String> agreed =
-        view.excludedByMajority(catalog.members(), states).stream()
+        byMajority.stream()
+            .filter(member -> !isSpared(member.name(), now))
             .map(Member::switchAddress)
             .toList();
     excludedAddresses = agreed.equals(excludedAddresses) ? excludedAddresses : agreed;
+  }
+
+  /**
+   * In an overload everybody is out of the view now and then. Moving its switches, or the lead of
+   * the log, would only add to the load, so both wait until it has stayed out.
+   */
+  private boolean isSpared(String member, long now) {
+    Peer peer = peers.get(member);
+    long sinceMs = peer == null ? servingMs : peer.includedMs;
+    return overloaded && now - sinceMs < TimeBudget.CONGESTED_SILENCE_MS;
   }
 
   private long linksRecentlyLate(List<LinkState> states) {
@@ -361,10 +432,32 @@ public final class PeerMesh implements Connection.Listener {
     return view.contains(name) && majority.isReached();
   }
 
+  /** Whether switches may have it as their home. */
+  public boolean keepsSwitches() {
+    return isServing() || isSpared(name, clock.monotonicMs());
+  }
+
+  /** Whether links are late because links or processors are short at too many coordinators. */
+  public boolean isOverloaded() {
+    return overloaded;
+  }
+
+  public InboundLink link() {
+    return link;
+  }
+
+  /** The most bytes of switches' statistics that heartbeats may carry to each peer. */
+  public long statsBytesPerSecond() {
+    return link.isPaced()
+        ? link.bytesPerSecond() / STATS_SHARE_DIVISOR / Math.max(1, peers.size())
+        : Integer.MAX_VALUE;
+  }
+
   /** Whether this node is out of the view for a fault that would also make it a poor leader. */
   public boolean isBlamed() {
-    boolean starved = clock.monotonicMs() < starvedUntilMs;
-    return view.blamed().contains(name) || (starved && !view.congested() && !view.contains(name));
+    long now = clock.monotonicMs();
+    boolean onRequest = asksToBeLeftOut(now) && !view.congested() && !view.contains(name);
+    return (view.blamed().contains(name) || onRequest) && !isSpared(name, now);
   }
 
   /**
@@ -462,10 +555,13 @@ public final class PeerMesh implements Connection.Listener {
     if (peer == null) {
       connection.close();
     } else if (Messages.isFrame(message)) {
+      link.onCopy(message.length, clock.monotonicMs());
+      peer.copyRate.received.add(message.length, clock.monotonicMs());
       ReplicatedFrame copy = ReplicatedFrame.read(message);
       store.add(copy.device(), copy.incarnation(), copy.certificate(), copy.frame(), false);
       peer.spareNumber = Math.max(peer.spareNumber, copy.number());
     } else {
+      link.onReceived(message.length, false, clock.monotonicMs());
       PeerMessage parsed = Messages.parseControl(message, PeerMessage.parser());
       if (parsed.hasMerge()) {
         peer.mergeNumber = parsed.getNumber();

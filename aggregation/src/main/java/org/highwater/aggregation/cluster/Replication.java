@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import org.highwater.core.time.TimeBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -31,7 +32,28 @@ final class Replication {
   private long inFlightBytes;
   private long lastNumber;
 
+  /** What the peer allows, and what is left of it. A frame may overdraw that. */
+  private long bytesPerSecond = CopyRate.UNLIMITED;
+
+  private double allowance = Double.POSITIVE_INFINITY;
+  private long refilledMs;
+
   CongestionWindow window = new CongestionWindow();
+
+  void limitTo(long maxBytesPerSecond) {
+    bytesPerSecond = Math.max(0, maxBytesPerSecond);
+  }
+
+  /** Call it before each {@link #send}. */
+  void refill(long now) {
+    double perMs = bytesPerSecond / 1e3;
+    double added = perMs * Math.min(TimeBudget.HEARTBEAT_MS, now - refilledMs);
+    allowance =
+        bytesPerSecond == CopyRate.UNLIMITED
+            ? Double.POSITIVE_INFINITY
+            : Math.min(allowance + Math.max(0, added), perMs * TimeBudget.HEARTBEAT_MS);
+    refilledMs = now;
+  }
 
   /**
    * Sends what fits in the window, and returns its bytes.
@@ -53,7 +75,7 @@ final class Replication {
         int[] next =
             cursors.computeIfAbsent(reports.epoch(), epoch -> new int[Placement.MAX_FAILURES]);
         for (;
-            next[copy] < frames.size() && window.hasRoom(inFlightBytes, maxBytes);
+            next[copy] < frames.size() && allowance > 0 && window.hasRoom(inFlightBytes, maxBytes);
             next[copy]++) {
           StoredFrame frame = frames.get(next[copy]);
           Contribution from = frame.from();
@@ -68,6 +90,7 @@ final class Replication {
             inFlight.add(
                 new InFlight(lastNumber, reports.epoch(), copy, next[copy], frame.length()));
             inFlightBytes += frame.length();
+            allowance -= frame.length();
           }
         }
       }

@@ -43,6 +43,7 @@ final class DownstreamSender {
   private boolean hasLevels;
   private boolean planChanged;
   private boolean wasServing;
+  private boolean wasPaced;
   private List<String> excluded = List.of();
 
   DownstreamSender(
@@ -83,9 +84,13 @@ final class DownstreamSender {
    */
   boolean takeNews() {
     boolean news =
-        planChanged || wasServing != mesh.isServing() || excluded != mesh.excludedAddresses();
+        planChanged
+            || wasServing != mesh.keepsSwitches()
+            || wasPaced != mesh.link().isPaced()
+            || excluded != mesh.excludedAddresses();
     planChanged = false;
-    wasServing = mesh.isServing();
+    wasServing = mesh.keepsSwitches();
+    wasPaced = mesh.link().isPaced();
     excluded = mesh.excludedAddresses();
     return news;
   }
@@ -106,7 +111,9 @@ final class DownstreamSender {
   /** A switch's home need only say whether it serves. Its standbys say when the home does not. */
   private boolean hasNewsOfView(SwitchSession session) {
     boolean unheard = !session.isHome() && session.toldExcluded != mesh.excludedAddresses();
-    return session.toldServing != mesh.isServing() || (unheard && session.toldServing);
+    return session.toldServing != mesh.keepsSwitches()
+        || (unheard && session.toldServing)
+        || (session.isHome() && session.toldPaced != mesh.link().isPaced());
   }
 
   void speak(SwitchSession session, long now) {
@@ -139,7 +146,7 @@ final class DownstreamSender {
     send(session, news);
   }
 
-  /** Acknowledges the session's frames out of turn. */
+  /** Acknowledges the session's frames, and tells its credit, out of turn. */
   void acknowledge(SwitchSession session) {
     send(session, Downstream.newBuilder());
   }
@@ -149,6 +156,8 @@ final class DownstreamSender {
     Downstream.Builder news = Downstream.newBuilder().setProbed(true);
     if (mesh.isServing()) {
       watermark.describe(session.device, news);
+    }
+    if (mesh.keepsSwitches()) {
       for (EpochReports reports : store.epochs().values()) {
         Contribution held =
             reports.contribution(session.device, requireNonNull(session.status).getIncarnation());
@@ -163,7 +172,10 @@ final class DownstreamSender {
 
   private void send(SwitchSession session, Downstream.Builder news) {
     session.unacknowledgedBytes = 0;
-    session.toldServing = mesh.isServing();
+    session.toldServing = mesh.keepsSwitches();
+    session.toldPaced = mesh.link().isPaced();
+    news.setPaced(session.toldPaced).setCreditBytes(session.credit);
+    news.setCongested(mesh.isOverloaded() || mesh.link().isFull());
     session.toldExcluded = mesh.excludedAddresses();
     news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());
     news.setServing(session.toldServing).setAcknowledged(session.framesReceived);

@@ -48,6 +48,9 @@ public final class Ingest implements Connection.Listener {
   /** With this much unacknowledged, a switch is told at once, so that it can keep sending. */
   private static final int ACKNOWLEDGE_BYTES = Budgets.UNACKNOWLEDGED_BYTES / 3;
 
+  /** Statuses and the like are shorter, and need no credit. */
+  private static final int SMALL_MESSAGE_BYTES = 500;
+
   private final PeerMesh mesh;
   private final ReportStore store;
   private final Tuner tuner;
@@ -58,6 +61,7 @@ public final class Ingest implements Connection.Listener {
   private final Consumer<StatsMessage> recentStats;
   private final Clock clock;
   private final DownstreamSender downstream;
+  private final CreditScheduler credits;
   private final MeterRegistry metrics;
   private final Counter receivedBytes;
   private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
@@ -85,6 +89,7 @@ public final class Ingest implements Connection.Listener {
     this.recentStats = recentStats;
     this.clock = clock;
     downstream = new DownstreamSender(mesh, store, watermark, tuner, budget, clock.monotonicMs());
+    credits = new CreditScheduler(mesh.link(), budget, downstream::acknowledge);
     this.metrics = metrics;
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
@@ -126,9 +131,12 @@ public final class Ingest implements Connection.Listener {
   /**
    * Sends what is due. Looking at each of 10,000 sessions in every tick took a tenth of the thread,
    * so only those whose time has come are looked at, unless there is news for all.
+   *
+   * @param merging whether first answers are being merged
    */
-  public void tick() {
+  public void tick(boolean merging) {
     long now = clock.monotonicMs();
+    credits.grant(inOrder, merging, mesh.clusterTimeMs(), now);
     boolean news = downstream.takeNews();
     for (int place = 0; place < inOrder.size(); place++) {
       if (news || now >= lookAtMs.getLong(place)) {
@@ -209,6 +217,7 @@ public final class Ingest implements Connection.Listener {
     }
     receivedBytes.increment(message.length);
     session.heardMs = clock.monotonicMs();
+    mesh.link().onReceived(message.length, message.length > SMALL_MESSAGE_BYTES, session.heardMs);
     try {
       byte[] whole = session.fragments.reassemble(message);
       if (whole != null && Messages.isFrame(whole)) {
@@ -267,6 +276,9 @@ public final class Ingest implements Connection.Listener {
       if (message.getStatus().getProbe()) {
         downstream.answerProbe(session);
       }
+    }
+    if (message.hasCreditRequest()) {
+      session.request = message.getCreditRequest();
     }
     if (message.hasProgress()) {
       progressSerials.put(session.device, session.identity.serial());

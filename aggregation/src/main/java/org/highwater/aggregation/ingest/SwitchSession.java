@@ -1,5 +1,6 @@
 package org.highwater.aggregation.ingest;
 
+import org.highwater.wire.message.CreditRequest;
 import java.util.List;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
@@ -37,6 +38,13 @@ final class SwitchSession {
   long answeredMs = Long.MIN_VALUE / 2;
   boolean busy;
 
+  /** Its latest request for credit, all that it has been given, and when its uplink has used that. */
+  CreditRequest request = CreditRequest.getDefaultInstance();
+
+  long credit;
+  long creditUsedMs = Long.MIN_VALUE;
+
+  boolean toldPaced;
   boolean toldServing;
   List<String> toldExcluded = List.of();
 

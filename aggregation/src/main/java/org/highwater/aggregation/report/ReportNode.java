@@ -40,6 +40,7 @@ public final class ReportNode {
   /** One heartbeat in so many carries the switches' progress, and one follows the log's answers. */
   private static final int GOSSIP_EVERY = 2;
 
+  private static final int GOSSIP_MS = GOSSIP_EVERY * TimeBudget.HEARTBEAT_MS;
   private static final int FINALIZE_EVERY = 5;
 
   /**
@@ -163,11 +164,13 @@ public final class ReportNode {
       decoder.tick(catalog.plan());
       merges.tick();
       scheduler.tick(catalog);
-      lastResort.tick(catalog, inTouch, mesh.view().congested());
+      lastResort.tick(catalog, inTouch, mesh.isOverloaded());
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;
-      ingest.tick();
+      ingest.tick(
+          watermark.isClosing(mesh.clusterTimeMs())
+              && merges.isMerging(currentEpoch() - 1, mesh.view().members()));
     }
   }
 
@@ -226,7 +229,7 @@ public final class ReportNode {
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
     heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
-    newStats.moveTo(heartbeat);
+    newStats.moveTo(heartbeat, mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000);
     fleet.hear(name, heartbeat.build());
     fleet.askForStats(heartbeat);
   }

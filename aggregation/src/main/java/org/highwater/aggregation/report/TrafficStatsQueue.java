@@ -16,6 +16,7 @@ final class TrafficStatsQueue {
   private static final int BYTES_PER_HEARTBEAT = 1 << 20;
 
   private final Map<Integer, StatsMessage> waiting = new LinkedHashMap<>();
+  private long roomBytes;
 
   void add(StatsMessage stats) {
     if (stats.getClockOnly()) {
@@ -34,13 +35,17 @@ final class TrafficStatsQueue {
     return stats.getForecast() ? ~stats.getDevice() : stats.getDevice();
   }
 
-  void moveTo(PeerHeartbeat.Builder heartbeat) {
+  /**
+   * @param maxBytes on average; a heartbeat that exceeds it is made up for by the next ones
+   */
+  void moveTo(PeerHeartbeat.Builder heartbeat, long maxBytes) {
     Iterator<StatsMessage> oldestFirst = waiting.values().iterator();
-    for (int bytes = 0; bytes < BYTES_PER_HEARTBEAT && oldestFirst.hasNext(); ) {
+    roomBytes = Math.min(0, roomBytes) + Math.min(BYTES_PER_HEARTBEAT, maxBytes);
+    while (roomBytes > 0 && oldestFirst.hasNext()) {
       StatsMessage stats = oldestFirst.next();
       oldestFirst.remove();
       heartbeat.addStats(stats);
-      bytes += stats.getSerializedSize();
+      roomBytes -= stats.getSerializedSize();
     }
   }
 }

@@ -40,6 +40,12 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    */
   public static final int SILENCE_MS = 750;
 
+  /**
+   * In an overload, a coordinator keeps its switches and the log's lead until it has been silent or
+   * out of the view for this long. It is three backed-off retransmissions and a silence.
+   */
+  public static final int CONGESTED_SILENCE_MS = 3 * SILENCE_MS;
+
   /** A coordinator that was excluded stays out for this long, and switches avoid it as long. */
   public static final int HOLD_DOWN_MS = 5_000;
 

@@ -1,0 +1,169 @@
+package org.highwater.aggregation.cluster;
+
+import java.util.List;
+import org.highwater.core.time.TimeBudget;
+
+/**
+ * How many bytes a coordinator's link can take in without a standing queue, so that heartbeats and
+ * the log are neither delayed nor dropped. It limits nothing until the link has been seen full,
+ * which is when every peer's heartbeats stand in a queue while bytes keep arriving. From then on
+ * the link is <em>paced</em>: switches send only what they are given credit for.
+ *
+ * <p>Whenever the link is full, no credit is given until the queue has drained. What arrived
+ * meanwhile is the link's rate. Credit resumes a little below that, and probes beyond it along the
+ * curve of CUBIC (RFC 9438). A delay that outlasts the arrivals is not a queue of this node's
+ * making, and is taken for the path's own. journal/deadline.md has the measurements.
+ */
+public final class InboundLink {
+  /** A link is first taken for full after so long, and one that is paced after the shorter time. */
+  private static final int FIRST_STANDING_MS = 240;
+
+  private static final int STANDING_MS = 80;
+
+  /** Half of the narrowest link that can be configured. Fewer bytes fill no link. */
+  private static final int MIN_BYTES_PER_SECOND = 62_500;
+
+  private static final double DECREASE = 0.85;
+
+  /** The rate is back where the link was full after credit has been short for this long. */
+  private static final double PLATEAU_MS = 600;
+
+  /** A link that was full only once may not be narrow at all, so its rate doubles in this time. */
+  private static final double DOUBLING_MS = 200;
+
+  /** Pacing ends when the link has not been full, and credit has not been short, for this long. */
+  private static final int CALM_MS = 15_000;
+
+  /** A switch that waits so long for its share of this link would be better off on another. */
+  private static final int OVERWHELMING_BACKLOG_MS = 500;
+
+  private final RecentBytes received = new RecentBytes();
+  private final RecentBytes copies = new RecentBytes();
+
+  /** How often it has been full since pacing began; 0 while it is not paced. */
+  private int timesFull;
+
+  private boolean draining;
+  private long drainingPeak;
+  private long arrivingMs;
+  private long fullBytesPerSecond;
+
+  /** How long credit has been short since the link was last full. */
+  private long shortForMs;
+
+  private long troubledMs;
+  private long wantedMs = Long.MIN_VALUE / 2;
+  private long copingMs;
+  private boolean isShort;
+  private double credit;
+  private long tickedMs;
+
+  /** Any message but a spare copy. Unless it was sent on credit, it takes the place of some. */
+  public void onReceived(int bytes, boolean onCredit, long now) {
+    received.add(bytes, now);
+    credit -= onCredit ? 0 : bytes;
+  }
+
+  void onCopy(int bytes, long now) {
+    copies.add(bytes, now);
+    onReceived(bytes, false, now);
+  }
+
+  void tick(List<QueueDelay> peers, long now) {
+    long elapsedMs = Math.min(TimeBudget.HEARTBEAT_MS, now - tickedMs);
+    tickedMs = now;
+    long arriving = received.perSecond(now);
+    if (draining) {
+      drain(peers, arriving, now);
+    } else if (stands(peers, now - (isPaced() ? STANDING_MS : FIRST_STANDING_MS))
+        && arriving >= MIN_BYTES_PER_SECOND
+        // Copies yield first. They may also be queued at their senders, and not here.
+        && 4 * copies.perSecond(now) < arriving
+        && (!isPaced() || 2 * arriving > fullBytesPerSecond || isShort)) {
+      timesFull++;
+      draining = true;
+      drainingPeak = arriving;
+      arrivingMs = now;
+    }
+    shortForMs += isShort && !draining ? elapsedMs : 0;
+    troubledMs = isShort || draining ? now : troubledMs;
+    timesFull = now - troubledMs > CALM_MS ? 0 : timesFull;
+    double perMs = bytesPerSecond() / 1e3;
+    credit = Math.max(-perMs * RecentBytes.WINDOW_MS, credit + perMs * elapsedMs);
+    credit = draining || !isPaced() ? 0 : Math.min(credit, perMs * TimeBudget.HEARTBEAT_MS * 0.75);
+  }
+
+  private static boolean stands(List<QueueDelay> peers, long sinceMs) {
+    return peers.stream().allMatch(peer -> peer.promptMs() < sinceMs)
+        && peers.stream().anyMatch(peer -> peer.standsSince(sinceMs));
+  }
+
+  private void drain(List<QueueDelay> peers, long arriving, long now) {
+    drainingPeak = Math.max(drainingPeak, arriving);
+    arrivingMs = 3 * arriving > drainingPeak ? now : arrivingMs;
+    if (peers.stream().anyMatch(peer -> now - peer.promptMs() < TimeBudget.HEARTBEAT_MS)) {
+      draining = false;
+      fullBytesPerSecond = drainingPeak;
+      shortForMs = 0;
+    } else if (now - arrivingMs > STANDING_MS
+        && (stands(peers, arrivingMs) || now - arrivingMs > TimeBudget.SILENCE_MS)) {
+      peers.forEach(peer -> peer.rebase(now));
+      draining = false;
+      timesFull--;
+    }
+  }
+
+  public boolean isPaced() {
+    return timesFull > 0;
+  }
+
+  /** Whether a queue stands on it now. */
+  public boolean isFull() {
+    return draining;
+  }
+
+  /** What it is taken to carry, if it is paced. */
+  public long bytesPerSecond() {
+    if (draining && timesFull == 1) {
+      return drainingPeak;
+    }
+    double factor =
+        timesFull == 1
+            ? DECREASE * Math.pow(2, shortForMs / DOUBLING_MS)
+            : 1 + (1 - DECREASE) * Math.pow(shortForMs / PLATEAU_MS - 1, 3);
+    return (long) Math.min(1e12, Math.max(MIN_BYTES_PER_SECOND, fullBytesPerSecond * factor));
+  }
+
+  /** The bytes that switches may be given credit for now; it may be negative. */
+  public long credit() {
+    return (long) credit;
+  }
+
+  /**
+   * Takes the outcome of a round of giving credit.
+   *
+   * @param ranShort whether some switch would have been given more
+   * @param withheld whether none was given, however much was left
+   * @param backlogBytes what the switches have waiting that can still be on time
+   */
+  public void onGranted(long bytes, boolean ranShort, boolean withheld, long backlogBytes, long now) {
+    credit -= bytes;
+    isShort = ranShort && !withheld;
+    wantedMs = ranShort || withheld ? now : wantedMs;
+    boolean coping = backlogBytes * 1_000 <= bytesPerSecond() * OVERWHELMING_BACKLOG_MS;
+    copingMs = coping ? now : copingMs;
+  }
+
+  /** Whether the switches have for a while had far more waiting than it can take. */
+  boolean isOverwhelmed(long now) {
+    return isPaced() && now - copingMs > TimeBudget.PAUSE_TOLERANCE_MS;
+  }
+
+  /** What is left for all spare copies. They get nothing while a switch is short of credit. */
+  long copyBytesPerSecond(long now) {
+    if (!isPaced()) {
+      return CopyRate.UNLIMITED;
+    }
+    return draining || now - wantedMs < RecentBytes.WINDOW_MS ? 0 : bytesPerSecond() * 2 / 3;
+  }
+}

@@ -1,0 +1,97 @@
+package org.highwater.aggregation.ingest;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.highwater.aggregation.cluster.InboundLink;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.CreditRequest;
+
+/**
+ * Divides a {@linkplain InboundLink paced link} among a home's switches, by strict priority, as the
+ * receiver does in Homa (Montazeri et al., 2018). Only a whole switch is of use to an answer, so
+ * even shares of a link that is too narrow would be of use to none. The epoch that is due goes
+ * first, and within an epoch the switch with the most traffic.
+ */
+final class CreditScheduler {
+  /** Less would be spent mostly on headers. It is twice a switch's shortest fragment. */
+  private static final int MIN_GRANT_BYTES = 8_000;
+
+  private static final int UPLINK_BYTES_PER_MS = Budgets.UPLINK_BYTES_PER_SECOND / 1_000;
+
+  /** What credit is wanted for, the most urgent first. */
+  private enum Urgency {
+    BEFORE_THE_CUTOFF,
+    STATISTICS,
+    OPEN_EPOCH,
+    REVISION
+  }
+
+  private final InboundLink link;
+  private final TimeBudget budget;
+  private final Consumer<SwitchSession> tell;
+
+  CreditScheduler(InboundLink link, TimeBudget budget, Consumer<SwitchSession> tell) {
+    this.link = link;
+    this.budget = budget;
+    this.tell = tell;
+  }
+
+  /**
+   * @param merging whether the link is needed for the merge of first answers
+   */
+  void grant(List<SwitchSession> sessions, boolean merging, long clusterMs, long now) {
+    List<SwitchSession> asking = new ArrayList<>();
+    long backlogBytes = 0;
+    for (SwitchSession each : link.isPaced() ? sessions : List.<SwitchSession>of()) {
+      if (each.isHome() && wanted(each) > 0 && now - each.heardMs < TimeBudget.EXPIRY_MS) {
+        asking.add(each);
+        backlogBytes += Math.max(0, Math.min(Budgets.CLOSING_BYTES, each.request.getTimelyBytes()));
+      }
+    }
+    asking.sort(
+        Comparator.<SwitchSession, Urgency>comparing(each -> urgency(each.request, clusterMs))
+            .thenComparing(each -> each.request.getTrafficBytes(), Comparator.reverseOrder())
+            .thenComparingInt(each -> each.device));
+    long granted = 0;
+    boolean ranShort = false;
+    for (SwitchSession each : asking) {
+      long left = merging ? 0 : link.credit() - granted;
+      if (left <= 0) {
+        ranShort = true;
+        break;
+      }
+      // A switch that asks for more than its uplink can carry takes no more from the others.
+      each.creditUsedMs = Math.max(each.creditUsedMs, now - TimeBudget.UPLINK_WINDOW_MS);
+      if (each.creditUsedMs < now) {
+        long bytes = Math.min(wanted(each), Math.max(MIN_GRANT_BYTES, left));
+        ranShort |= bytes < wanted(each);
+        granted += bytes;
+        each.credit += bytes;
+        each.creditUsedMs += 1 + bytes / UPLINK_BYTES_PER_MS;
+        tell.accept(each);
+      }
+    }
+    link.onGranted(granted, ranShort, merging, backlogBytes, now);
+  }
+
+  private static long wanted(SwitchSession session) {
+    long total = Math.max(0, session.request.getTotalBytes());
+    return Math.min(Budgets.UNACKNOWLEDGED_BYTES, total - session.credit);
+  }
+
+  private Urgency urgency(CreditRequest request, long clusterMs) {
+    if (request.getStatistics()) {
+      return Urgency.STATISTICS;
+    }
+    if (request.getEpoch() >= Epochs.at(clusterMs)) {
+      return Urgency.OPEN_EPOCH;
+    }
+    return request.getEpoch() >= Epochs.at(clusterMs - budget.cutoffMs())
+        ? Urgency.BEFORE_THE_CUTOFF
+        : Urgency.REVISION;
+  }
+}
