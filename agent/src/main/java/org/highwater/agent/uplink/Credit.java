@@ -51,7 +51,7 @@ final class Credit {
         more >= (bytes > Budgets.UNACKNOWLEDGED_BYTES && asked.getTotalBytes() > granted ? ASK_BYTES : 1)
             || purpose.getEpoch() != asked.getEpoch()
             || purpose.getStatistics() != asked.getStatistics();
-    return total > granted && news ? purpose.setTotalBytes(total).build() : null;
+    return total > granted && news ? purpose.setTotalBytes(total).setWholeBytes(spent + bytes).build() : null;
   }
 
   void onAsked(CreditRequest request) {

@@ -192,9 +192,17 @@ public final class Uplink implements Connection.Listener {
       }
       moveTo(route, downstream, now);
     } else if (sender.bytesSavedBy(downstream) > Budgets.UNACKNOWLEDGED_BYTES
-        || (isPreferred(route, now) && sender.isAllHeldBy(downstream))) {
+        || (isPreferred(route, now) && isCheapToReturn(downstream))) {
       moveTo(route, downstream, now);
     }
+  }
+
+  /** A paced home sends few spare copies, and needs its link for its own switches. */
+  private boolean isCheapToReturn(Downstream probeAnswer) {
+    return sender.isAllHeldBy(probeAnswer)
+        || (home != null
+            && home.credit.isPaced()
+            && -sender.bytesSavedBy(probeAnswer) < Budgets.UPLINK_BYTES_PER_SECOND);
   }
 
   private void moveTo(Route route, Downstream probeAnswer, long now) {

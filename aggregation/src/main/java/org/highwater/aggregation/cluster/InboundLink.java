@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import org.highwater.core.time.Epochs;
 import java.util.List;
 import org.highwater.core.time.TimeBudget;
 
@@ -28,7 +29,10 @@ public final class InboundLink {
   /** The rate is back where the link was full after credit has been short for this long. */
   private static final double PLATEAU_MS = 600;
 
-  /** A link that was full only once may not be narrow at all, so its rate doubles in this time. */
+  /**
+   * A link that was full only once may not be narrow at all, and one that has had no queue for an
+   * epoch may have been widened. The rate of either doubles when credit has been short this long.
+   */
   private static final double DOUBLING_MS = 200;
 
   /** Pacing ends when the link has not been full, and credit has not been short, for this long. */
@@ -37,6 +41,10 @@ public final class InboundLink {
   /** A switch that waits so long for its share of this link would be better off on another. */
   private static final int OVERWHELMING_BACKLOG_MS = 500;
 
+  /** A queue that stands so long is more than a burst, or than pacing would let stand. */
+  private static final int HOPELESS_STANDING_MS = 400;
+
+  private final long narrowBytesPerSecond;
   private final RecentBytes received = new RecentBytes();
   private final RecentBytes copies = new RecentBytes();
 
@@ -51,12 +59,19 @@ public final class InboundLink {
   /** How long credit has been short since the link was last full. */
   private long shortForMs;
 
+  private double doublings;
   private long troubledMs;
   private long wantedMs = Long.MIN_VALUE / 2;
   private long copingMs;
+  private long queuedMs = Long.MIN_VALUE / 2;
+  private boolean tooNarrow;
   private boolean isShort;
   private double credit;
   private long tickedMs;
+
+  InboundLink(TimeBudget budget) {
+    narrowBytesPerSecond = budget.linkBitsPerSecond() / 8 / 16;
+  }
 
   /** Any message but a spare copy. Unless it was sent on credit, it takes the place of some. */
   public void onReceived(int bytes, boolean onCredit, long now) {
@@ -69,10 +84,18 @@ public final class InboundLink {
     onReceived(bytes, false, now);
   }
 
-  void tick(List<QueueDelay> peers, long now) {
+  /**
+   * @param copiesShort whether some peer sends about all the spare copies that it may
+   */
+  void tick(List<QueueDelay> peers, boolean copiesShort, long now) {
     long elapsedMs = Math.min(TimeBudget.HEARTBEAT_MS, now - tickedMs);
     tickedMs = now;
     long arriving = received.perSecond(now);
+    queuedMs = stands(peers, now - (isPaced() ? 1 : 2) * STANDING_MS) ? now : queuedMs;
+    boolean overwhelmed = isPaced() && now - copingMs > TimeBudget.PAUSE_TOLERANCE_MS;
+    tooNarrow =
+        (overwhelmed || stands(peers, now - HOPELESS_STANDING_MS))
+            && Math.max(arriving, isPaced() ? bytesPerSecond() : 0) < narrowBytesPerSecond;
     if (draining) {
       drain(peers, arriving, now);
     } else if (stands(peers, now - (isPaced() ? STANDING_MS : FIRST_STANDING_MS))
@@ -85,7 +108,12 @@ public final class InboundLink {
       drainingPeak = arriving;
       arrivingMs = now;
     }
-    shortForMs += isShort && !draining ? elapsedMs : 0;
+    boolean clear = now - queuedMs > Epochs.LENGTH_MS;
+    if (!draining && (timesFull == 1 || clear) && (isShort || (copiesShort && clear))) {
+      doublings += elapsedMs / DOUBLING_MS;
+    } else if (!draining && isShort) {
+      shortForMs += elapsedMs;
+    }
     troubledMs = isShort || draining ? now : troubledMs;
     timesFull = now - troubledMs > CALM_MS ? 0 : timesFull;
     double perMs = bytesPerSecond() / 1e3;
@@ -105,6 +133,7 @@ public final class InboundLink {
       draining = false;
       fullBytesPerSecond = drainingPeak;
       shortForMs = 0;
+      doublings = 0;
     } else if (now - arrivingMs > STANDING_MS
         && (stands(peers, arrivingMs) || now - arrivingMs > TimeBudget.SILENCE_MS)) {
       peers.forEach(peer -> peer.rebase(now));
@@ -127,10 +156,8 @@ public final class InboundLink {
     if (draining && timesFull == 1) {
       return drainingPeak;
     }
-    double factor =
-        timesFull == 1
-            ? DECREASE * Math.pow(2, shortForMs / DOUBLING_MS)
-            : 1 + (1 - DECREASE) * Math.pow(shortForMs / PLATEAU_MS - 1, 3);
+    double cubic = 1 + (1 - DECREASE) * Math.pow(shortForMs / PLATEAU_MS - 1, 3);
+    double factor = cubic * Math.pow(2, doublings);
     return (long) Math.min(1e12, Math.max(MIN_BYTES_PER_SECOND, fullBytesPerSecond * factor));
   }
 
@@ -154,9 +181,17 @@ public final class InboundLink {
     copingMs = coping ? now : copingMs;
   }
 
-  /** Whether the switches have for a while had far more waiting than it can take. */
-  boolean isOverwhelmed(long now) {
-    return isPaced() && now - copingMs > TimeBudget.PAUSE_TOLERANCE_MS;
+  /** Whether it is paced, or a queue has lately stood on it. */
+  boolean isCrowded(long now) {
+    return isPaced() || now - queuedMs < TimeBudget.HOLD_DOWN_MS;
+  }
+
+  /**
+   * Whether it cannot take what is sent to it, although that is under a sixteenth of its configured
+   * rate. That is a fault, unless the other coordinators' links are no better.
+   */
+  boolean isTooNarrow() {
+    return tooNarrow;
   }
 
   /** What is left for all spare copies. They get nothing while a switch is short of credit. */

@@ -64,7 +64,7 @@ final class Peer implements Connection.Listener {
   /** The most bytes of spare copies a second that it is to send here. */
   long copyBytesPerSecond = CopyRate.UNLIMITED;
 
-  /** When the view last had it, or a majority did not leave it out. */
+  /** When it was last not left out of the view by a majority. */
   long includedMs = NEVER;
 
   /** As of the last tick. */

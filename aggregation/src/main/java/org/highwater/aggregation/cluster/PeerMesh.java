@@ -68,7 +68,7 @@ public final class PeerMesh implements Connection.Listener {
   private final ReportStore store;
   private final Listener listener;
   private final MajorityTracker majority;
-  private final InboundLink link = new InboundLink();
+  private final InboundLink link;
   private final Counter peersLost;
   private final Counter stalls;
   private final Counter exclusions;
@@ -113,6 +113,7 @@ public final class PeerMesh implements Connection.Listener {
     this.clock = clock;
     this.store = store;
     this.listener = listener;
+    link = new InboundLink(budget);
     peersLost =
         Counter.builder("highwater.peers.lost")
             .description("Times that another coordinator became unreachable")
@@ -208,25 +209,28 @@ public final class PeerMesh implements Connection.Listener {
     boolean behind = behindOthers && now - behindSinceMs > budget.suspicionMs();
     links.setSteadyMs(majority.steadyForMs());
     links.setInTouch(inTouch).setLogBehind(behind).setStarved(asksToBeLeftOut(now));
-    boolean strained = starved || link.isPaced();
-    strainedUntilMs = strained ? now + TimeBudget.HOLD_DOWN_MS : strainedUntilMs;
-    links.setPaced(link.isPaced()).setStrained(now < strainedUntilMs);
+    strainedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : strainedUntilMs;
+    links.setCrowded(link.isCrowded(now)).setStrained(now < strainedUntilMs || link.isCrowded(now));
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
     servingMs = isServing() ? now : servingMs;
   }
 
   private void limitWhatArrives(long now) {
-    link.tick(peers.values().stream().map(peer -> peer.delay).toList(), now);
+    link.tick(
+        peers.values().stream().map(peer -> peer.delay).toList(),
+        peers.values().stream()
+            .anyMatch(peer -> 2 * peer.copyRate.received.perSecond(now) > peer.copyBytesPerSecond),
+        now);
     long allCopies = link.copyBytesPerSecond(now);
     for (Peer peer : peers.values()) {
       long share = allCopies == CopyRate.UNLIMITED ? allCopies : allCopies / peers.size();
       peer.copyBytesPerSecond = Math.min(share, peer.copyRate.bytesPerSecond(peer.delay, now));
     }
     // A narrow link is this node's own fault only if the others could take over its switches.
-    if (areTooMany(LinkState::getPaced, now)) {
+    if (areTooMany(LinkState::getCrowded, now)) {
       narrowUntilMs = Long.MIN_VALUE;
-    } else if (link.isOverwhelmed(now)) {
+    } else if (link.isTooNarrow()) {
       narrowUntilMs = now + TimeBudget.HOLD_DOWN_MS;
     }
   }

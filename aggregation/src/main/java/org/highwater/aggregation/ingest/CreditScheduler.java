@@ -1,5 +1,7 @@
 package org.highwater.aggregation.ingest;
 
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,12 +55,12 @@ final class CreditScheduler {
       }
     }
     asking.sort(
-        Comparator.<SwitchSession, Urgency>comparing(each -> urgency(each.request, clusterMs))
-            .thenComparing(each -> each.request.getTrafficBytes(), Comparator.reverseOrder())
+        Comparator.<SwitchSession>comparingLong(each -> each.request.getTrafficBytes())
+            .reversed()
             .thenComparingInt(each -> each.device));
     long granted = 0;
     boolean ranShort = false;
-    for (SwitchSession each : asking) {
+    for (SwitchSession each : byUrgency(asking, clusterMs)) {
       long left = merging ? 0 : link.credit() - granted;
       if (left <= 0) {
         ranShort = true;
@@ -83,15 +85,27 @@ final class CreditScheduler {
     return Math.min(Budgets.UNACKNOWLEDGED_BYTES, total - session.credit);
   }
 
-  private Urgency urgency(CreditRequest request, long clusterMs) {
-    if (request.getStatistics()) {
-      return Urgency.STATISTICS;
+  /** A switch that cannot be whole by the cutoff would only take the link from the next epoch. */
+  private List<SwitchSession> byUrgency(List<SwitchSession> busiestFirst, long clusterMs) {
+    long open = Epochs.at(clusterMs);
+    long leftMs = Epochs.startMs(open) + budget.cutoffMs() - clusterMs;
+    long linkBytes = link.bytesPerSecond() * leftMs / 1_000;
+    long uplinkBytes = Budgets.CLOSING_BYTES * (1 + leftMs / TimeBudget.UPLINK_WINDOW_MS);
+    Map<Urgency, List<SwitchSession>> classes = new EnumMap<>(Urgency.class);
+    for (SwitchSession each : busiestFirst) {
+      CreditRequest request = each.request;
+      long restBytes = Math.max(0, Math.max(0, request.getWholeBytes()) - each.credit);
+      Urgency urgency = Urgency.REVISION;
+      if (request.getStatistics()) {
+        urgency = Urgency.STATISTICS;
+      } else if (request.getEpoch() >= open) {
+        urgency = Urgency.OPEN_EPOCH;
+      } else if (request.getEpoch() == open - 1 && restBytes <= Math.min(linkBytes, uplinkBytes)) {
+        urgency = Urgency.BEFORE_THE_CUTOFF;
+        linkBytes -= restBytes;
+      }
+      classes.computeIfAbsent(urgency, unused -> new ArrayList<>()).add(each);
     }
-    if (request.getEpoch() >= Epochs.at(clusterMs)) {
-      return Urgency.OPEN_EPOCH;
-    }
-    return request.getEpoch() >= Epochs.at(clusterMs - budget.cutoffMs())
-        ? Urgency.BEFORE_THE_CUTOFF
-        : Urgency.REVISION;
+    return classes.values().stream().flatMap(List::stream).toList();
   }
 }

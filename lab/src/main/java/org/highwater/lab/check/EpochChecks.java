@@ -17,8 +17,6 @@ import org.highwater.lab.history.PublishedAnswer;
  * and status.
  */
 final class EpochChecks {
-  private static final double MIN_SHARE = 0.99;
-
   /**
    * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
    * loosen it.
@@ -70,7 +68,7 @@ final class EpochChecks {
     if (conditions.hasMajorityThroughout(epoch)) {
       boolean single = conditions.isAtMostOneFailure(epoch);
       List<PublishedAnswer> poor =
-          answers.stream().filter(answer -> share(answer, healthy) < MIN_SHARE).toList();
+          answers.stream().filter(answer -> !answer.contributors.containsAll(healthy)).toList();
       checkNone(
           single ? Promise.CONTRIBUTORS : Promise.TWO_DOWN,
           poor,

@@ -20,7 +20,7 @@ public enum Promise {
   REVISIONS(2, "revisions count up from 0, each a strict superset of the one before"),
   NO_FALSE_404(2, "what was read or acknowledged anywhere is never a 404 or 410 later"),
   STREAM(2, "a stream resumes on any coordinator with no gap and no repeat"),
-  CONTRIBUTORS(2, "through a single failure, 99% of healthy switches are in revision 0"),
+  CONTRIBUTORS(2, "through a single failure, all healthy switches are in revision 0"),
   TWO_DOWN(2, "so are they through two failures of five"),
   LATE_REPORTS(2, "a healthy or briefly held switch that is missing appears in a revision in time"),
   EXPORTS(2, "a healthy switch that waits for its router is in a revision within 40 s"),
