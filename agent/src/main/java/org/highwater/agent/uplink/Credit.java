@@ -48,10 +48,15 @@ final class Credit {
     long total = spent + Math.min(bytes, Budgets.UNACKNOWLEDGED_BYTES);
     long more = total - asked.getTotalBytes();
     boolean news =
-        more >= (bytes > Budgets.UNACKNOWLEDGED_BYTES && asked.getTotalBytes() > granted ? ASK_BYTES : 1)
+        more
+                >= (bytes > Budgets.UNACKNOWLEDGED_BYTES && asked.getTotalBytes() > granted
+                    ? ASK_BYTES
+                    : 1)
             || purpose.getEpoch() != asked.getEpoch()
             || purpose.getStatistics() != asked.getStatistics();
-    return total > granted && news ? purpose.setTotalBytes(total).setWholeBytes(spent + bytes).build() : null;
+    return total > granted && news
+        ? purpose.setTotalBytes(total).setWholeBytes(spent + bytes).build()
+        : null;
   }
 
   void onAsked(CreditRequest request) {

@@ -1,8 +1,5 @@
 package org.highwater.agent.uplink;
 
-import org.highwater.wire.codec.Messages;
-import org.highwater.wire.message.Upstream;
-import org.highwater.wire.message.CreditRequest;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -11,8 +8,11 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.FrameFragments;
+import org.highwater.wire.message.CreditRequest;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.Upstream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +159,9 @@ final class Sender {
       }
       controlMessages.remove();
     }
-    if (stats != null && areStatsNext(home) && home.credit.left() >= stats.length) {
+    if (stats != null
+        && areStatsNext(home)
+        && home.credit.left() >= Math.min(stats.length, Budgets.UNACKNOWLEDGED_BYTES)) {
       if (!tryToWrite(home, stats, now)) {
         return true;
       }
@@ -180,7 +182,9 @@ final class Sender {
     }
     SendBuffer.Held next = buffer.next(firstTimelyEpoch(), true);
     return (next == null || next.epoch > sealedEpoch)
-        && (unfinished == null || unfinished.held.epoch != sealedEpoch || sealedEpoch < firstTimelyEpoch());
+        && (unfinished == null
+            || unfinished.held.epoch != sealedEpoch
+            || sealedEpoch < firstTimelyEpoch());
   }
 
   private void askForCredit(Route home, long now) {
@@ -195,7 +199,7 @@ final class Sender {
       long epoch = next == null ? Long.MIN_VALUE : next.epoch;
       bytes = 0;
       if (unfinished != null) {
-        bytes = unfinished.frame.length - unfinished.sentBytes;
+        bytes = (long) unfinished.frame.length - unfinished.sentBytes;
         boolean timely = unfinished.held.epoch >= firstTimelyEpoch();
         epoch = timely || next == null ? unfinished.held.epoch : epoch;
       }

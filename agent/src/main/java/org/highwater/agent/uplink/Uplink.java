@@ -97,7 +97,8 @@ public final class Uplink implements Connection.Listener {
         home != null
             && home.serving
             && (message.hasStats()
-                ? sender.enqueueStats(home, Messages.control(message), message.getStats().getBytes())
+                ? sender.enqueueStats(
+                    home, Messages.control(message), message.getStats().getBytes())
                 : sender.enqueueControl(Messages.control(message)));
     sendFrames(clock.monotonicMs());
     return queued;

@@ -1,7 +1,7 @@
 package org.highwater.aggregation.cluster;
 
-import org.highwater.core.time.Epochs;
 import java.util.List;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 
 /**
@@ -91,7 +91,7 @@ public final class InboundLink {
     long elapsedMs = Math.min(TimeBudget.HEARTBEAT_MS, now - tickedMs);
     tickedMs = now;
     long arriving = received.perSecond(now);
-    queuedMs = stands(peers, now - (isPaced() ? 1 : 2) * STANDING_MS) ? now : queuedMs;
+    queuedMs = stands(peers, now - (isPaced() ? 1L : 2L) * STANDING_MS) ? now : queuedMs;
     boolean overwhelmed = isPaced() && now - copingMs > TimeBudget.PAUSE_TOLERANCE_MS;
     tooNarrow =
         (overwhelmed || stands(peers, now - HOPELESS_STANDING_MS))
@@ -173,7 +173,8 @@ public final class InboundLink {
    * @param withheld whether none was given, however much was left
    * @param backlogBytes what the switches have waiting that can still be on time
    */
-  public void onGranted(long bytes, boolean ranShort, boolean withheld, long backlogBytes, long now) {
+  public void onGranted(
+      long bytes, boolean ranShort, boolean withheld, long backlogBytes, long now) {
     credit -= bytes;
     isShort = ranShort && !withheld;
     wantedMs = ranShort || withheld ? now : wantedMs;

@@ -1,6 +1,5 @@
 package org.highwater.aggregation.cluster;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -12,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.core.catalog.Catalog;
@@ -137,7 +137,8 @@ public final class PeerMesh implements Connection.Listener {
         .description("1 while more links between coordinators are late than failures can explain")
         .register(metrics);
     Gauge.builder("highwater.link.paced", link, own -> own.isPaced() ? own.bytesPerSecond() : 0)
-        .description("What this coordinator's link is taken to carry a second; 0 unless it is paced")
+        .description(
+            "What this coordinator's link is taken to carry a second; 0 unless it is paced")
         .baseUnit("bytes")
         .register(metrics);
     mergeBytes =

@@ -21,7 +21,7 @@ final class QueueDelay {
   private long lastDelayMs = Long.MAX_VALUE;
 
   /** When the last prompt heartbeat came, and the first and last of the delayed ones since. */
-  private long promptMs = Long.MIN_VALUE;
+  private long promptMs = Long.MIN_VALUE / 2;
 
   private long firstDelayedMs = Long.MAX_VALUE;
   private long lastDelayedMs;

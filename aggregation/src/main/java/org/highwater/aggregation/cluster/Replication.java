@@ -1,6 +1,5 @@
 package org.highwater.aggregation.cluster;
 
-import org.highwater.core.time.TimeBudget;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,6 +12,7 @@ import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.core.catalog.Placement;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.frame.ReplicatedFrame;
 
 /**

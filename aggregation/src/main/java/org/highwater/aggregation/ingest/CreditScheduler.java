@@ -1,10 +1,10 @@
 package org.highwater.aggregation.ingest;
 
-import java.util.EnumMap;
-import java.util.Map;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.highwater.aggregation.cluster.InboundLink;
 import org.highwater.core.plan.Budgets;
@@ -54,13 +54,10 @@ final class CreditScheduler {
         backlogBytes += Math.max(0, Math.min(Budgets.CLOSING_BYTES, each.request.getTimelyBytes()));
       }
     }
-    asking.sort(
-        Comparator.<SwitchSession>comparingLong(each -> each.request.getTrafficBytes())
-            .reversed()
-            .thenComparingInt(each -> each.device));
     long granted = 0;
     boolean ranShort = false;
-    for (SwitchSession each : byUrgency(asking, clusterMs)) {
+    for (SwitchSession each :
+        inOrder(asking, link.bytesPerSecond(), budget.cutoffMs(), clusterMs)) {
       long left = merging ? 0 : link.credit() - granted;
       if (left <= 0) {
         ranShort = true;
@@ -86,10 +83,16 @@ final class CreditScheduler {
   }
 
   /** A switch that cannot be whole by the cutoff would only take the link from the next epoch. */
-  private List<SwitchSession> byUrgency(List<SwitchSession> busiestFirst, long clusterMs) {
+  static List<SwitchSession> inOrder(
+      List<SwitchSession> asking, long bytesPerSecond, int cutoffMs, long clusterMs) {
+    List<SwitchSession> busiestFirst = new ArrayList<>(asking);
+    busiestFirst.sort(
+        Comparator.<SwitchSession>comparingLong(each -> each.request.getTrafficBytes())
+            .reversed()
+            .thenComparingInt(each -> each.device));
     long open = Epochs.at(clusterMs);
-    long leftMs = Epochs.startMs(open) + budget.cutoffMs() - clusterMs;
-    long linkBytes = link.bytesPerSecond() * leftMs / 1_000;
+    long leftMs = Epochs.startMs(open) + cutoffMs - clusterMs;
+    long linkBytes = bytesPerSecond * leftMs / 1_000;
     long uplinkBytes = Budgets.CLOSING_BYTES * (1 + leftMs / TimeBudget.UPLINK_WINDOW_MS);
     Map<Urgency, List<SwitchSession>> classes = new EnumMap<>(Urgency.class);
     for (SwitchSession each : busiestFirst) {

@@ -1,9 +1,9 @@
 package org.highwater.aggregation.ingest;
 
-import org.highwater.wire.message.CreditRequest;
 import java.util.List;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.CreditRequest;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,9 @@ final class SwitchSession {
   long answeredMs = Long.MIN_VALUE / 2;
   boolean busy;
 
-  /** Its latest request for credit, all that it has been given, and when its uplink has used that. */
+  /**
+   * Its latest request for credit, all that it has been given, and when its uplink has used that.
+   */
   CreditRequest request = CreditRequest.getDefaultInstance();
 
   long credit;

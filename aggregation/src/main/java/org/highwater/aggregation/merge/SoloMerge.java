@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.core.catalog.Catalog;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Scan;
@@ -90,7 +90,8 @@ public final class SoloMerge {
       return;
     }
     scanning = true;
-    List<Contribution> chosen = thatFit(busiestFirst.stream().filter(merge.rows::isDecoded).toList());
+    List<Contribution> chosen =
+        thatFit(busiestFirst.stream().filter(merge.rows::isDecoded).toList());
     if (chosen.isEmpty()) {
       return;
     }

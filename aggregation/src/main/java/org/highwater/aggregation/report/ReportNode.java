@@ -1,6 +1,5 @@
 package org.highwater.aggregation.report;
 
-import org.highwater.aggregation.publish.LastResort;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.EpochWatermark;
+import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.rows.Decoder;

@@ -76,8 +76,7 @@ public final class Simulation {
         seed, scenario, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
   }
 
-  private static void check(
-      Evidence evidence, Map<String, Long> checks, List<String> violations) {
+  private static void check(Evidence evidence, Map<String, Long> checks, List<String> violations) {
     for (Invariant invariant : Invariant.all()) {
       String name = invariant.getClass().getSimpleName();
       Findings findings = new Findings();

@@ -10,12 +10,12 @@ import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Coordinators whose links cannot carry all that they are offered. A capacity of 1 is what one
@@ -75,7 +75,6 @@ class FullLinksTest {
     assertThat(runEpochOnTime()).isEqualTo(cluster.switches.size());
   }
 
-  /** These answers can be late: see "Known gaps" in docs/protocol.md. */
   @Test
   void fiveCoordinatorsRecoverFromLinksThatCarryOnlyPartOfTheReports() {
     start(7);
@@ -90,9 +89,25 @@ class FullLinksTest {
   }
 
   @Test
-  @ExpectedToFail("K-4: answers miss the deadline on narrow links")
   void fiveCoordinatorsKeepTheDeadlineOnLinksThatCarryOnlyPartOfTheReports() {
     linksThatCannotTakeInTheReportsCostContributorsOnlyWhileTheyAreNarrow(7, 0.7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 0.4", "7, 0.7", "7, 2"})
+  void linksThatDropPacketsKeepTheViewAndSomeSwitches(long seed, double capacity) {
+    start(seed);
+    setCapacity(capacity, capacity);
+    for (Host host : cluster.coordinatorHosts()) {
+      host.inbound.dropPercent = 10;
+      host.outbound.dropPercent = 10;
+    }
+    for (int i = 0; i < EPOCHS; i++) {
+      assertThat(runEpochOnTime()).isPositive();
+    }
+
+    // Without pacing there were 57 to 139 in eight epochs.
+    assertThat(exclusions()).isLessThan(30);
   }
 
   private void start(long seed) {

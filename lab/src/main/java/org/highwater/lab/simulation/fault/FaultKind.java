@@ -52,8 +52,8 @@ public enum FaultKind {
   /** All coordinators are killed, and come back with workers that are slow for a while. */
   KILL_ALL_AND_START_COLD(false),
   /**
-   * Its link carries only 200 to 2,000 kbit/s, behind a queue of 50 ms, or of a second as in the campaign's
-   * slow-link.
+   * Its link carries only 200 to 2,000 kbit/s, behind a queue of 50 ms, or of a second as in the
+   * campaign's slow-link.
    */
   NARROW_LINK(true),
   /** Its switches' frames arrive, but nothing that it sends to any switch does. */

@@ -1,12 +1,18 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
-import java.util.Set;
-import org.highwater.lab.simulation.cluster.Scenario;
 
 /** One promise of the contract, checked against a finished run. */
 public interface Invariant {
   void check(Evidence run, Findings findings);
+
+  /**
+   * The contract's terms for late reports. The two in {@link #all} excuse what several failures
+   * cost, which is an open bug: see journal/bugs/K-11-late-reports-miss-their-revision.md.
+   */
+  static List<Invariant> ofLateReportsWithoutExcuses() {
+    return List.of(new LateReportsRevised(false), new LateNotLost(false));
+  }
 
   static List<Invariant> all() {
     return List.of(
@@ -19,8 +25,8 @@ public interface Invariant {
         new WithinBudgets(),
         new PlanArrives(),
         new HealthySwitchesContribute(),
-        new LateReportsRevised(),
-        new LateNotLost(),
+        new LateReportsRevised(true),
+        new LateNotLost(true),
         new NothingDamaged());
   }
 }

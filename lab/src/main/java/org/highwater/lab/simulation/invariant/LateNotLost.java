@@ -17,6 +17,15 @@ final class LateNotLost implements Invariant {
   /** Leaves a switch time to reconnect before its report is 30 s late. */
   private static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
 
+  private final boolean lenient;
+
+  /**
+   * @param lenient whether it excuses the losses that are known
+   */
+  LateNotLost(boolean lenient) {
+    this.lenient = lenient;
+  }
+
   @Override
   public void check(Evidence run, Findings findings) {
     for (Evidence.Expected expected : run.expected()) {
@@ -34,21 +43,22 @@ final class LateNotLost implements Invariant {
     }
   }
 
-  private static boolean isExcused(Evidence run, Evidence.Expected expected, Host device) {
+  private boolean isExcused(Evidence run, Evidence.Expected expected, Host device) {
     long startMs = Epochs.startMs(expected.epoch());
     List<Fault> faults = run.faults.during(startMs, expected.closeMs() + Epochs.LATE_REPORT_MS);
     if (wasKilled(run, device, startMs, faults) || wasUninformed(run, expected, device)) {
       return true;
     }
     int id = device.identity().switchId();
-    if (run.cluster.traffic.isBusy(id) || run.cluster.traffic.isPadding(id)) {
+    if (lenient && (run.cluster.traffic.isBusy(id) || run.cluster.traffic.isPadding(id))) {
       // Its send buffer holds only a few epochs.
       return !faults.isEmpty();
     }
     if (faults.size() == 1 && !Faults.impair(faults, device)) {
       return false;
     }
-    return Faults.failures(faults.stream().filter(fault -> fault.kind().kills()).toList()) > 1
+    int deaths = Faults.failures(faults.stream().filter(fault -> fault.kind().kills()).toList());
+    return (lenient && deaths > 1)
         || faults.stream().anyMatch(fault -> fault.endMs() > expected.closeMs() + BACK_WITHIN_MS);
   }
 

@@ -20,6 +20,15 @@ final class LateReportsRevised implements Invariant {
    */
   private static final int WITHIN_MS = 10_000;
 
+  private final boolean lenient;
+
+  /**
+   * @param lenient whether it excuses the losses that are known
+   */
+  LateReportsRevised(boolean lenient) {
+    this.lenient = lenient;
+  }
+
   @Override
   public void check(Evidence run, Findings findings) {
     Map<Long, List<Evidence.Expected>> byEpoch =
@@ -49,7 +58,7 @@ final class LateReportsRevised implements Invariant {
   }
 
   /** If the coordinator that read it fails, only the switch itself can send it again. */
-  private static boolean isExcused(Evidence run, Uplinks.Arrival arrival, long dueMs) {
+  private boolean isExcused(Evidence run, Uplinks.Arrival arrival, long dueMs) {
     long fromMs = Math.min(arrival.atMs(), Epochs.startMs(arrival.epoch()));
     int failures = Faults.failures(run.faults.during(fromMs, dueMs));
     boolean switchFails =
@@ -57,7 +66,7 @@ final class LateReportsRevised implements Invariant {
             .anyMatch(
                 fault ->
                     fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
-    return failures > 1 || (failures == 1 && switchFails);
+    return (lenient && failures > 1) || (failures > 0 && switchFails);
   }
 
   private static boolean includes(Evidence.Expected expected, Host device, long byMs) {

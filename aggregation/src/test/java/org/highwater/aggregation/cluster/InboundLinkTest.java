@@ -1,0 +1,60 @@
+package org.highwater.aggregation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.highwater.core.time.TimeBudget;
+import org.junit.jupiter.api.Test;
+
+class InboundLinkTest {
+  private static final int STEP_MS = 4;
+
+  private final InboundLink link = new InboundLink(TimeBudget.DEFAULT);
+  private final List<QueueDelay> peers = List.of(new QueueDelay(), new QueueDelay());
+  private long nowMs;
+
+  @Test
+  void neitherABurstNorOneSlowPeerHasItPaced() {
+    run(1_000, 1_000, 5, 5);
+    run(200, 1_000, 60, 60);
+    run(1_000, 1_000, 5, 5);
+    run(5_000, 1_000, 5, 300);
+
+    assertThat(link.isPaced()).isFalse();
+  }
+
+  @Test
+  void aStandingQueueHasItPacedBelowWhatArrivedUntilItIsCalm() {
+    run(1_000, 1_000, 5, 5);
+    run(600, 1_000, 60, 60);
+    assertThat(link.credit()).isZero();
+    run(100, 500, 5, 5);
+
+    assertThat(link.isPaced()).isTrue();
+    assertThat(link.bytesPerSecond()).isBetween(800_000L, 900_000L);
+
+    run(16_000, 500, 5, 5);
+    assertThat(link.isPaced()).isFalse();
+  }
+
+  @Test
+  void aDelayThatOutlastsTheArrivalsIsThePathsOwn() {
+    run(1_000, 1_000, 5, 5);
+    run(300, 1_000, 60, 60);
+    run(400, 0, 60, 60);
+    assertThat(link.isPaced()).isFalse();
+
+    run(5_000, 1_000, 60, 60);
+    assertThat(link.isPaced()).isFalse();
+  }
+
+  private void run(int forMs, int bytesPerMs, int... delaysMs) {
+    for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
+      for (int i = 0; i < peers.size() && nowMs % TimeBudget.HEARTBEAT_MS == 0; i++) {
+        peers.get(i).onHeartbeat(nowMs - delaysMs[i], nowMs);
+      }
+      link.onReceived(bytesPerMs * STEP_MS, true, nowMs);
+      link.tick(peers, false, nowMs);
+    }
+  }
+}

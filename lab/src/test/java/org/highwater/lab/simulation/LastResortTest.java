@@ -1,0 +1,144 @@
+package org.highwater.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Observations.Revision;
+import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.fault.FaultKind;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Findings;
+import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is published when a merge cannot end in time. Seed 4 has three coordinators, and 7 five. */
+@Tag("slow")
+class LastResortTest {
+  private static final long FIRST = Epochs.at(Timeline.START_MS) + 3;
+  private static final int EPOCHS = 6;
+
+  private Timeline timeline;
+  private SimulatedCluster cluster;
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void aSlowMergeGivesWayToSomeSwitchesAndAReasonAndRevisionsAddTheRest(long seed) {
+    start(seed, Scenario.FULL_UPLINKS);
+    slowDown(300);
+    timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 4));
+
+    int overtaken = 0;
+    for (List<Revision> revisions : revisions()) {
+      Answer first = revisions.get(0).answer();
+      assertOnTime(revisions.get(0));
+      assertThat(first.contributors().size()).isPositive();
+      if (first.reason() != null && first.reason().contains("could merge alone")) {
+        overtaken++;
+        assertThat(revisions.get(revisions.size() - 1).answer().missing().size()).isZero();
+      }
+    }
+    assertThat(overtaken).isPositive();
+    assertThat(uses()).isGreaterThanOrEqualTo(overtaken);
+  }
+
+  @Test
+  void workersThatMakeNothingInTimeStillLeaveAnAnswer() {
+    start(4, Scenario.STANDARD);
+    slowDown(30_000);
+    timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 1));
+
+    revisions().forEach(revisions -> assertOnTime(revisions.get(0)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void calmTrafficNeverNeedsItEvenWithASwitchThatForcesTheCutoff(long seed) {
+    start(seed, Scenario.FULL_UPLINKS);
+    double atStart = uses();
+    slowDown(0);
+    timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 1));
+
+    assertThat(uses()).isEqualTo(atStart);
+  }
+
+  /** Faults on top leave some logs behind, and new queries keep coming. */
+  @Test
+  void itsAnswersAreTrueAndFinalThroughFaults() {
+    List<String> ofTruth = List.of("Saved", "Final", "Accurate", "CountedOnce", "NothingDamaged");
+    double uses = 0;
+    for (long seed = 1; seed <= 20; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      timeline = new Timeline(null);
+      cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());
+      Faults faults = new Faults(cluster, FaultKind.of(Scenario.STANDARD), random.split());
+      Operator operator = new Operator(cluster, random.split());
+      operator.workUntil(faults.endMs());
+      operator.aimAt(faults.turnsMs());
+      slowDown(300);
+      timeline.runUntil(faults.endMs());
+      cluster.coordinators.forEach(each -> each.mergeDelayMs -= 300);
+      timeline.runUntil(faults.endMs() + 25_000);
+      uses += uses();
+
+      Evidence evidence = new Evidence(cluster, faults);
+      for (Invariant invariant : Invariant.all()) {
+        if (ofTruth.contains(invariant.getClass().getSimpleName())) {
+          Findings findings = new Findings();
+          invariant.check(evidence, findings);
+          assertThat(findings.violations()).as("seed %d", seed).isEmpty();
+        }
+      }
+    }
+    assertThat(uses).isGreaterThan(100);
+  }
+
+  private void start(long seed, Scenario scenario) {
+    SplittableRandom random = new SplittableRandom(seed);
+    timeline = new Timeline(null);
+    cluster = new SimulatedCluster(scenario, timeline, random.split());
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.startMs(FIRST) - 1_000);
+  }
+
+  /** One slow switch forces the cutoff, and all workers are equally slow. */
+  private void slowDown(int mergeDelayMs) {
+    cluster.coordinators.forEach(each -> each.mergeDelayMs += mergeDelayMs);
+    cluster.switches.get(2).stepClock(-1_900);
+  }
+
+  private List<List<Revision>> revisions() {
+    List<List<Revision>> all =
+        cluster.seen.answers.entrySet().stream()
+            .filter(
+                slot -> slot.getKey().epoch() >= FIRST && slot.getKey().epoch() < FIRST + EPOCHS)
+            .map(slot -> slot.getValue())
+            .toList();
+    assertThat(all).isNotEmpty().hasSize(EPOCHS * cluster.seen.queries.size());
+    return all;
+  }
+
+  private void assertOnTime(Revision first) {
+    long deadlineMs = Epochs.closeMs(first.answer().epoch()) + Epochs.DEADLINE_MS;
+    assertThat(first.readMs().values())
+        .hasSameSizeAs(cluster.coordinators)
+        .allMatch(readMs -> readMs <= deadlineMs);
+  }
+
+  private double uses() {
+    return cluster.seen.metrics.stream()
+        .flatMap(each -> each.find("highwater.answers.last.resort").counters().stream())
+        .mapToDouble(Counter::count)
+        .sum();
+  }
+}
