@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -134,12 +135,17 @@ public final class Coordinator implements AutoCloseable {
 
     owned(new PeriodicGc());
 
-    long mostBytes =
-        config.retentionMegabytes() > 0
-            ? (long) config.retentionMegabytes() << 20
-            : Files.getFileStore(config.dataDir()).getTotalSpace() / 2;
+    long retentionMs = config.retentionSeconds() * 1000L;
+    File disk = config.dataDir().toFile();
     Retention retention =
-        new Retention(config.retentionSeconds() * 1000L, mostBytes, store::sizeOnDisk);
+        config.retentionMegabytes() > 0
+            ? new Retention(
+                retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
+            : Retention.onDisk(
+                retentionMs,
+                Files.getFileStore(config.dataDir()).getTotalSpace(),
+                disk::getUsableSpace,
+                store::sizeOnDisk);
     PeriodicCommands periodicCommands =
         new PeriodicCommands(
             config, state, log, retention, this::clusterTimeMs, fleet::knowsClusterTime);

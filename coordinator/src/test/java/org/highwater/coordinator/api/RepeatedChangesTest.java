@@ -102,11 +102,16 @@ class RepeatedChangesTest extends TwoNodes {
     assertThat(a.send(ADMIN, "PUT", "/v1/devices/1", null).status()).isEqualTo(200);
     resumed.countDown();
     while (b.backend.metrics().find("highwater.api.problems").counter() == null
-        && a.get("/v1/devices/1").json().path("devices").size() == 1) {
+        && enrolled().equals("0-15")) {
       Thread.sleep(10);
     }
 
-    assertThat(a.get("/v1/devices/1").json().path("devices")).hasSize(1);
+    assertThat(enrolled()).isEqualTo("0-15");
+  }
+
+  private String enrolled() {
+    a.log().applyAll();
+    return a.backend.state().catalog().enrolled().toString();
   }
 
   private void sendAndHangUp(String request, CountDownLatch when)

@@ -1,13 +1,16 @@
 package org.highwater.state.submit;
 
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import org.highwater.core.time.Epochs;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * How long the leader has answers kept: as configured, or less while its store is too large. Old
- * answers are a smaller loss than disks that all fill together and take no new ones.
+ * answers are a smaller loss than disks that all fill together and take no new ones. But the
+ * contract promises an hour by default, so a limit that no operator chose cuts into that hour only
+ * when the disk is about to fill.
  */
 public final class Retention {
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
@@ -18,12 +21,39 @@ public final class Retention {
   /** One more than arrives with each tick, and one to spare. */
   private static final int EPOCHS_DROPPED = 3;
 
+  private static final long PROMISED_MS = 3_600_000;
+
+  /**
+   * Dropped answers stay on the disk until the snapshots that share their files have gone. So the
+   * disk is about to fill when less than this is free, or less than an eighth. Chosen by hand.
+   */
+  private static final long MIN_FREE_BYTES = 1 << 30;
+
   private final long configuredMs;
   private final long maxBytes;
   private final DoubleSupplier storedBytes;
+  private final LongSupplier shortestMs;
   private long warnedMs;
 
+  /** With a limit that an operator chose. */
   public Retention(long configuredMs, long maxBytes, DoubleSupplier storedBytes) {
+    this(configuredMs, maxBytes, storedBytes, () -> MIN_MS);
+  }
+
+  /** With the default limit, which is half of the disk. */
+  public static Retention onDisk(
+      long configuredMs, long diskBytes, LongSupplier freeBytes, DoubleSupplier storedBytes) {
+    long minFreeBytes = Math.max(MIN_FREE_BYTES, diskBytes / 8);
+    return new Retention(
+        configuredMs,
+        diskBytes / 2,
+        storedBytes,
+        () -> freeBytes.getAsLong() < minFreeBytes ? MIN_MS : PROMISED_MS);
+  }
+
+  private Retention(
+      long configuredMs, long maxBytes, DoubleSupplier storedBytes, LongSupplier shortestMs) {
+    this.shortestMs = shortestMs;
     this.configuredMs = configuredMs;
     this.maxBytes = maxBytes;
     this.storedBytes = storedBytes;
@@ -33,7 +63,8 @@ public final class Retention {
     if (!(storedBytes.getAsDouble() > maxBytes)) {
       return configuredMs;
     }
-    long shorterMs = Math.max(MIN_MS, nowMs - Epochs.closeMs(oldestEpoch + EPOCHS_DROPPED));
+    long shorterMs =
+        Math.max(shortestMs.getAsLong(), nowMs - Epochs.closeMs(oldestEpoch + EPOCHS_DROPPED));
     if (shorterMs < configuredMs && nowMs - warnedMs > 10 * MIN_MS) {
       warnedMs = nowMs;
       LOG.warn("The store is over {} MB, so it keeps only {} s", maxBytes >> 20, shorterMs / 1000);

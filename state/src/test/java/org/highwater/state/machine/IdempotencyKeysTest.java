@@ -12,6 +12,7 @@ import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Tick;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -63,6 +64,7 @@ class IdempotencyKeysTest {
   }
 
   @Test
+  @Tag("slow")
   void aRefusalOutlastsAnyNumberOfOthers() {
     int kept = 0;
     while (kept <= Outcomes.MAX_KEYS

@@ -40,7 +40,7 @@ class QueriesOnRecordTest {
   }
 
   private static Outcome submitAsEve(Replica replica) {
-    Caller.Builder eve = Caller.newBuilder().setToken("t-eve");
+    Caller.Builder eve = Caller.newBuilder().setRules(ClusterState.RULES).setToken("t-eve");
     return replica.apply(
         replica.submission("", 1_000).setCaller(eve.setRequest("e" + replica.commands.size())));
   }

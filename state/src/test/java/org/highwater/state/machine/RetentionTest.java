@@ -10,8 +10,11 @@ import org.highwater.state.message.Tick;
 import org.highwater.state.submit.Retention;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
+  private static final long HOUR_MS = 3_600_000;
+
   @Test
   void aStoreThatIsTooLargeLosesItsOldestEpochsAndNoMore(@TempDir Path directory)
       throws IOException {
@@ -30,5 +33,30 @@ class RetentionTest {
 
       assertThat(Epochs.at(replica.nowMs) - answers.oldestEpoch()).isBetween(26L, 30L);
     }
+  }
+
+  @Test
+  void theDefaultLimitLeavesTheHourWhileTheDiskHasRoom() {
+    assertThat(keptMs(30, 600_000)).isGreaterThanOrEqualTo(HOUR_MS);
+    assertThat(keptMs(30, 5 * HOUR_MS)).isBetween(4 * HOUR_MS, 5 * HOUR_MS);
+  }
+
+  @Test
+  void aDiskThatIsAboutToFillKeepsRoomForNewAnswers() {
+    assertThat(keptMs(5, 600_000)).isLessThan(600_000);
+  }
+
+  /** It passes once the store cannot grow so fast, and the case above then goes. */
+  @Test
+  @ExpectedToFail("K-1: admission does not know how many answers the disk can hold")
+  void answersLastTheHourOnADiskThatIsTooSmallForThem() {
+    assertThat(keptMs(5, 600_000)).isGreaterThanOrEqualTo(HOUR_MS);
+  }
+
+  /** With a day configured, on a disk of 100 GB of which the store takes all that is not free. */
+  private static long keptMs(long freeGigabytes, long oldestAgeMs) {
+    return Retention.onDisk(
+            24 * HOUR_MS, 100L << 30, () -> freeGigabytes << 30, () -> (100 - freeGigabytes) << 30)
+        .ms(Epochs.at(Replica.START_MS - oldestAgeMs), Replica.START_MS);
   }
 }

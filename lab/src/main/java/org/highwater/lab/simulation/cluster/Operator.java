@@ -12,6 +12,7 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
@@ -90,7 +91,11 @@ public final class Operator {
 
   private void request(Command.Builder command, Consumer<PlannedQuery> onSaved) {
     String id = "request-" + requests++;
-    command.setCaller(Caller.newBuilder().setRequest(id).setToken(cluster.seen.tokenId()));
+    command.setCaller(
+        Caller.newBuilder()
+            .setRules(ClusterState.RULES)
+            .setRequest(id)
+            .setToken(cluster.seen.tokenId()));
     attempt(id, command, onSaved);
   }
 
