@@ -1,6 +1,6 @@
 # K-2. Six kinds of input gave `ok` answers that were too low
 
-**Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. They also lack packets that an exporter loses without any trace in its datagrams.
+**Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. They also lack packets that an exporter loses without any trace in its datagrams, or that the kernel drops before a tcpdump whose buffer is smaller than documented.
 
 ## How it showed
 
@@ -28,13 +28,20 @@ In each, the switch took the absence of records for the absence of traffic.
 4. **Fixed where the agent counts its pool.** `SamplePool` compares the samples that arrive with sFlow's `sample_pool`, and spoils the open epochs once about 100 are lacking beyond a tenth, or 700 beyond a hundredth.
    A smaller loss, such as of a few jumbo frames alone, cannot be told from chance. Packets that an exporter loses before any of its counters, while it keeps to its timeouts, change no datagram but for its totals, so the argument of case 2 holds for them.
    The real softflowd did that in a pause of 7 s. Its documented command now has a buffer of 64 MB, with which two such pauses lost nothing.
-
+5. **Fixed for the documented buffer.** The kernel drops only while a backlog waits, and the switch is `missing` where a backlog was too large for that buffer, or has a hole ([I-3](I-3-stalled-writer-read-as-idle.md)). Drops that pcapng declares spoil their epoch ([I-9](I-9-unreadable-frames-in-a-pipe.md)).
+   What remains is a buffer that overflows while tcpdump is under 250 ms behind, or that leaves only holes of under 50 ms, and drops in the network card. pcap then has the same bytes at the same times as for a link with less traffic, so no reader of it can tell.
+   The next step would be a writer that puts the kernel's counts into its stream as it goes, which tcpdump does not.
+6. **Fixed.** A set that has no template, or that has IP addresses and lacks another needed element, makes the switch `missing` from the record before it to the record after it. Options, flows without IP addresses and frames that are not IP are skipped as before, and an empty file is an idle switch.
 
 ## Test
 
 In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `aRepeatedStartDoesNotHideATimeoutThatIsTooLong` and `samplesThatOnlyThePoolShowsToBeLostSpoilTheirEpochs` failed before the fixes.
 `aTimeoutThatIsRaisedWithoutAWordDoesNotHideAFlow` shows what remains of case 2, and is marked as expected to fail. The real pmacct, and a real sFlow capture, raised no false alarm.
 
+`IpfixTraceTest.flowsThatCannotBeReadSpoilTheEpochsBetweenTheRecordsAroundThem` and `aFileOfWhichNothingCanBeReadIsNoIdleSwitch` fail without the fix of case 6.
+`PipeGapsTest.dropsBeforeAWriterThatKeepsUpSpoilTheirEpoch` shows what remains of case 5, and is marked as expected to fail.
+
 ## Cost
 
 An sFlow agent whose pool is over 1% more than its samples and rate account for is `missing` from some epochs.
+A file that ends with an unreadable set leaves its switch `missing` from its last record on.
