@@ -283,10 +283,11 @@ final class AnswerBuilder {
     double threshold = question.threshold();
     long cutoff = question.cutoff();
     KeyTable.Top top = observations.top(cutoff, maxKeys);
+    long leastListed =
+        top.keys().stream().mapToLong(KeyTable.Observed::value).reduce(top.cutoff(), Math::min);
     double epsilon =
-        bound instanceof SampledSumBound sampled
-            ? sampled.epsilonAt(top.cutoff())
-            : ListingCutoff.at(bound, threshold, top.cutoff()).epsilon();
+        Math.max(
+            epsilonAt(bound, threshold, top.cutoff()), epsilonAt(bound, threshold, leastListed));
 
     List<Answer.ListedKey> keys = new ArrayList<>(top.keys().size());
     Map<Long, Answer.ListedKey> intervals = intervals(top, bound, question.most());
@@ -317,6 +318,12 @@ final class AnswerBuilder {
             ? basis.sampled().describe(planned.query())
             : DegradedReasons.why(planned, declared, tooManyKeys);
     return new Finding(reason, epsilon, keys);
+  }
+
+  private static double epsilonAt(Bound bound, double threshold, long cutoff) {
+    return bound instanceof SampledSumBound sampled
+        ? sampled.epsilonAt(cutoff)
+        : ListingCutoff.at(bound, threshold, cutoff).epsilon();
   }
 
   /**

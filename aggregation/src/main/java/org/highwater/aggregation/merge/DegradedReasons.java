@@ -29,7 +29,7 @@ final class DegradedReasons {
   static String beyondAllowance(int allowed) {
     return format(
         "the budget of listed keys was exceeded: more than %d keys are above the threshold, which is"
-            + " this query's reservation and its share of what was spare, so at most that many are listed",
+            + " this query's reservation and its share of what was spare, so only the largest are listed",
         allowed);
   }
 

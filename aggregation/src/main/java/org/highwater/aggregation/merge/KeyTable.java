@@ -28,7 +28,8 @@ final class KeyTable {
   /**
    * The keys observed at {@code cutoff} or more, by falling value.
    *
-   * @param cutoff above the one asked for, if that would have given too many
+   * @param cutoff above the one asked for, if that would have given too many; some of the keys that
+   *     tie just below it may then fill the list up
    */
   record Top(long cutoff, List<Observed> keys) {}
 
@@ -176,7 +177,8 @@ final class KeyTable {
     return new Top(
         least,
         Arrays.stream(numbers)
-            .takeWhile(number -> sums[number] >= least)
+            .limit(maxKeys)
+            .takeWhile(number -> sums[number] >= cutoff)
             .mapToObj(number -> new Observed(key(number), sums[number]))
             .toList());
   }

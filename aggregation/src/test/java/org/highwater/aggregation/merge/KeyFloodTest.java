@@ -44,4 +44,17 @@ class KeyFloodTest {
 
     assertThat(epoch.merge(KEYS, 1, 1)).allMatch(answer -> answer.status() == Answer.Status.OK);
   }
+
+  @Test
+  void keysThatTieStillFillAQuerysShare() {
+    for (int i = 0; i < 20; i++) {
+      epoch.add(100, 40);
+    }
+
+    for (Answer cut : epoch.merge(KEYS, key -> 150, 1)) {
+      assertThat(cut.keys()).hasSize(10_000);
+      assertThat(cut.status()).isEqualTo(Answer.Status.DEGRADED);
+      assertThat(cut.epsilon()).isBetween(0.5, 0.51);
+    }
+  }
 }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -59,6 +60,10 @@ final class SharedMeasurement {
    * @param keys the n-th has n times {@code step} bytes
    */
   List<Answer> merge(int keys, long step, int samplingRate) {
+    return merge(keys, key -> key * step, samplingRate);
+  }
+
+  List<Answer> merge(int keys, LongUnaryOperator bytesOf, int samplingRate) {
     Plan plan = new Plan(1, 1, 0, 7, 1, queries);
     Catalog catalog = new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of(), 0, reservedKeys);
     LocalMerge merge = new LocalMerge(EPOCH, catalog, 3, 1);
@@ -68,8 +73,8 @@ final class SharedMeasurement {
     KeyLayout layout = new KeyLayout(measurement.key());
     long mass = 0;
     for (long key = 1; key <= keys; key++) {
-      block.addV4(layout, key << 32, 0, key * step);
-      mass += key * step;
+      block.addV4(layout, key << 32, 0, bytesOf.applyAsLong(key));
+      mass += bytesOf.applyAsLong(key);
       if (block.size() > BlockBuilder.FULL_BYTES) {
         frames.add(measurement.id(), block, 1, null);
       }

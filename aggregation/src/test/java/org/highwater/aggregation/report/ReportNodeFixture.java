@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -48,6 +49,7 @@ final class ReportNodeFixture implements AnswerLog {
   final List<byte[]> toHostile = new ArrayList<>();
   final Link honest;
   final Link hostile;
+  UnaryOperator<byte[]> betweenNodes = message -> message;
   Catalog catalog = CATALOG;
 
   /** What the second node's log has in its place, if that differs. */
@@ -182,7 +184,12 @@ final class ReportNodeFixture implements AnswerLog {
 
   private Connection dial(String from, String to, Connection.Listener listener) {
     Link far = new Link(nodes.get(to).peers(), Identity.Role.COORDINATOR, from, null);
-    Link near = new Link(listener, Identity.Role.COORDINATOR, to, far::receive);
+    Link near =
+        new Link(
+            listener,
+            Identity.Role.COORDINATOR,
+            to,
+            message -> far.receive(betweenNodes.apply(message)));
     far.otherEnd = near::receive;
     peerLinks.addAll(List.of(near, far));
     return near;

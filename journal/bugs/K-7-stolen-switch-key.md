@@ -1,0 +1,31 @@
+# K-7. One switch's key degrades all answers, and its frames outlived its revocation
+
+**Open.** Until its certificate is revoked, a switch that declares a false error makes every answer that counts it `degraded`, and one that claims false traffic can have queries refused.
+Its frames no longer outlive the revocation.
+
+## How it showed
+
+This was found by reading, and in attacks on a running cluster ([the journal](../hostile-input.md#what-still-gets-through)). A thief could send frames for up to 30 s ahead.
+They went into answers after the revocation, and kept the switch's replacement out.
+
+## Cause
+
+Stored frames and their spare copies did not name the certificate that they came with. And an answer's bound is computed from what its contributors declare, which a coordinator cannot check.
+
+## Fix
+
+Every frame and spare copy now names its certificate. On a revocation each holder drops the runs that have such a frame, refuses further copies, and lets the switch's limits for the epoch start afresh.
+A closed epoch keeps them only if an answer already has that switch, since a revision needs them again. A coordinator that has missed the revocation cannot bring them into an answer ([R-1](R-1-stale-coordinator-gives-wrong-labels.md)).
+
+The false declaration is not fixed. Leaving out the switch that declares the most error [was tried before](../runs/proof-reviews.md), and removed: an honest switch in a flood declares the same, and the answer was then `ok` without the flood.
+A remedy needs evidence from outside the switch, or a second answer without the named switch beside the first. Nothing was tried for the rest: false forecasts, different content for two coordinators,
+taking other switches' backfill allowance, and a restarted switch's trust in a revoked coordinator.
+
+## Test
+
+`RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` shows what remains, and is expected to fail.
+RERUN_K7
+
+## Cost
+
+A spare copy is 8 bytes longer. If a switch's old certificate is revoked before its last epoch under that certificate has an answer, the switch is `missing` from that epoch.

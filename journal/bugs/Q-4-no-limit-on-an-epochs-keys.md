@@ -1,0 +1,27 @@
+# Q-4. Nothing limited an epoch's keys, and the coordinators ran out of memory
+
+## How it showed
+
+Five hundred queries were admitted on a quiet port, with 43 keys reserved for each. Then 19,200 flows used that port, so that every answer listed 19,200 keys. Two of three coordinators died of `OutOfMemoryError`.
+
+## Cause
+
+The budget of 200,000 keys an epoch was only an estimate at admission. A merge limited each answer to 20,000 keys, and did not limit their sum.
+
+## Fix
+
+`KeyAllowance` owns the limit, for admission and for the merge. The catalog has each query's reserved keys, from the cost that was always saved with it. A query can always list that many.
+The spare keys are divided among a merge's groups by their numbers of queries, and within a group by max-min fairness, together with any reservation that is not used.
+Beyond its share a query's cutoff rises. Its answer is `degraded`, names the budget, and states the bound of that cutoff. Keys that tie there fill its share, where before none of them was listed. An assembler also holds only one scan's keys at a time.
+
+Groups do not wait for each other, so one cannot use what another leaves. Each therefore gets at least 20,000 spare keys, enough for one answer of the largest size.
+So a merge among three coordinators lists at most 440,000 keys, and that only if admission has reserved the whole budget.
+
+## Test
+
+`KeyFloodTest` holds the sum, the reservation, the shares and the bounds, and that spare keys need no reservation.
+RERUN_Q4
+
+## Cost
+
+An answer that lists more keys than its query reserved can now be `degraded`, if the others in its group want more than the group's spare keys. An envelope limits traffic and not keys, so this can happen inside it.
