@@ -24,7 +24,7 @@ taking other switches' backfill allowance, and a restarted switch's trust in a r
 ## Test
 
 `RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` shows what remains, and is expected to fail.
-RERUN_K7
+`StolenKeyIT` still passes, but no attack with frames sent ahead was run on real processes.
 
 ## Cost
 

@@ -20,8 +20,8 @@ So a merge among three coordinators lists at most 440,000 keys, and that only if
 ## Test
 
 `KeyFloodTest` holds the sum, the reservation, the shares and the bounds, and that spare keys need no reservation.
-RERUN_Q4
+In the case on real processes, with the same heaps, no coordinator died, and another owner's answers were read after 0.2 s in every epoch.
 
 ## Cost
 
-An answer that lists more keys than its query reserved can now be `degraded`, if the others in its group want more than the group's spare keys. An envelope limits traffic and not keys, so this can happen inside it.
+An answer that lists more keys than its query reserved can now be `degraded`, if the others in its group want more than the group's spare keys. An envelope limits traffic and not keys, so this can happen inside it, above all to many queries that were admitted on an idle network, and so reserved no keys.

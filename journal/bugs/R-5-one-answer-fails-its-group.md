@@ -19,7 +19,7 @@ An exception in the steps that a whole group shares, which are adding up declara
 ## Test
 
 `ExtremeQueryBoundTest` and `TinyDeltaTest` cover the tiny delta. `UnanswerableQueryTest` and `FailedScanTest` put a fault into one query's bound, answer and scan, beside healthy queries.
-RERUN_R5
+Both cases on real processes were run again, and every query had an answer for every epoch.
 
 ## Cost
 
