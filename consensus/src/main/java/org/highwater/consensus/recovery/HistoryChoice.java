@@ -16,7 +16,15 @@ final class HistoryChoice {
   private HistoryChoice() {}
 
   /** Returns 0 if nobody has a log, or if this node has none and cannot choose between clusters. */
-  static long of(NodeStatus self, Set<String> configuredVoters, Collection<NodeStatus> all) {
+  static long of(NodeStatus self, Set<String> configuredVoters, Collection<NodeStatus> present) {
+    // A disk that names no cluster may be a stray, so it does not stop a cluster that is at work.
+    boolean isAtWork = present.stream().anyMatch(status -> status.inTouch() && isNamed(status));
+    List<NodeStatus> all =
+        present.stream()
+            .filter(
+                status ->
+                    !isAtWork || isNamed(status) || status.stage() != NodeStatus.Stage.WAITING)
+            .toList();
     Map<Long, List<NodeStatus>> clusters =
         all.stream()
             .filter(status -> status.history() != 0)
@@ -31,12 +39,16 @@ final class HistoryChoice {
             .filter(cluster -> isHeldByMost(cluster.getValue(), configuredVoters))
             .map(Map.Entry::getKey)
             .findAny();
-    if (self.history() != 0) {
+    if (self.history() != 0 && all.contains(self)) {
       long own = latestOf(self, all);
       return inTouch.contains(own) ? own : heldByMost.orElse(own);
     }
     Collection<Long> candidates = inTouch.isEmpty() ? clusters.keySet() : inTouch;
     return heldByMost.orElse(candidates.size() == 1 ? candidates.iterator().next() : 0L);
+  }
+
+  private static boolean isNamed(NodeStatus status) {
+    return status.lineage().cluster() != Lineage.UNKNOWN_CLUSTER;
   }
 
   private static long latestOf(NodeStatus status, Collection<NodeStatus> all) {

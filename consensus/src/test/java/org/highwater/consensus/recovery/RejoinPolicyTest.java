@@ -116,6 +116,31 @@ class RejoinPolicyTest {
   }
 
   @Test
+  void aLaterHistoryOfNoKnownClusterWinsOnlyWhileNoneIsAtWork() {
+    NodeStatus unnamed =
+        with(status("a", WAITING, HISTORY + 1, at(9), alone("a")), Lineage.UNKNOWN_CLUSTER, -1);
+    assertThat(decide(Set.of(), unnamed, starting("b", 5), starting("c", 5)))
+        .isEqualTo(new StartDecision.Admit(HISTORY + 1, 3, at(9), alone("a"), List.of()));
+    NodeStatus serving =
+        new NodeStatus(
+            "b",
+            RECOVERED,
+            true,
+            HISTORY,
+            3,
+            at(5),
+            THREE,
+            false,
+            false,
+            List.of(),
+            new Lineage(HISTORY, HISTORY, Set.of()),
+            Set.of(),
+            5);
+    assertThat(decide(Set.of(), unnamed, serving, working("c", 5)))
+        .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+  }
+
+  @Test
   void ofTwoThatAccuseEachOtherAnEmptyDiskBelievesNeither() {
     NodeStatus b = with(working("b", 5), HISTORY, 5, "c");
     NodeStatus c = with(status("c", RECOVERED, HISTORY + 1, at(9), alone("c")), HISTORY, 9, "b");
