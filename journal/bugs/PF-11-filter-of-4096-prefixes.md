@@ -14,7 +14,7 @@ Only the filter's entries are compared with that limit.
 
 ## Test
 
-`OverbookingTest.aFilterMayHave4096PrefixesAndNoMore` fails without the fix and passes with it. PF11RERUN
+`OverbookingTest.aFilterMayHave4096PrefixesAndNoMore` fails without the fix and passes with it. On real processes such a filter now gets its 201.
 
 ## Cost
 
