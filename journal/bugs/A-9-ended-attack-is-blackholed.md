@@ -17,6 +17,7 @@ an alert is sent as firing only if an answer of the last 40 s lists its key. The
 ## Test
 
 `AlertDeliveryTest.anAttackThatEndedDuringAnOutageIsNotSentAsStillFiring`, which is the first case, and `theBacklogOfALongOutageAnnouncesOnlyAttacksThatGoOn`. Both failed before the fix.
+The first once hung on a busy machine. It could set its still clock before the refusal had been handled, so that the retry was never due. It now waits for that.
 
 ## Cost
 
