@@ -38,11 +38,16 @@ public final class LiveFeed {
   /** Its pipe gets an extra record from 20 s in the future. */
   private static final int EARLY_RECORD_SWITCH = 1;
 
-  /** Its router sends a record with a template that cannot be read. */
+  /** Its router sends a record with a template that cannot be read, and stalls in between. */
   private static final int UNREADABLE_SET_SWITCH = 2;
 
   /** Its router can be made to hold back every record of several packets, and state no timeout. */
   private static final int HELD_FLOWS_SWITCH = 4;
+
+  /** Long enough for an epoch to fall due whose records are still in the backlog. */
+  private static final int STALL_MS = 13_000;
+
+  private static final int SLOW_START_MS = 200;
 
   private interface Output {
     Datagrams open() throws IOException;
@@ -145,6 +150,8 @@ public final class LiveFeed {
     }
     RecordBatch batch = new RecordBatch();
     long flawEpoch = flawed ? Epochs.at(untilMs) + FLAW_EVERY_EPOCHS : Long.MAX_VALUE;
+    long stallEpoch =
+        flawed && id == UNREADABLE_SET_SWITCH ? flawEpoch + FLAW_EVERY_EPOCHS / 2 : Long.MAX_VALUE;
     for (traffic.read(batch); batch.size > 0; traffic.read(batch)) {
       for (int row = 0; row < batch.size; row++) {
         while (batch.timeMs[row] > untilMs) {
@@ -153,6 +160,10 @@ public final class LiveFeed {
           untilMs = System.currentTimeMillis() - delayMs;
         }
         long epoch = Epochs.at(batch.timeMs[row]);
+        if (epoch >= stallEpoch) {
+          stallEpoch = epoch + FLAW_EVERY_EPOCHS;
+          stall(exporter);
+        }
         if (holdsFlows) {
           if (batch.packets[row] == 1) {
             exporter.add(batch, row, batch.timeMs[row]);
@@ -165,6 +176,14 @@ public final class LiveFeed {
         }
       }
     }
+  }
+
+  /** The router is held up. It then speaks once before it sends its backlog. */
+  private static void stall(IpfixExporter exporter) throws IOException, InterruptedException {
+    exporter.flush();
+    Thread.sleep(STALL_MS);
+    exporter.sendTemplates();
+    Thread.sleep(SLOW_START_MS);
   }
 
   private void addWithFlaw(IpfixExporter exporter, RecordBatch batch, int row) throws IOException {

@@ -109,9 +109,12 @@ final class StallDetector {
   /** Takes a flow record, and says whether it is overdue because of the last unusual silence. */
   boolean heldUp(long startMs, long ageMs, long delayMs) {
     boolean older = agesMs.count() > 0 && ageMs > agesMs.get() + SCAN_MS;
-    boolean overdue = ageMs > delayMs || (older && silenceMs > SCAN_SILENCE_MS);
+    boolean explained =
+        ageMs > delayMs
+            ? ageMs - silenceMs <= delayMs
+            : older && silenceMs > SCAN_SILENCE_MS && ageMs - silenceMs <= agesMs.get() + SCAN_MS;
     boolean mistimed = startMs <= mistimedMs && (older || ageMs > delayMs);
-    if (mistimed || (overdue && startMs <= resumedMs && ageMs - silenceMs <= delayMs)) {
+    if (mistimed || (explained && startMs <= resumedMs)) {
       return stalled();
     }
     agesMs.add(ageMs, lastMs);
