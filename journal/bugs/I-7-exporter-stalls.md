@@ -20,8 +20,9 @@ A pause of softflowd between two exports shows in no datagram ([K-2](K-2-input-t
 ## Test
 
 In `ExportGapsTest`, `theFirstDatagramOfABacklogDoesNotFinalizeAnEpoch`, `aBacklogWithFreshHeadersCostsOnlyTheEpochsThatWereOpen`, `anExporterThatSpeaksEveryTwelveSecondsIsInEveryEpochAndBackSoonAfterAPause`,
-`anExportThatIsOnlyALittleOverdueShowsAPause`, `samplesThatAnAgentHeldOverACloseSpoilBothEpochs` and `anAgentThatLosesPacketsInAShortPauseSpoilsOnlyThoseEpochs` failed before the fix. Two more hold healthy agents to every epoch.
+`anExportThatIsOnlyALittleOverdueShowsAPause`, `samplesThatAnAgentHeldOverACloseSpoilBothEpochs` and `anAgentThatLosesPacketsInAShortPauseSpoilsOnlyThoseEpochs` failed before the fix. Three more hold healthy exporters to every epoch.
 On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in pauses of 7 and 20 s over an export. Each was back in the first or second whole epoch after it.
+`lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
 
 ## Cost
 
