@@ -1,5 +1,6 @@
 package org.highwater.system.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -13,6 +14,7 @@ import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.system.support.Reader;
+import org.highwater.system.support.Shell;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +54,12 @@ class ReplaceVoterIT {
 
       // Now it can drop the dead one, and then the live one as well.
       client.send(Request.delete("/v1/coordinators/coordinator-2")).orThrow();
-      assertNextAnswerIsWhole(reader);
+      Shell.await(
+          "one voter",
+          () ->
+              new String(
+                      client.sendTo(cluster.apis().get(0), Request.get("/metrics")).body(), UTF_8)
+                  .contains("highwater_log_voters 1.0"));
       cluster.kill("coordinator-1");
       assertNextAnswerIsWhole(reader);
     }
