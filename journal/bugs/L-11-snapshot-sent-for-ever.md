@@ -17,7 +17,7 @@ The follower checks and syncs a snapshot before it replaces the old one, where i
 
 ## Test
 
-`CombinedFaultsIT.aCopyThatOutlastsTwoSnapshotsEnds` and `aLeadersDamagedSnapshotDoesNotKeepAFollowerOut`, which first showed the bug, now pass. `CatchUpHoldsTest` and two cases of `LogDiskTest` are new.
+`CombinedFaultsIT.aCopyThatOutlastsTwoSnapshotsEnds` and `aLeadersDamagedSnapshotDoesNotKeepAFollowerOut`, which first showed the bug, now pass. `aVoterIsReplacedThoughTheLeadersSnapshotIsDamaged`, `CatchUpHoldsTest` and two cases of `LogDiskTest` are new.
 
 ## Cost
 

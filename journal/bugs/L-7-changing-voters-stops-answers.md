@@ -20,6 +20,8 @@ the log counts its vote, for which the state keeps the addresses of the last 16 
 
 `ReplaceVoterIT` kills a voter, adds one that never starts, removes a live one and then the dead one, and requires a whole answer after each step.
 `QueriesTest.aCoordinatorThatReachesNoMajorityForMergesIsNotReady` covers `/readyz`. The two scripts that first showed the bug, for adding and for removing, were run again and passed.
+On a lab with two switches and one voter frozen, a real newcomer was added, lost and regained its vote, and the frozen one was removed. Every answer was whole and came within 0.2 s.
+After a forced start, answers came without the lost coordinators being removed.
 
 ## Cost
 

@@ -18,7 +18,7 @@ It deletes `set-aside/`, and then its own snapshots, entries and store. It keeps
 ## Test
 
 `CombinedFaultsIT.aNodeWhoseStateTakesHalfItsDiskCatchesUpBySnapshot`, which first showed the bug, now passes. `aNodeMakesRoomForASnapshotWhileAnotherVoterIsAway` and
-`StoreErrorsTest.aDiscardedStoreHoldsNoFileAndNeverSaysThatARowIsAbsent` are new.
+`StoreErrorsTest.aDiscardedStoreHoldsNoFileAndNeverSaysThatARowIsAbsent` are new. A whole coordinator on a nearly full tmpfs also made room, caught up, and gave the same old answer as before.
 
 ## Cost
 
