@@ -146,6 +146,7 @@ final class Connections {
 
     private boolean closing;
     private Runnable abandon = () -> {};
+    private Runnable unwatched = () -> {};
 
     private Client(Channel socket) {
       this.socket = socket;
@@ -243,14 +244,23 @@ final class Connections {
     }
 
     /**
-     * Vert.x stops reading while requests wait behind another. It would then not see the close, and
-     * would serve them to nobody. What they may hold is bounded here instead.
+     * Vert.x stops reading when enough waits behind the present request, and a close then goes
+     * unseen. Sets what runs whenever that is so.
      */
+    void onUnwatched(Runnable step) {
+      unwatched = step;
+      checkWatched();
+    }
+
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       context.fireChannelReadComplete();
-      if (pipelined > 0 && !closing) {
-        socket.config().setAutoRead(true);
+      checkWatched();
+    }
+
+    private void checkWatched() {
+      if (pipelined > 0 && !closing && !socket.config().isAutoRead()) {
+        unwatched.run();
       }
     }
 

@@ -160,7 +160,20 @@ final class Dispatcher {
           Reply reply = handle(call, endpoint);
           exchange.resume(() -> finish(exchange, endpoint, reply, sample));
         };
-    exchange.atEnd(workers.submit(call.token(), work));
+    Workers.Waiting waiting = workers.submit(call.token(), work);
+    exchange.atEnd(waiting::withdraw);
+    if (call.token() == null) {
+      // Their work is small and has one thread, whereas refusing a flood would cost the event loop.
+      return;
+    }
+    // Or a sender could go, and leave a request in the queue for each connection that it had.
+    exchange.whileUnwatched(
+        () -> {
+          if (waiting.withdraw()) {
+            Problem busy = new Problem(Problem.Kind.OVERLOADED, "too much is pipelined to wait");
+            exchange.resume(() -> finish(exchange, endpoint, counted(busy), sample));
+          }
+        });
   }
 
   private void finish(Exchange exchange, Endpoint endpoint, Reply reply, Timer.Sample sample) {

@@ -56,6 +56,12 @@ final class Exchange {
     releases.add(release);
   }
 
+  /** Runs this whenever the connection's close would go unseen, until the exchange ends. */
+  void whileUnwatched(Runnable step) {
+    atEnd(() -> client.onUnwatched(() -> {}));
+    client.onUnwatched(step);
+  }
+
   /** Comes back to the event loop from any thread, unless the connection closes meanwhile. */
   void resume(Runnable step) {
     loop.runOnContext(

@@ -29,6 +29,12 @@ final class Workers implements AutoCloseable {
   /** Only scrapes and the console's files need none. */
   private static final int THREADS_WITHOUT_TOKEN = 1;
 
+  /** A task that was submitted. */
+  interface Waiting {
+    /** False if it has begun, or was withdrawn before. */
+    boolean withdraw();
+  }
+
   private static final class Caller {
     final Set<Runnable> waiting = new LinkedHashSet<>();
     int running;
@@ -51,9 +57,8 @@ final class Workers implements AutoCloseable {
 
   /**
    * @param token null for an endpoint that needs none
-   * @return withdraws the task, unless it has begun
    */
-  synchronized Runnable submit(Token token, Runnable task) {
+  synchronized Waiting submit(Token token, Runnable task) {
     String id = token == null ? "" : token.getId();
     Caller caller = callers.computeIfAbsent(id, first -> new Caller());
     int most =
@@ -67,8 +72,8 @@ final class Workers implements AutoCloseable {
     return () -> withdraw(caller, task);
   }
 
-  private synchronized void withdraw(Caller caller, Runnable task) {
-    caller.waiting.remove(task);
+  private synchronized boolean withdraw(Caller caller, Runnable task) {
+    return caller.waiting.remove(task);
   }
 
   private void start(String id, Runnable task) {

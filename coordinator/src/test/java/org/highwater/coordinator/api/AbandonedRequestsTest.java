@@ -36,8 +36,9 @@ class AbandonedRequestsTest extends TwoNodes {
       sockets.add(gone);
       gone.shutdownOutput();
 
-      // The coordinator closes its own end, and withdraws them, before any has had its turn.
-      assertThat(gone.getInputStream().read()).isEqualTo(-1);
+      // The coordinator is rid of them all, and closes its own end, before any has had its turn.
+      assertThat(new String(gone.getInputStream().readAllBytes(), UTF_8))
+          .doesNotContain("HTTP/1.1 200");
     } finally {
       free.countDown();
       for (Socket socket : sockets) {

@@ -1,0 +1,21 @@
+# A-12. The console could not submit a query again after a 422
+
+## How it showed
+
+This was found by reading. Once a text had been refused, it was refused until the page was reloaded, even when room had been freed.
+
+## Cause
+
+The page kept the text's idempotency key until a 201, and a 422 is final for its key.
+
+## Fix
+
+The page forgets the key after a 422 too.
+
+## Test
+
+`ConsoleIT.aRefusedQueryIsSubmittedAgainWithANewKey` is new. It was not run without the fix.
+
+## Cost
+
+None.
