@@ -18,6 +18,7 @@ A log is applied again at each start, so a new limit could have refused a query 
 
 `LargeStateTest.labelsCountTowardsAnOwnersFourMegabytes` now passes. `SizeLimitsTest` tests each limit at its edge, and that a state over them still loads.
 The first cases were run again with heaps of 1 GB. The operator saved 12 queries, and then got 403 for over four minutes. No process ended, another owner's answers stayed `ok`, and a restarted switch was in them.
+With an unlimited token, 66 of 220 such queries were saved and the rest got 422. A switch that was restarted meanwhile was missing from one sampled answer, soon after its restart, and was in all later ones.
 Three data directories that the code before the fix had filled over an owner's limit were started with the new code, and had the same 212 queries.
 
 ## Cost
