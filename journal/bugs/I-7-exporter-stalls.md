@@ -21,7 +21,8 @@ A pause of softflowd between two exports shows in no datagram ([K-2](K-2-input-t
 
 In `ExportGapsTest`, `theFirstDatagramOfABacklogDoesNotFinalizeAnEpoch`, `aBacklogWithFreshHeadersCostsOnlyTheEpochsThatWereOpen`, `anExporterThatSpeaksEveryTwelveSecondsIsInEveryEpochAndBackSoonAfterAPause`,
 `anExportThatIsOnlyALittleOverdueShowsAPause`, `samplesThatAnAgentHeldOverACloseSpoilBothEpochs` and `anAgentThatLosesPacketsInAShortPauseSpoilsOnlyThoseEpochs` failed before the fix. Three more hold healthy exporters to every epoch.
-On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in pauses of 7 and 20 s over an export. Each was back in the first or second whole epoch after it.
+On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in a pause of 20 s. Each was back in the first or second whole epoch after it.
+A pause of 7 s that ended about 2 s after an export was due is at the limit of what shows. With softflowd's default buffer it was caught in one of two runs, and the other gave two wrong answers. With the documented buffer such pauses lost nothing.
 `lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
 
 ## Cost
