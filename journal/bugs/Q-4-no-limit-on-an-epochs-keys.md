@@ -16,6 +16,7 @@ Beyond its share a query's cutoff rises. Its answer is `degraded`, names the bud
 
 Groups do not wait for each other, so one cannot use what another leaves. Each therefore gets at least 20,000 spare keys, enough for one answer of the largest size.
 So a merge among three coordinators lists at most 440,000 keys, and that only if admission has reserved the whole budget.
+A coordinator that merges alone, as the last resort, keeps the same budget, and serves its measurements in turn.
 
 ## Test
 

@@ -99,9 +99,14 @@ final class Merge {
    */
   long spareKeys(int group) {
     List<PlannedQuery> all = catalog.plan().activeIn(request.getEpoch());
-    long spare = KeyAllowance.KEYS_PER_EPOCH - all.stream().mapToLong(this::reservedKeys).sum();
     long ofGroup = all.stream().filter(query -> groupOf(query) == group).count();
-    return Math.max(ListingCutoff.MAX_KEYS, spare * ofGroup / Math.max(1, all.size()));
+    return Math.max(ListingCutoff.MAX_KEYS, spareKeys() * ofGroup / Math.max(1, all.size()));
+  }
+
+  /** The keys of the epoch that no query has reserved. */
+  long spareKeys() {
+    List<PlannedQuery> all = catalog.plan().activeIn(request.getEpoch());
+    return KeyAllowance.KEYS_PER_EPOCH - all.stream().mapToLong(this::reservedKeys).sum();
   }
 
   /** It changes with the epoch, so that the largest group does not always fall to one node. */

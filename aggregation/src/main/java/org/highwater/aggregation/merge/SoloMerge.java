@@ -2,6 +2,7 @@ package org.highwater.aggregation.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,11 +11,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.KeyAllowance;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.message.MergeRequest;
@@ -38,6 +42,9 @@ public final class SoloMerge {
   private final Map<Long, Answer> answers = new HashMap<>();
   private boolean scanning;
 
+  /** What is left for answers to list beyond their reservations. Workers share it. */
+  private long spareKeys;
+
   /**
    * Has the switches decoded that it would like to merge, which its own are already.
    *
@@ -56,10 +63,13 @@ public final class SoloMerge {
             .setGroups(MergeDispatcher.groupsFor(host.workers().threads()));
     queries.forEach(query -> request.addQueries(query.number()));
     merge = new Merge(seed, request.build(), host);
+    spareKeys = Math.max(ListingCutoff.MAX_KEYS, merge.spareKeys());
+    LongSet revoked = merge.revoked();
     busiestFirst =
         merge.rows.frames().whole().stream()
             .filter(merge.catalog.enrolled()::contains)
             .mapToObj(id -> requireNonNull(merge.rows.frames().wholeContribution(id)))
+            .filter(each -> !each.wasSentWith(revoked))
             .sorted(
                 Comparator.<Contribution>comparingLong(each -> requireNonNull(each.seal()).bytes())
                     .reversed())
@@ -179,9 +189,29 @@ public final class SoloMerge {
     byContributors.forEach(
         (devices, questions) -> {
           KeyTable keys = heavyKeys(questions, all.only(devices::contains), batches);
-          questions.forEach(question -> made.add(merge.answers.answer(question, keys)));
+          int[] allowed = takeKeys(questions, keys);
+          for (int i = 0; i < allowed.length; i++) {
+            made.add(merge.answers.answer(questions.get(i), keys, allowed[i]));
+          }
         });
     return made;
+  }
+
+  /** How many keys each may list. Measurements are served in turn, since none waits for another. */
+  private int[] takeKeys(List<AnswerBuilder.Question> questions, KeyTable keys) {
+    int[] wanted = new int[questions.size()];
+    int[] reserved = new int[questions.size()];
+    for (int i = 0; i < wanted.length; i++) {
+      long cutoff = questions.get(i).cutoff();
+      long count = IntStream.range(0, keys.size()).filter(key -> keys.sum(key) >= cutoff).count();
+      wanted[i] = (int) Math.min(ListingCutoff.MAX_KEYS, count);
+      reserved[i] = merge.reservedKeys(questions.get(i).wanted().query());
+    }
+    synchronized (this) {
+      int[] allowed = KeyAllowance.share(wanted, reserved, spareKeys);
+      spareKeys += IntStream.of(reserved).sum() - IntStream.of(allowed).sum();
+      return allowed;
+    }
   }
 
   private KeyTable heavyKeys(

@@ -57,4 +57,19 @@ class KeyFloodTest {
       assertThat(cut.epsilon()).isBetween(0.5, 0.51);
     }
   }
+
+  @Test
+  void theLastResortKeepsTheLimitToo() {
+    epoch.add(100, KEYS);
+    for (int i = 0; i < 30; i++) {
+      epoch.add(100, 40);
+    }
+
+    List<Answer> answers = epoch.mergeAlone(KEYS);
+
+    assertThat(answers.stream().mapToInt(answer -> answer.keys().size()).sum())
+        .isBetween(199_000, 200_000);
+    assertThat(answers.get(0).status()).isEqualTo(Answer.Status.OK);
+    assertThat(answers.get(1).status()).isEqualTo(Answer.Status.DEGRADED);
+  }
 }

@@ -2,15 +2,24 @@ package org.highwater.aggregation.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
+import org.highwater.aggregation.rows.Decoder;
+import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.work.Workers;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
@@ -20,6 +29,8 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
@@ -64,10 +75,50 @@ final class SharedMeasurement {
   }
 
   List<Answer> merge(int keys, LongUnaryOperator bytesOf, int samplingRate) {
+    LocalMerge merge = new LocalMerge(EPOCH, catalog(), 3, 1);
+    report(keys, bytesOf, samplingRate, frame -> merge.add(0, frame));
+    return merge.merge().stream().map(AnswerJson::write).map(AnswerJson::parse).toList();
+  }
+
+  /** As the last resort merges them. The n-th key has n bytes. */
+  List<Answer> mergeAlone(int keys) {
+    Catalog catalog = catalog();
+    AnswerLog log =
+        (AnswerLog)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {AnswerLog.class},
+                (proxy, method, arguments) -> catalog);
+    MeterRegistry metrics = new SimpleMeterRegistry();
+    ChunkPool pool = new ChunkPool(Long.MAX_VALUE);
+    ReportStore store = new ReportStore(pool, () -> EPOCH, metrics);
+    store.setFirstEpoch(EPOCH);
+    report(keys, key -> key, 1, frame -> store.add(0, 1, frame, true));
+    Clock clock = Clock.of(() -> Epochs.closeMs(EPOCH));
+    Workers workers = new Workers(Runnable::run, 1, Runnable::run);
+    MergeDispatcher.Host host =
+        new MergeDispatcher.Host(
+            "a",
+            log,
+            new Decoder(store, pool, workers, clock::unixMs, metrics),
+            workers,
+            (to, message) -> true,
+            Runnable::run,
+            clock,
+            clock::unixMs,
+            new MergeDispatcher.Meters(metrics));
+    SoloMerge solo = new SoloMerge(host, EPOCH, queries, Long.MAX_VALUE, 1);
+    solo.scan();
+    return queries.stream().map(solo::answerTo).toList();
+  }
+
+  private Catalog catalog() {
     Plan plan = new Plan(1, 1, 0, 7, 1, queries);
-    Catalog catalog = new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of(), 0, reservedKeys);
-    LocalMerge merge = new LocalMerge(EPOCH, catalog, 3, 1);
-    FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(0, frame));
+    return new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of(), 0, reservedKeys);
+  }
+
+  private void report(int keys, LongUnaryOperator bytesOf, int samplingRate, Consumer<byte[]> to) {
+    FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> to.accept(frame));
     frames.open(EPOCH);
     BlockBuilder block = new BlockBuilder();
     KeyLayout layout = new KeyLayout(measurement.key());
@@ -81,6 +132,5 @@ final class SharedMeasurement {
     }
     frames.add(measurement.id(), block, 1, new Summary(mass, 0, 0, 0, 0));
     frames.seal(new EpochTrailer(1, 1, mass, keys, samplingRate));
-    return merge.merge().stream().map(AnswerJson::write).map(AnswerJson::parse).toList();
   }
 }
