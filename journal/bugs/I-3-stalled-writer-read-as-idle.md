@@ -16,9 +16,13 @@ The second keeps the documented set-up in the first answer on a link with no tra
 pcap does not record drops, but the kernel drops only while a backlog waits. `CaptureBacklog` works out the backlog at each frame's time. It spoils the epoch if over 100,000 frames waited,
 which the documented buffer might not hold, or if a backlog that was held up has a hole of over 50 ms, which a smaller buffer leaves. What it cannot see is under K-2.
 
+The first form of that rule took out two healthy switches. A writer that was steadily 300 ms late with bursty traffic was `missing` from every epoch, so lateness now counts from the promptest frame, up to a second.
+And a calm switch rested for up to 900 ms, and so held up a burst by itself. A live switch no longer rests.
+
 ## Test
 
 `PipeGapsTest.aBacklogThatBreaksOffSpoilsTheEpochsOfTheHole`, `aBacklogThatNoBufferSurelyHoldsIsNotBelieved` and `aSilentWriterIsWaitedForAndThenGivenUp` fail without the fix. `LiveSourcesIT` stops a real tcpdump on a quiet link.
+`aWriterThatIsSteadilyLateHasNoBacklog` and `PollScheduleTest` cover the two healthy cases.
 
 On real processes, once each: the epochs in which tcpdump was paused came exactly in revision 1. The epoch of the overflow was `missing`, and the next was in revision 0. With steady traffic, and with none, every epoch was exact in revision 0.
 

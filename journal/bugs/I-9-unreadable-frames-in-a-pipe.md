@@ -12,6 +12,7 @@ With `tcpdump -s 30` the switch counted 39,999 damaged frames, and answered `ok`
 
 Each step of a decoder now says whether it left out what may have been traffic. A pipe spoils the epoch for a frame that the capture cut before its addresses, ports or flags, that is of an unknown link, or that has no time.
 Drops in a packet block or a statistics block spoil every epoch that is not yet sealed. A frame that was malformed on the wire spoils nothing, or any sender could take the switch out (`CapturedFrame`).
+Nor does a short frame whose ports or flags were captured and are really 0. The fix at first took those for cut, and was `missing` from every epoch of such traffic (`aWholeTcpHeaderWithoutFlagsSpoilsNothing`).
 
 ## Test
 

@@ -39,6 +39,7 @@ In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `
 `aTimeoutThatIsRaisedWithoutAWordDoesNotHideAFlow` shows what remains of case 2, and is marked as expected to fail. The real pmacct, and a real sFlow capture, raised no false alarm.
 
 `IpfixTraceTest.flowsThatCannotBeReadSpoilTheEpochsBetweenTheRecordsAroundThem` and `aFileOfWhichNothingCanBeReadIsNoIdleSwitch` fail without the fix of case 6.
+`aSetThatWasSkippedLongBeforeARestartSpoilsNothingAfterIt` covers a fault of its first form, which kept a restarted switch out until its next record, or for good.
 `PipeGapsTest.dropsBeforeAWriterThatKeepsUpSpoilTheirEpoch` shows what remains of case 5, and is marked as expected to fail.
 
 ## Cost

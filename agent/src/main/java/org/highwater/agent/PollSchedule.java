@@ -57,7 +57,7 @@ final class PollSchedule {
 
   long opensAfterMs() {
     long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
-    long latestMs = (live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS) + (isBusy(0) ? 0L : jitterMs);
+    long latestMs = live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS + (isBusy(0) ? 0L : jitterMs);
     return Math.max(EARLIEST_OPEN_MS, Math.min(latestMs, pileUpMs));
   }
 
@@ -68,11 +68,12 @@ final class PollSchedule {
 
   /**
    * How long a light switch leaves its source alone; 0 for not at all. A few hundred records do not
-   * repay bringing its tables into the cache, where many switches share a core.
+   * repay bringing its tables into the cache, where many switches share a core. A live one never
+   * rests, since a flood that began meanwhile would overflow its capture.
    */
   long restMs(long records, int elapsedMs) {
     long restMs = RECORDS_A_REST * (elapsedMs + 1L) / Math.max(1, records);
-    return restMs <= SLOWEST_POLL_MS || isBusy(records) || recordsLastEpoch == 0
+    return live || restMs <= SLOWEST_POLL_MS || isBusy(records) || recordsLastEpoch == 0
         ? 0
         : Math.min(restMs, LONGEST_REST_MS);
   }

@@ -92,6 +92,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final Meter meter;
   private final TrafficStatsReporter stats;
   private final ClockSteps clockSteps;
+  private final ClusterClock clusterClock;
 
   private long incarnation;
   private @Nullable Tuning tuning;
@@ -127,6 +128,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     this.random = random;
     this.clock = clock;
     clockSteps = new ClockSteps(clock);
+    clusterClock = new ClusterClock(clock);
     plan = new PlanCache(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
@@ -340,6 +342,10 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (live && epoch <= steppedEpoch) {
       quality = new InputQuality(false, quality.sampling());
       problem = "clock_steps: its clock stepped, so the traffic's times cannot be trusted";
+    } else if (live && clusterClock.disagrees()) {
+      events.count("epochs_by_wrong_clock");
+      quality = new InputQuality(false, quality.sampling());
+      problem = "epochs_by_wrong_clock: its clock is over 500 ms from the coordinators'; set it";
     }
     meter.seal(quality);
     events.count("epochs_incomplete", quality.complete() ? 0 : 1);
@@ -391,6 +397,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       revoke(List.of(new BigInteger(1, serial.toByteArray())));
     }
     plan.hear(news);
+    if (news.getClusterTimeMs() != 0) {
+      clusterClock.hear(news.getClusterTimeMs());
+    }
     if (!news.getTuning().isEmpty()) {
       try {
         tuning = Tuning.parseFrom(news.getTuning());

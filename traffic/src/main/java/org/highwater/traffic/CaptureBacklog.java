@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.highwater.traffic.live.Collector;
 
 /**
  * Finds the times at which a live capture's buffer may have overflowed, which pcap does not record.
@@ -34,12 +35,16 @@ final class CaptureBacklog {
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long frames;
   private long framesReadInTime;
+
+  /** What every frame is late by is the way here, or the writer's clock, and no backlog. */
+  private long leastLagMs = Collector.MAX_SKEW_MS;
+
   private long heldUpUntilMs;
   private long lastMs;
   private long lastReadMs;
 
   /**
-   * @param delayMs a frame that is read later than this has been held up
+   * @param delayMs a frame that is read so much later than the promptest has been held up
    */
   CaptureBacklog(int delayMs) {
     this.delayMs = delayMs;
@@ -57,9 +62,18 @@ final class CaptureBacklog {
       framesReadInTime = samples.getFirst().frames;
     }
     frames++;
-    heldUpUntilMs = readMs - timeMs > delayMs ? readMs : heldUpUntilMs;
+    leastLagMs = Math.max(0, Math.min(leastLagMs, readMs - timeMs));
+    heldUpUntilMs = readMs - timeMs > leastLagMs + delayMs ? readMs : heldUpUntilMs;
     lastMs = timeMs;
     lastReadMs = readMs;
+  }
+
+  /** Forgets the frames so far, since the writer has caught up with the clock. */
+  void drained() {
+    samples.clear();
+    framesReadInTime = frames;
+    heldUpUntilMs = 0;
+    leastLagMs = 0;
   }
 
   /** The time of the last frame. */

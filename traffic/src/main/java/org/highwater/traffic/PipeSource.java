@@ -11,6 +11,7 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
@@ -26,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A trace that is still being written, as by {@code tcpdump -U -w -}. Its records are in time
- * order, so nothing is held back, and a full queue makes the writer wait.
+ * A trace that is still being written, as by {@code tcpdump -U -w -}. Its records are nearly in
+ * time order, so only an epoch's first are held back, and a full queue makes the writer wait.
  *
  * <p>An epoch is whole only on evidence that the writer has passed its end: a later record or
  * frame, or a {@link LocalCapture} that is waiting for packets. An empty pipe is none, unless the
@@ -40,8 +41,11 @@ import org.slf4j.LoggerFactory;
 final class PipeSource implements RecordSource {
   private static final Logger LOG = LoggerFactory.getLogger(PipeSource.class);
 
-  /** A capture from several queues has packets out of order by less than this. */
-  private static final int DISORDER_MS = 10;
+  /**
+   * A capture from several queues has packets out of order by less than this. Chosen by judgement:
+   * it is a few of the scheduler's turns.
+   */
+  private static final int DISORDER_MS = 100;
 
   /** So long after its close an epoch is given up, just before no revision would take it. */
   private static final int GIVE_UP_MS = Epochs.LATE_REPORT_MS - 2_000;
@@ -77,6 +81,10 @@ final class PipeSource implements RecordSource {
   private final Clock clock;
   private final Counters counters = new Counters();
   private final RecordQueue queue;
+
+  /** The first records after a close, which wait for the last ones before it. */
+  private final RecordQueue held;
+
   private final IncompleteEpochs losses = new IncompleteEpochs();
   private final LossLog log = new LossLog();
 
@@ -92,6 +100,12 @@ final class PipeSource implements RecordSource {
 
   /** The time of the latest record. */
   private long latestMs;
+
+  /** The same of those that have reached the queue. */
+  private long queuedMs;
+
+  /** On the monotonic clock. */
+  private long heldSinceMs;
 
   /** The writer has passed this time, by other evidence than a record. */
   private long passedMs;
@@ -124,6 +138,7 @@ final class PipeSource implements RecordSource {
     this.delayMs = delayMs;
     this.clock = clock;
     this.queue = new RecordQueue(options.queueRecords());
+    this.held = new RecordQueue(options.queueRecords());
     backlog = new CaptureBacklog(delayMs);
     Thread reader = new Thread(() -> run(opener, findWriter), "traffic-pipe");
     // A read of a pipe cannot be interrupted.
@@ -133,6 +148,11 @@ final class PipeSource implements RecordSource {
 
   @Override
   public synchronized void read(RecordBatch batch) {
+    if (!held.isEmpty()
+        && clock.monotonicMs() - heldSinceMs >= DISORDER_MS
+        && requireNonNull(input).isDrainedFor(0)) {
+      release();
+    }
     queue.poll(batch);
     notifyAll();
     if (batch.size == 0 && failure != null) {
@@ -147,7 +167,7 @@ final class PipeSource implements RecordSource {
 
   @Override
   public synchronized long completeUntilMs(long nowMs) {
-    if (queue.isEmpty()) {
+    if (queue.isEmpty() && held.isEmpty()) {
       boolean capturing = input != null && lastEpoch == Long.MAX_VALUE;
       promisedMs = Math.max(promisedMs, capturing ? capturedUntilMs(nowMs) : nowMs - delayMs);
     }
@@ -168,7 +188,7 @@ final class PipeSource implements RecordSource {
     if ((options.exports().trustSilence() && pipe.isDrainedFor(behind ? CATCH_UP_MS : 0))
         || pipe.isDrainedWhile(writerIsIdle)) {
       checkBacklog(nowMs);
-      backlog = new CaptureBacklog(delayMs);
+      backlog.drained();
       passTo(quietMs);
     } else if (nowMs - GIVE_UP_MS >= closeMs) {
       long lostUntilMs = Epochs.startMs(Epochs.at(nowMs - GIVE_UP_MS));
@@ -186,6 +206,9 @@ final class PipeSource implements RecordSource {
   private void passTo(long timeMs) {
     closeGap(timeMs);
     passedMs = Math.max(passedMs, timeMs);
+    if (Epochs.at(passedMs) >= Epochs.at(latestMs)) {
+      release();
+    }
   }
 
   /** A replay's records cannot be had again. */
@@ -195,9 +218,11 @@ final class PipeSource implements RecordSource {
       return false;
     }
     queue.clear();
+    held.clear();
     losses.clear();
     backlog = new CaptureBacklog(delayMs);
     latestMs = 0;
+    queuedMs = 0;
     passedMs = 0;
     promisedMs = 0;
     firstEpoch = input == null ? Long.MAX_VALUE : Epochs.at(clock.unixMs());
@@ -319,7 +344,7 @@ final class PipeSource implements RecordSource {
       }
       batch.timeMs[row] += options.shiftMs();
       if (!closed && admit(batch.timeMs[row], nowMs)) {
-        queue.add(batch, row);
+        enqueue(batch, row, nowMs);
       }
     }
     if (decoded.skippedMs > 0 && !isEarly(decoded.skippedMs, nowMs)) {
@@ -330,6 +355,36 @@ final class PipeSource implements RecordSource {
     decoded.frames = 0;
     decoded.skippedMs = 0;
     return !closed;
+  }
+
+  /** The switch seals an epoch as soon as it is given a record of the next. */
+  private void enqueue(RecordBatch batch, int row, long nowMs) {
+    long timeMs = batch.timeMs[row];
+    long epoch = Epochs.at(timeMs);
+    if (epoch > Epochs.at(latestMs)) {
+      release();
+    }
+    boolean latest = epoch >= Epochs.at(latestMs);
+    latestMs = Math.max(latestMs, timeMs);
+    boolean waits =
+        epoch > Epochs.at(Math.max(queuedMs, Math.max(passedMs, promisedMs)))
+            && timeMs < Epochs.startMs(epoch) + DISORDER_MS
+            && (options.shiftMs() != 0 || timeMs <= nowMs + TimeBudget.CLOCK_ERROR_MS);
+    if (latest && waits && !held.isFull()) {
+      heldSinceMs = held.isEmpty() ? clock.monotonicMs() : heldSinceMs;
+      held.add(batch, row);
+      return;
+    }
+    if (latest) {
+      release();
+    }
+    queuedMs = Math.max(queuedMs, timeMs);
+    queue.add(batch, row);
+  }
+
+  private void release() {
+    held.moveTo(queue);
+    queuedMs = latestMs;
   }
 
   private boolean isEarly(long timeMs, long nowMs) {
@@ -349,12 +404,11 @@ final class PipeSource implements RecordSource {
       lose(Counter.RECORDS_LATE, timeMs, promisedMs);
       return false;
     }
-    if (Epochs.at(timeMs) < Epochs.at(latestMs) && latestMs - timeMs > DISORDER_MS) {
+    if (Epochs.at(timeMs) < Epochs.at(queuedMs)) {
       // The switch takes the record that is ahead as proof that all these epochs are over.
-      lose(Counter.RECORDS_LATE, timeMs, Epochs.startMs(Epochs.at(latestMs)) - 1);
+      lose(Counter.RECORDS_LATE, timeMs, Epochs.startMs(Epochs.at(queuedMs)) - 1);
     }
     closeGap(timeMs);
-    latestMs = Math.max(latestMs, timeMs);
     return true;
   }
 
@@ -380,7 +434,7 @@ final class PipeSource implements RecordSource {
       case PIPE_SILENCES ->
           "nothing shows that the writer has passed the epoch's end. It has stalled, or the link is quiet; see trust_silence";
       case CAPTURE_BACKLOGS ->
-          "the capture was held up for so long that its buffer may have overflowed";
+          "the capture was held up for so long that its buffer may have overflowed; if its writer holds frames back, raise export_delay_ms";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
       case FRAMES_DAMAGED -> "frames are cut short within their headers; capture 160 bytes of each";
       case FRAMES_UNKNOWN_LINK ->
@@ -402,6 +456,7 @@ final class PipeSource implements RecordSource {
 
   /** A capture that has stopped is not an idle link. */
   private synchronized void end(@Nullable TraceException problem) {
+    release();
     failure = problem;
     lastEpoch = Epochs.at(reachedMs());
     if (problem == null && !closed) {

@@ -156,6 +156,10 @@ final class TraceSource implements RecordSource {
       if (!decoder.step(batch)) {
         return false;
       }
+      if (decoder.skippedEarlyRecords()) {
+        // The gap ended before any epoch that is still of use.
+        openGap = null;
+      }
       if (batch.size > before) {
         if (openGap != null) {
           losses.mark(lastMs, batch.timeMs[before] + shiftMs, openGap);

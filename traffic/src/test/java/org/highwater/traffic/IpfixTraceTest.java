@@ -187,6 +187,22 @@ class IpfixTraceTest {
         .containsExactly(0, 3, 5);
   }
 
+  /** The switch restarts after the trace's end, or in a quiet stretch of it. */
+  @Test
+  void aSetThatWasSkippedLongBeforeARestartSpoilsNothingAfterIt() {
+    byte[] sets = join(PLAIN, set(260, new byte[24]), set(256, plain(1_000, 0)));
+    for (byte[] after : List.of(new byte[0], set(256, plain(60_000, 0)))) {
+      RecordSource source = Row.trace(message(1, 0, sets, after));
+      source.skipTo(20_000);
+      Row.drain(source);
+      assertThat(source.quality(5).complete()).isTrue();
+    }
+    RecordSource source = Row.trace(message(1, 0, sets, set(260, new byte[24])));
+    source.skipTo(20_000);
+    Row.drain(source);
+    assertThat(source.quality(5).complete()).as("with no record after it").isFalse();
+  }
+
   @Test
   void aFileOfWhichNothingCanBeReadIsNoIdleSwitch() {
     RecordSource source =

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -12,7 +16,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
+import org.highwater.core.query.InterfaceRange;
+import org.highwater.core.query.ListCondition;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Range;
 import org.junit.jupiter.api.Test;
@@ -162,6 +170,83 @@ class ClassifierTest {
       filters.add(new Filter(List.of(), prefixes, List.of(), ports, List.of(), flag, flag));
     }
     return filters;
+  }
+
+  /** From one group to bit vectors, with every kind of field. */
+  @Test
+  void agreesOnInterfacesAndLabelsToo() {
+    for (int count : new int[] {1, 3, 20, 150, 1_500}) {
+      Map<Prefix, String> entries = new HashMap<>();
+      IntStream.range(0, 30).forEach(n -> entries.put(prefix(), "label" + random.nextInt(5)));
+      List<Filter> filters = Stream.generate(this::wideFilter).limit(count).toList();
+      RecordBatch batch = new RecordBatch();
+      while (!batch.isFull()) {
+        boolean v6 = random.nextBoolean();
+        long high = v6 ? -1 : 0;
+        long low = v6 ? -1 : 0xffff_ffffL;
+        long header = Header.of(v6, small(65_535), small(65_535), small(255), random.nextInt(512));
+        batch.add(0, word() & high, word() & low, word() & high, word() & low, header, 1, 1);
+        batch.setLastInIf(anInterface());
+      }
+
+      List<BitSet> found =
+          classify(new Classifier(filters, Map.of("list", PrefixList.of(entries))), batch);
+      for (int row = 0; row < batch.size; row++) {
+        BitSet expected = matching(filters, batch, row);
+        long inIf = Integer.toUnsignedLong(batch.inIf[row]);
+        boolean v6 = Header.isV6(batch.header[row]);
+        Optional<String> src = label(entries, v6, batch.srcHigh[row], batch.srcLow[row]);
+        Optional<String> dst = label(entries, v6, batch.dstHigh[row], batch.dstLow[row]);
+        for (int i = 0; i < count; i++) {
+          boolean holds = any(filters.get(i).inIf(), at -> at.low() <= inIf && inIf <= at.high());
+          for (ListCondition each : filters.get(i).lists()) {
+            Optional<String> label = each.field() == Field.SRC_IP ? src : dst;
+            holds &= label.isPresent() && any(each.labels(), label.get()::equals);
+          }
+          expected.set(i, holds && expected.get(i));
+        }
+        assertThat(found.get(row)).isEqualTo(expected);
+      }
+    }
+  }
+
+  private static Optional<String> label(
+      Map<Prefix, String> entries, boolean v6, long high, long low) {
+    return entries.keySet().stream()
+        .filter(prefix -> prefix.contains(v6, high, low))
+        .max(Comparator.comparingInt(Prefix::length))
+        .map(entries::get);
+  }
+
+  private long anInterface() {
+    return random.nextBoolean() ? random.nextInt(4) : 0xffff_ffffL - random.nextInt(4);
+  }
+
+  private Filter wideFilter() {
+    Filter plain = filter();
+    List<InterfaceRange> interfaces =
+        some(
+            () -> {
+              long a = anInterface();
+              long b = anInterface();
+              return new InterfaceRange(Math.min(a, b), Math.max(a, b));
+            });
+    List<ListCondition> lists =
+        Stream.of(Field.SRC_IP, Field.DST_IP)
+            .filter(unused -> random.nextInt(3) == 0)
+            .map(field -> new ListCondition(field, "list", some(() -> "label" + random.nextInt(6))))
+            .toList();
+    return new Filter(
+        plain.srcIp(),
+        plain.dstIp(),
+        plain.srcPort(),
+        plain.dstPort(),
+        plain.proto(),
+        plain.flagMask(),
+        plain.flagValue(),
+        List.of(),
+        interfaces,
+        lists);
   }
 
   @Test

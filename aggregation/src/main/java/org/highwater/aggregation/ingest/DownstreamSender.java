@@ -141,6 +141,7 @@ final class DownstreamSender {
           || closeIsNear()) {
         session.tunedMs = now;
         news.setTuning(tuningFor(session));
+        news.setClusterTimeMs(mesh.knowsClusterTime() ? mesh.clusterTimeMs() : 0);
       }
     }
     send(session, news);

@@ -31,6 +31,11 @@ public interface StreamDecoder {
     return false;
   }
 
+  /** Whether the last step left out records because of {@link #skipTo}. They precede its gap. */
+  default boolean skippedEarlyRecords() {
+    return false;
+  }
+
   /** The time of the captured frame that the last step read, whether or not it gave a record. */
   default long frameMs() {
     return NO_FRAME;

@@ -56,6 +56,7 @@ public final class IpfixDecoder implements StreamDecoder {
   private long skipBeforeMs;
   private @Nullable Counter gap;
   private boolean skippedIpFlows;
+  private boolean skippedEarlyRecords;
 
   public static boolean recognises(int magic) {
     return magic >>> 16 == VERSION;
@@ -71,6 +72,7 @@ public final class IpfixDecoder implements StreamDecoder {
   @Override
   public boolean step(RecordBatch batch) throws IOException {
     gap = null;
+    skippedEarlyRecords = false;
     if (at == messageEnd && !beginMessage()) {
       return false;
     }
@@ -97,6 +99,11 @@ public final class IpfixDecoder implements StreamDecoder {
   @Override
   public boolean skippedIpFlows() {
     return gap != null && skippedIpFlows;
+  }
+
+  @Override
+  public boolean skippedEarlyRecords() {
+    return skippedEarlyRecords;
   }
 
   @Override
@@ -189,7 +196,9 @@ public final class IpfixDecoder implements StreamDecoder {
   private void readRecords(RecordBatch batch) {
     FixedLayout fixed = requireNonNull(template).fixed;
     if (fixed != null && skipBeforeMs > 0) {
+      int from = at;
       at = fixed.skipBefore(skipBeforeMs, bytes, at, setEnd);
+      skippedEarlyRecords |= at > from;
     } else if (fixed != null && edges == EdgeInterfaces.ALL) {
       at = fixed.append(bytes, at, setEnd, batch);
     }
@@ -207,6 +216,7 @@ public final class IpfixDecoder implements StreamDecoder {
     if (timeMs < 0 || timeMs > MAX_TIME_MS) {
       throw new MalformedInputException(at, "a record's time is out of range");
     }
+    skippedEarlyRecords |= timeMs < skipBeforeMs;
     if (timeMs >= skipBeforeMs) {
       skipBeforeMs = 0;
       if (edges.isAll() || entersAtEdge(at)) {

@@ -124,7 +124,7 @@ public final class PcapDecoder implements StreamDecoder {
     } else {
       Outcome outcome = FrameParser.parse(link, window.bytes, at, end, timeMs, batch);
       outcome.count(counters);
-      gap = CapturedFrame.gap(outcome, link, u32(8), u32(12), batch);
+      gap = CapturedFrame.gap(outcome, link, window.bytes, at, end, u32(8) < u32(12), batch);
     }
   }
 

@@ -202,7 +202,15 @@ public final class PcapngDecoder implements StreamDecoder {
         FrameParser.parse(
             capture.link(), window.bytes, at + PACKET_DATA, at + dataEnd, timeMs, batch);
     outcome.count(counters);
-    gap = CapturedFrame.gap(outcome, capture.link(), u32(20), u32(24), batch);
+    gap =
+        CapturedFrame.gap(
+            outcome,
+            capture.link(),
+            window.bytes,
+            at + PACKET_DATA,
+            at + dataEnd,
+            u32(20) < u32(24),
+            batch);
   }
 
   private void statistics(long length) {
