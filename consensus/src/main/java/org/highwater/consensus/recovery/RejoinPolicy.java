@@ -74,7 +74,7 @@ public final class RejoinPolicy {
           "a coordinator that it can believe: this disk holds no log, and it has word of a revoked"
               + " certificate against "
               + names(distrusted)
-              + ". List the revoked ones in tls.revoked");
+              + ". Start the others, and list every revoked one in tls.revoked");
     }
     List<String> absent = poll.absentAmong(voters);
     Optional<String> first =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,6 +38,14 @@ class CoordinatorConfigTest {
     assertThat(config.admission().headroom()).isEqualTo(2);
     assertThat(config.bindAddress(config.self().logAddress()))
         .isEqualTo(new InetSocketAddress("0.0.0.0", 1));
+  }
+
+  @Test
+  void readsRevokedSerialsInHex() throws IOException {
+    assertThat(load(GOOD).revokedSerials()).isEmpty();
+    assertThat(
+            load(GOOD.replace("key: any.pem", "key: any.pem, revoked: [\"0A\"]")).revokedSerials())
+        .containsExactly(BigInteger.TEN);
   }
 
   @Test
