@@ -35,6 +35,7 @@ All of these are now fixed, each with a test.
 - The two that now set `trust_silence` assumed that silence ends an epoch, which was the bug. They are as strict, and the default has its own test.
 - `aSwitchContributesAgainOnceItsClockIsPutRight`, `aWriterThatWasHeldUp…` and `PlanCodecTest` are stricter than before.
 - `anEpochThatAStepCutShortIsNotSealedAsWhole` kept its assertions, but without the fix it spun for ever instead of failing. It now allows for dropped records, and heeds its timeout.
+- With the product's parts of I-1, I-3, I-9, S-1, S-4 and S-6 taken out, their tests failed.
 - `ClassifierTimeTest` limits processor time, not wall time, so load should not fail it. A much slower processor could.
 
 For I-16, three cases of `PipeGapsTest` moved their last record off the close, and two waiting loops no longer wait for records that are held back. Their assertions on whole epochs are unchanged.
