@@ -1,5 +1,7 @@
 package org.highwater.admission.decision;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -327,9 +329,16 @@ final class AdmissionCheck {
         roomLeft(),
         addsMeasurement()
             ? CapacityClaim.Shared.NONE
-            : new CapacityClaim.Shared(sharing.get(0).measurement().id(), sharing.size()),
+            : new CapacityClaim.Shared(sharing.get(0).measurement().id(), sharing.size(), spared()),
         addsMeasurement() ? Budgets.MEASUREMENTS : 0,
         fallbacks());
+  }
+
+  /** What the shared measurement costs without this query. Each query has keys of its own. */
+  private Cost spared() {
+    long[] amounts = requireNonNull(shared).highest().toArray();
+    amounts[Budget.ANSWER_KEYS.ordinal()] = 0;
+    return Cost.of(amounts);
   }
 
   private boolean addsMeasurement() {

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -45,7 +47,7 @@ final class Node implements AutoCloseable {
        "threshold": {"share": 0.05}, "epsilon": 0.2}""";
   private static final AdmissionSettings BUSY_LINKS =
       new AdmissionSettings(2, new AdmissionSettings.ExpectedLoad(1e11, 1e10), 40_000_000);
-  static final JsonMapper JSON = new JsonMapper();
+  static final JsonMapper JSON = new JsonMapper(JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build());
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   interface LogStarter {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -32,9 +33,17 @@ public record CapacityClaim(
     Shared shared,
     int mostMeasurements,
     List<Fallback> fallbacks) {
-  /** A measurement, and how many standing queries paid for it in the plan that was assessed. */
-  public record Shared(long measurement, int queries) {
+  /**
+   * A measurement, and how many standing queries paid for it in the plan that was assessed.
+   *
+   * @param spared what they paid. It does not go to the log
+   */
+  public record Shared(long measurement, int queries, Cost spared) {
     public static final Shared NONE = new Shared(0, 0);
+
+    public Shared(long measurement, int queries) {
+      this(measurement, queries, Cost.NONE);
+    }
   }
 
   /**
@@ -77,6 +86,22 @@ public record CapacityClaim(
         && isStillShared(plan)
         && (mostMeasurements == 0 || measurements(plan) < mostMeasurements)
         && (fallbacks.isEmpty() || fallbackIn(plan).isPresent());
+  }
+
+  /**
+   * A claim that no cancel can disturb, since it pays for all of the measurement that it shares.
+   * That overstates its cost to the claims that were assessed before it was saved.
+   */
+  public CapacityClaim despiteCancels() {
+    return shared.queries == 0
+        ? this
+        : new CapacityClaim(
+            planVersion,
+            cost.plus(shared.spared),
+            roomLeft,
+            Shared.NONE,
+            Budgets.MEASUREMENTS,
+            fallbacks);
   }
 
   /** Returns the envelope to save with the query, in a plan in which the claim {@link #holds}. */

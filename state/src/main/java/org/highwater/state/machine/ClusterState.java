@@ -130,6 +130,10 @@ public final class ClusterState implements ReplicatedState {
     return parts.stamps;
   }
 
+  public RestoreParts restoreParts() {
+    return parts.restoreParts;
+  }
+
   /** Why commands cannot be applied, if they cannot. */
   public Optional<String> writeError() {
     return store.writeError();

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Caller;
 import org.highwater.state.message.KeptOutcome;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
@@ -32,8 +33,13 @@ public final class Outcomes {
    */
   private static final int RECENT = 20_000;
 
-  /** Chosen by hand: 25 MB of memory, and 27 changes or refusals a second for an hour. */
+  /**
+   * With the smallest heap. Chosen by hand: 25 MB of memory, and 27 changes or refusals a second
+   * for an hour.
+   */
   static final int MAX_KEYS = 100_000;
+
+  private static final int KEY_BYTES = 250;
 
   /** Owners with a quota cannot take the room that unlimited tokens need. */
   private static final int MAX_KEYS_WITH_QUOTA = MAX_KEYS / 2;
@@ -86,12 +92,13 @@ public final class Outcomes {
     }
   }
 
-  void requireRoomFor(Token token) {
+  void requireRoomFor(Token token, Caller caller) {
     if (!token.getUnlimited()
         && keptByOwner.getOrDefault(token.getOwner(), 0) >= MAX_KEYS_PER_OWNER) {
       throw full(token.getOwner());
     }
-    if (kept.size() >= (token.getUnlimited() ? MAX_KEYS : MAX_KEYS_WITH_QUOTA)) {
+    long most = Math.max(MAX_KEYS, caller.getRoomBytes() / KEY_BYTES);
+    if (kept.size() >= (token.getUnlimited() ? most : MAX_KEYS_WITH_QUOTA)) {
       throw full("the cluster");
     }
   }

@@ -375,8 +375,12 @@ public final class QueryState {
     }
   }
 
+  boolean isUnused() {
+    return lastNumber == 0;
+  }
+
   void requireUnused() {
-    if (lastNumber != 0) {
+    if (!isUnused()) {
       throw new CommandRejectedException(
           Code.CONFLICT, "a backup can only go into a cluster that has had no query");
     }

@@ -92,7 +92,7 @@ final class RequestApplier {
       authorise(token, command);
       requireNonNull(token);
       if (caller.getBodyDigest() != 0 && !HARMLESS_TO_REPEAT.contains(command.getKindCase())) {
-        parts.outcomes.requireRoomFor(token);
+        parts.outcomes.requireRoomFor(token, caller);
         keep = true;
       }
       outcome =
@@ -153,7 +153,7 @@ final class RequestApplier {
   }
 
   private Outcome carryOutWithinLimits(Command command, Token token) {
-    SizeLimits limits = new SizeLimits(parts);
+    SizeLimits limits = new SizeLimits(parts, command.getCaller().getRoomBytes());
     if (command.hasSubmit()) {
       return submitUnlessRefusedBefore(command, token, limits);
     }
@@ -163,9 +163,6 @@ final class RequestApplier {
     }
     limits.requireRoomFor(command);
     Outcome outcome = carryOut(command, token, limits);
-    if (command.hasRestore()) {
-      parts.tokens.restoreRevocations(command.getRestore().getTokensList());
-    }
     if (subject != null) {
       parts.stamps.changed(subject, parts.timeMs);
     }
@@ -190,7 +187,7 @@ final class RequestApplier {
       return carryOut(command, token, limits);
     } catch (CommandRejectedException refusal) {
       if (refusal.outcome().getCode() == Code.REFUSED) {
-        parts.outcomes.requireRoomFor(token);
+        parts.outcomes.requireRoomFor(token, command.getCaller());
         parts.outcomes.keep(
             refusal.outcome().toBuilder().setRequest(request).clearDetail().build(), token);
       }
@@ -236,7 +233,18 @@ final class RequestApplier {
       case PUT_MEMBER -> parts.cluster.put(command.getPutMember());
       case REMOVE_MEMBER -> parts.cluster.remove(command.getRemoveMember());
       case REVOKE_CERTIFICATE -> parts.cluster.revoke(List.of(command.getRevokeCertificate()));
-      case RESTORE -> restore(command.getRestore(), firstEpoch(command));
+      case RESTORE_PART -> {
+        parts.queries.requireUnused();
+        parts.restoreParts.add(command.getRestorePart());
+      }
+      case RESTORE -> {
+        parts.queries.requireUnused();
+        Backup backup = parts.restoreParts.complete(command.getRestore());
+        restore(backup, firstEpoch(command));
+        if (limits != null) {
+          parts.tokens.restoreRevocations(backup.getTokensList());
+        }
+      }
       default -> throw new IllegalStateException("not a request: " + command.getKindCase());
     }
     if (EXPOSE_THE_SECRET.contains(command.getKindCase())) {
@@ -281,7 +289,6 @@ final class RequestApplier {
   }
 
   private void restore(Backup backup, long firstEpoch) {
-    parts.queries.requireUnused();
     List<StoredQuery> queries =
         backup.getQueries().getQueriesList().stream().map(StoredQuery::load).toList();
     PrefixListState lists =
@@ -338,6 +345,7 @@ final class RequestApplier {
       case REMOVE_MEMBER -> command.getRemoveMember();
       case REVOKE_CERTIFICATE -> command.getRevokeCertificate();
       case RESTORE -> "the backup of " + command.getRestore().getTakenAtMs();
+      case RESTORE_PART -> "part " + (command.getRestorePart().getIndex() + 1);
       case ADD_ALERT_RULE ->
           outcome.hasAlertRule() ? AlertState.idOf(outcome.getAlertRule().getNumber()) : "";
       case REMOVE_ALERT_RULE -> AlertState.idOf(command.getRemoveAlertRule());

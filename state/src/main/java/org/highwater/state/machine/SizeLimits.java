@@ -3,7 +3,6 @@ package org.highwater.state.machine;
 import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.Locale;
-import org.highwater.consensus.supervisor.RatisLog;
 import org.highwater.core.budget.Budget;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
@@ -15,13 +14,14 @@ import org.highwater.wire.codec.Messages;
 
 /**
  * Refuses whatever would make the state too large for something that has to carry it: the plan for
- * a message to a switch, a backup for an entry of the log, and the queries on record for the heap.
- * Only additions are refused. So a state that is over a limit still loads, and can be made smaller.
+ * a message to a switch, a backup for a request to any coordinator, and the queries on record for
+ * the heap. Only additions are refused. So a state that is over a limit still loads, and can be
+ * made smaller.
  */
 public final class SizeLimits {
 
-  /** A restore is one entry of the log, which also names its caller. */
-  public static final int MAX_BACKUP_BYTES = RatisLog.MAX_COMMAND_BYTES - 1_024;
+  /** A coordinator with the smallest heap can still read a request to restore this much. */
+  public static final int MAX_BACKUP_BYTES = 16 << 20;
 
   /** Revocations are never refused. Chosen by hand: room for 20,000 of them. */
   private static final int KEPT_FOR_REVOCATIONS_BYTES = 512 << 10;
@@ -52,8 +52,15 @@ public final class SizeLimits {
 
   private final StateParts parts;
 
-  SizeLimits(StateParts parts) {
+  private final long maxMemoryBytes;
+
+  /**
+   * @param roomBytes for an unlimited token's queries, if the heap allows more than the smallest
+   *     does
+   */
+  SizeLimits(StateParts parts, long roomBytes) {
     this.parts = parts;
+    maxMemoryBytes = Math.max(MAX_MEMORY_BYTES, roomBytes);
   }
 
   void requireRoomFor(StoredQuery added, Token token) {
@@ -75,7 +82,7 @@ public final class SizeLimits {
         "The plan would take %,d bytes, and may take %,d. A cancelled query leaves it after about a minute.");
     requireAtMost(
         memory,
-        token.getUnlimited() ? MAX_MEMORY_BYTES : MAX_MEMORY_WITH_QUOTA_BYTES,
+        token.getUnlimited() ? maxMemoryBytes : MAX_MEMORY_WITH_QUOTA_BYTES,
         "The queries on record would take %,d bytes, and may take %,d. Cancelled ones count until their answers expire.");
     requireRoomInBackup(added.savedBytes());
   }

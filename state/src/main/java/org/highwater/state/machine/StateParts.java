@@ -30,6 +30,7 @@ final class StateParts {
   final AlertState alerts;
   final Outcomes outcomes;
   final ChangeStamps stamps;
+  final RestoreParts restoreParts;
 
   /** The latest timestamp of any command, unless a tick has shown that one to be wrong. */
   long timeMs;
@@ -44,6 +45,7 @@ final class StateParts {
     alerts = new AlertState(saved.getAlerts());
     outcomes = new Outcomes(saved);
     stamps = new ChangeStamps(saved.getStamps());
+    restoreParts = new RestoreParts(saved.getRestorePartsList());
   }
 
   static StateParts formed(Form form, long timestampMs, Tables store) {
@@ -93,6 +95,9 @@ final class StateParts {
     long keyRetentionMs = Math.max(tick.getRetentionMs(), tick.getKeyRetentionMs());
     queries.forget(answers.oldestEpoch(), nowMs - keyRetentionMs);
     outcomes.tick(nowMs, keyRetentionMs);
+    if (!queries.isUnused()) {
+      restoreParts.clear();
+    }
   }
 
   /**
@@ -115,6 +120,7 @@ final class StateParts {
         .setAnswers(answers.save())
         .addAllTokens(tokens.all())
         .setStamps(stamps.save())
+        .addAllRestoreParts(restoreParts.save())
         .setAlerts(alerts.save())
         .putAllAuditGaps(audit.gaps())
         .setAuditSequence(audit.lastSequence())

@@ -11,8 +11,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
@@ -55,11 +58,18 @@ public final class CommandSubmitter {
           Command.KindCase.REVOKE_CERTIFICATE,
           Command.KindCase.REVOKE_TOKEN);
 
+  /**
+   * Of the heap, for unlimited tokens' keys, and as much for their queries on record. Reports may
+   * take half of it, and the API's connections a sixteenth. Chosen by hand.
+   */
+  private static final long ROOM_BYTES = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 16);
+
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
   private final ScheduledExecutorService timer;
   private final Counter retries;
+  private final Lock turns = new ReentrantLock(true);
   private boolean catchingUp;
   private @Nullable CompletableFuture<Void> nextCatchUp;
 
@@ -88,10 +98,23 @@ public final class CommandSubmitter {
     if (caller.getRequest().isEmpty()) {
       caller.setRequest(UUID.randomUUID().toString());
     }
-    command.setCaller(caller.setRules(ClusterState.RULES));
+    command.setCaller(caller.setRules(ClusterState.RULES).setRoomBytes(ROOM_BYTES));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     attempt(command, outcome, 0, 0);
     return outcome;
+  }
+
+  /**
+   * For requests that have lost a race to change one thing, first come first served. If all asked
+   * again at once, only one could win, and the slowest might never.
+   */
+  public Outcome oneAtATime(Supplier<Outcome> request) {
+    turns.lock();
+    try {
+      return request.get();
+    } finally {
+      turns.unlock();
+    }
   }
 
   /**

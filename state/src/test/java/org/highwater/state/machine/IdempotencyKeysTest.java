@@ -74,6 +74,8 @@ class IdempotencyKeysTest {
     assertThat(submit("k0")).isEqualTo(Code.REFUSED);
     assertThat(kept).isEqualTo(Outcomes.MAX_KEYS);
     assertThat(retire("more").getCode()).isEqualTo(Code.TOO_MANY_KEYS);
+    assertThat(refuse(replica.administrator().setRoomBytes(64 << 20), "with a larger heap"))
+        .isEqualTo(Code.REFUSED);
     assertThat(submit("fits")).isEqualTo(Code.DONE);
     Caller.Builder keyed = replica.administrator().setBodyDigest(1);
     assertThat(

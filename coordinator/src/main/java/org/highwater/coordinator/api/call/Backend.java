@@ -29,9 +29,7 @@ public record Backend(
 
   private static final String LAST_CHANGE = "Highwater-Last-Change";
 
-  /**
-   * Each lost race means that another change got in. Every worker of three coordinators may race.
-   */
+  /** Each lost race means that another change got in, at another coordinator or at a first try. */
   private static final int RACES = 200;
 
   /**
@@ -145,13 +143,21 @@ public record Backend(
     if (named != null) {
       return send(call, command, caller.setLastChange(Call.wholeNumber(LAST_CHANGE, named)));
     }
-    caller.setLastChange(state.stamps().last());
+    Outcome first = send(call, command, caller.setLastChange(state.stamps().last()));
+    return first.getCode() == Outcome.Code.SUPERSEDED
+        ? submitter.oneAtATime(() -> raceAgain(call, command, caller, first))
+        : first;
+  }
+
+  private Outcome raceAgain(
+      Call call, Command.Builder command, Caller.Builder caller, Outcome lost) {
+    Outcome outcome = lost;
     for (int race = 0; race < RACES; race++) {
-      Outcome outcome = send(call, command, caller);
+      caller.setLastChange(Math.max(outcome.getLastChange(), state.stamps().last()));
+      outcome = send(call, command, caller);
       if (outcome.getCode() != Outcome.Code.SUPERSEDED) {
         return outcome;
       }
-      caller.setLastChange(outcome.getLastChange());
     }
     throw new Problem(
         Problem.Kind.UNAVAILABLE, "other changes to the same thing kept coming first");

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
 import java.util.HashMap;
@@ -18,15 +19,29 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.SizeLimits;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.RestorePart;
+import org.highwater.state.model.RequestIds;
 
 /** The saved state as one JSON document, and back. */
 public final class Backups {
   /** A backup of the first release also holds up to 10,000 refused keys, of under 400 bytes. */
   private static final int FORMER_REFUSALS_BYTES = 4_000_000;
 
-  /** Of a request: the largest backup in Base64, and its other fields. */
+  /**
+   * Of a request: the largest backup in Base64, and its other fields. The first release let the
+   * state grow as far as the heap allowed, so the limit grows with the heap. Reading a request
+   * takes about six times its size, and the API may hold a sixteenth of the heap for its
+   * connections.
+   */
   public static final int MAX_BYTES =
-      (SizeLimits.MAX_BACKUP_BYTES + FORMER_REFUSALS_BYTES) / 3 * 4 + 1_024;
+      (int)
+          Math.max(
+              (SizeLimits.MAX_BACKUP_BYTES + FORMER_REFUSALS_BYTES) / 3 * 4 + 1_024,
+              Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 20));
+
+  /** The log commits this much well within one attempt, as it does the largest prefix list. */
+  private static final int PART_BYTES = 2 << 20;
 
   private final Backend backend;
 
@@ -37,7 +52,7 @@ public final class Backups {
   Reply take(Call call) {
     backend.catchUp();
     Backup backup = backend.state().backup();
-    requireRestorable(backup, Problem.Kind.CONFLICT);
+    requireRestorable(backup);
     String data = Base64.getEncoder().encodeToString(backup.toByteArray());
     String file = "highwater-backup-" + backup.getTakenAtMs() + ".json";
     return Reply.json(
@@ -53,8 +68,9 @@ public final class Backups {
     Backup whole = parse(call);
     Backup backup =
         whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
-    requireRestorable(backup, Problem.Kind.TOO_LARGE);
-    backend.change(call, Command.newBuilder().setRestore(backup.toBuilder().setIdsFromClock(true)));
+    Backup.Builder rest =
+        backup.getSerializedSize() > PART_BYTES ? sendAhead(call, backup) : backup.toBuilder();
+    backend.change(call, Command.newBuilder().setRestore(rest.setIdsFromClock(true)));
     backend.catchUp();
     ObjectNode json =
         Json.object()
@@ -65,16 +81,45 @@ public final class Backups {
     return Reply.json(callerRevoked ? json.put("revoked_token", call.token().getId()) : json);
   }
 
+  /**
+   * Sends most of a backup in parts, and returns the rest. That has the revoked certificates, which
+   * a starting coordinator must find in the log without applying it.
+   */
+  private Backup.Builder sendAhead(Call call, Backup backup) {
+    byte[] bulk = backup.toBuilder().clearCluster().build().toByteArray();
+    long digest = RequestIds.digestOf(bulk);
+    int count = (bulk.length + PART_BYTES - 1) / PART_BYTES;
+    for (int index = backend.state().restoreParts().countOf(digest); index < count; index++) {
+      int from = index * PART_BYTES;
+      RestorePart.Builder part =
+          RestorePart.newBuilder()
+              .setDigest(digest)
+              .setIndex(index)
+              .setData(ByteString.copyFrom(bulk, from, Math.min(PART_BYTES, bulk.length - from)));
+      Outcome outcome = backend.request(call, Command.newBuilder().setRestorePart(part));
+      if (outcome.getCode() != Outcome.Code.DONE) {
+        // The restore is then refused too, unless it is a retry of one that was saved.
+        break;
+      }
+    }
+    return Backup.newBuilder()
+        .setTakenAtMs(backup.getTakenAtMs())
+        .setCluster(backup.getCluster())
+        .setParts(count)
+        .setPartsDigest(digest);
+  }
+
   /** The state refuses to grow this far, but it may have done so before it had that limit. */
-  private static void requireRestorable(Backup backup, Problem.Kind otherwise) {
-    if (backup.getSerializedSize() > SizeLimits.MAX_BACKUP_BYTES) {
+  private static void requireRestorable(Backup backup) {
+    int most = (MAX_BYTES - 512) / 4 * 3;
+    if (backup.getSerializedSize() > most) {
       throw new Problem(
-          otherwise,
+          Problem.Kind.CONFLICT,
           String.format(
               Locale.ROOT,
-              "the saved state takes %,d bytes, and only %,d can be restored",
+              "the saved state takes %,d bytes, and only %,d can be restored with a heap of this size",
               backup.getSerializedSize(),
-              SizeLimits.MAX_BACKUP_BYTES));
+              most));
     }
   }
 

@@ -47,6 +47,7 @@ final class Submissions {
   Reply submit(Call call) {
     Query query = parse(call);
     String key = call.idempotencyKey();
+    long firstVersion = backend.state().catalog().plan().version();
     for (int round = 0; round < ASSESSMENTS; round++) {
       Catalog catalog = backend.state().catalog();
       Optional<StoredQuery> earlier =
@@ -61,9 +62,12 @@ final class Submissions {
       requireLists(query, catalog);
       long version = catalog.plan().version();
       Verdict verdict = backend.admissionWithFreshStats().assess(query, catalog);
+      // Every other time, since such a claim needs room for one more measurement.
+      boolean despiteCancels =
+          round % 2 == 1 && backend.state().queries().hasFreedCapacitySince(firstVersion);
       Outcome outcome =
           verdict instanceof Verdict.Admitted admitted
-              ? save(call, query, key, admitted, catalog)
+              ? save(call, query, key, admitted, catalog, despiteCancels)
               : confirmRefusal(call, query, key, ((Verdict.Refused) verdict).budget(), version);
       if (outcome.getCode() == Outcome.Code.REFUSED && verdict instanceof Verdict.Refused refused) {
         throw refusal(query, refused);
@@ -93,9 +97,19 @@ final class Submissions {
   }
 
   private Outcome save(
-      Call call, Query query, String key, Verdict.Admitted admitted, Catalog catalog) {
+      Call call,
+      Query query,
+      String key,
+      Verdict.Admitted admitted,
+      Catalog catalog,
+      boolean despiteCancels) {
     double share = share(call.token(), admitted.cost(), catalog);
-    return backend.request(call, AdmissionCodec.submit(query, admitted, key, share));
+    Verdict.Admitted claimed =
+        despiteCancels
+            ? new Verdict.Admitted(
+                admitted.envelope(), admitted.claim().despiteCancels(), admitted.ownMeasurement())
+            : admitted;
+    return backend.request(call, AdmissionCodec.submit(query, claimed, key, share));
   }
 
   Reply explain(Call call) {
