@@ -35,6 +35,9 @@ final class Failover {
   /** Keeps a retry prompt after an election. Chosen by judgement. */
   private static final long MAX_BACKOFF_MS = 500;
 
+  /** A large request gets more time, to be sent and saved at this rate. Chosen by judgement. */
+  private static final int CHARS_PER_MS = 1_000;
+
   private final ClientSettings settings;
   private final HttpClient http;
 
@@ -53,12 +56,13 @@ final class Failover {
 
   Reply send(Request request) {
     List<URI> coordinators = settings.coordinators();
-    long deadlineMs = nowMs() + settings.totalTimeout().toMillis();
+    long sendingMs = String.valueOf(request.body()).length() / CHARS_PER_MS;
+    long deadlineMs = nowMs() + settings.totalTimeout().toMillis() + sendingMs;
     Map<URI, String> failures = new LinkedHashMap<>();
     int first = preferred;
     long lastChange = 0;
     for (int round = 0; ; round++) {
-      long timeoutMs = settings.attemptTimeout().toMillis() << Math.min(round, 4);
+      long timeoutMs = (settings.attemptTimeout().toMillis() << Math.min(round, 4)) + sendingMs;
       long pauseMs = pauseMs(round);
       int untrusted = 0;
       for (int step = 0; step < coordinators.size(); step++) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -15,8 +16,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
@@ -101,6 +104,26 @@ class HighwaterClientTest {
         assertThat(keys).doesNotContainNull().containsOnly(keys.get(0));
         assertThat(stamps).containsExactly("0", "0", "7");
       }
+    }
+  }
+
+  @Test
+  void aLargeRequestGetsTimeToBeSaved() throws IOException {
+    URI slow =
+        serve(
+            exchange -> {
+              exchange.getRequestBody().readAllBytes();
+              CompletableFuture.runAsync(
+                      () -> {}, CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS))
+                  .join();
+              begin(exchange, 200, "{}").close();
+            });
+    Duration brief = Duration.ofMillis(100);
+    ClientSettings hasty =
+        ClientSettings.of(List.of(slow), "t").withAttemptTimeout(brief).withTotalTimeout(brief);
+    try (var client = HighwaterClient.connect(hasty)) {
+      Request restore = Request.post("/v1/restore", TextNode.valueOf("x".repeat(20 << 20)));
+      assertThat(client.send(restore).status()).isEqualTo(200);
     }
   }
 

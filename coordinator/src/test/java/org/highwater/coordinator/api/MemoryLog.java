@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.consensus.ReplicatedState;
+import org.highwater.consensus.supervisor.RatisLog;
 
 /**
  * One node's view of a list of commands that all nodes share. It is as awkward as the interface
@@ -36,6 +37,9 @@ final class MemoryLog implements ReplicatedLog {
   public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
     if (cutOff) {
       return CompletableFuture.failedFuture(new TimeoutException());
+    }
+    if (command.length > RatisLog.MAX_COMMAND_BYTES) {
+      return CompletableFuture.failedFuture(new IllegalArgumentException("too large"));
     }
     try {
       beforeAppend.call();

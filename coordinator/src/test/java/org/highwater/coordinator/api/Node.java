@@ -47,7 +47,12 @@ final class Node implements AutoCloseable {
        "threshold": {"share": 0.05}, "epsilon": 0.2}""";
   private static final AdmissionSettings BUSY_LINKS =
       new AdmissionSettings(2, new AdmissionSettings.ExpectedLoad(1e11, 1e10), 40_000_000);
-  static final JsonMapper JSON = new JsonMapper(JsonFactory.builder().streamReadConstraints(StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build()).build());
+  static final JsonMapper JSON =
+      new JsonMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+              .build());
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
   interface LogStarter {

@@ -64,7 +64,8 @@ public final class Backups {
         .withHeader("Content-Disposition", "attachment; filename=\"" + file + "\"");
   }
 
-  Reply restore(Call call) {
+  /** One at a time, since an attempt that was given up may still be being read. */
+  synchronized Reply restore(Call call) {
     Backup whole = parse(call);
     Backup backup =
         whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
