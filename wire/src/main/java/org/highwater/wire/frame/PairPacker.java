@@ -114,6 +114,11 @@ public final class PairPacker {
     return written > 0 || size > CAPACITY - RUN || strings.size() >= FULL_BYTES;
   }
 
+  /** How many pairs the next pack would have. */
+  public int pairs() {
+    return size + written;
+  }
+
   public boolean isFull() {
     return size == CAPACITY || strings.size() >= MAX_WAITING_BYTES;
   }

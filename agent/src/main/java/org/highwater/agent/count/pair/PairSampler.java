@@ -15,6 +15,7 @@ import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.sample.SampledBatch;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.LogScale;
@@ -42,6 +43,9 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   /** This near the close, packs leave whole: runs would double what is left to send after it. */
   private static final int CLOSING_MS = 500;
+
+  /** Beyond the uplink's limit the throttle must hear sooner: a whole pack can take 100 kB. */
+  private static final int SMALL_PACK = 512;
 
   /** Runs save 6% of the bytes for four times the sorting, so only a busy uplink gets them. */
   private static final double RUNS_FROM_PART = 0.5;
@@ -229,8 +233,14 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         wide.labels(batch, row),
         sampling,
         sampling.coupon(hash));
+    if (throttle.isSparing(slot)) {
+      throttle.spendGrace(this, slot, pairs.key().bytes(Header.isV6(batch.header[row])) + Long.BYTES);
+    }
     while (waiting.isFull()) {
       makeRoom();
+    }
+    if (writer.ownRoom() < 0 && waiting.pairs() >= SMALL_PACK) {
+      flush();
     }
   }
 

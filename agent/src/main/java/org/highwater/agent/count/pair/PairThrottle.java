@@ -2,6 +2,7 @@ package org.highwater.agent.count.pair;
 
 import java.util.Arrays;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Budgets;
@@ -21,6 +22,7 @@ import org.highwater.core.time.Epochs;
  *
  * <p>Traffic can be made to defeat any forecast. So well beyond either limit a rule that needs none
  * takes over: every probability halves with each further fixed amount, which bounds the excess.
+ * Counts inside their envelope are spared that until they have sent a little more.
  */
 final class PairThrottle {
   /** Counts inside their envelope may come all at once, so they have until this part is left. */
@@ -42,10 +44,10 @@ final class PairThrottle {
   private static final int TOLERATED_WORDS = 4_000;
 
   /**
-   * So far beyond the uplink's limit, a seal would leave 1.5 s after the close, and only a little
-   * more makes the switch miss every first answer.
+   * Just over what {@link #makeRoom} tolerates. The halvings add as much again, and at about 115 kB
+   * beyond the uplink's limit a seal can miss the cutoff, if the pacer's window is already spent.
    */
-  private static final int MAX_EXCESS_BYTES = 100_000;
+  private static final int MAX_EXCESS_BYTES = 35_000;
 
   private static final int BYTES_A_HALVING = 4_000;
 
@@ -56,6 +58,9 @@ final class PairThrottle {
   private static final int MAX_EXCESS_WORDS = 36_000;
 
   private static final int WORDS_A_HALVING = 3_500;
+
+  /** What the counts that are spared the halvings may send between them: 50 ms of the uplink. */
+  private static final int GRACE_BYTES = 12_000;
 
   @SuppressWarnings("UnnecessaryLambda") // It reads as a constant weight.
   private static final IntToDoubleFunction ALL = slot -> 1;
@@ -105,6 +110,9 @@ final class PairThrottle {
   /** By how many levels the excess over a limit has lowered every probability. */
   private int excessLevels;
 
+  /** By slot, what it may still send before that applies to it too. */
+  private short[] graceBytes = {};
+
   PairThrottle(ReportWriter writer) {
     this.writer = writer;
   }
@@ -118,6 +126,7 @@ final class PairThrottle {
     enforcedMs = 0;
     enforcedBytes = 0;
     excessLevels = 0;
+    graceBytes = new short[slots];
     writer.expectPairs((long) lastEpochDemand);
   }
 
@@ -211,15 +220,45 @@ final class PairThrottle {
     }
   }
 
-  /** It spares no count, since a flood can turn to each in its turn. */
+  /** It spares no count for long, since a flood can turn to each in its turn. */
   private void boundExcess(Slots slots) {
     double halvings =
         Math.max(
             (double) (-writer.ownRoom() - MAX_EXCESS_BYTES) / BYTES_A_HALVING,
             (double) (-writer.wordRoom() - MAX_EXCESS_WORDS) / WORDS_A_HALVING);
     double levels = Math.min(PairSampling.MAX_LEVEL, halvings * PairSampling.LEVELS_PER_HALVING);
+    if (excessLevels == 0 && levels > 0) {
+      grantGrace(slots);
+    }
     for (; excessLevels < levels; excessLevels += PairSampling.LEVELS_PER_STEP) {
       for (int slot = 0; slot < demand.length; slot++) {
+        if (graceBytes[slot] <= 0) {
+          slots.sampleLess(slot);
+        }
+      }
+    }
+  }
+
+  /** Even shares, for the counts that have sent something and can still be answered as asked. */
+  private void grantGrace(Slots slots) {
+    int[] spared =
+        IntStream.range(0, demand.length)
+            .filter(s -> demand[s] > 0 && slots.keptPart(s) == 1 && slots.envelopePart(s) <= 1)
+            .toArray();
+    for (int slot : spared) {
+      graceBytes[slot] = (short) (GRACE_BYTES / spared.length);
+    }
+  }
+
+  boolean isSparing(int slot) {
+    return excessLevels > 0 && graceBytes[slot] > 0;
+  }
+
+  /** Charges a pair to a count that it {@link #isSparing}. A pack would tell of it too late. */
+  void spendGrace(Slots slots, int slot, int bytes) {
+    graceBytes[slot] -= (short) bytes;
+    if (graceBytes[slot] <= 0) {
+      for (int level = 0; level < excessLevels; level += PairSampling.LEVELS_PER_STEP) {
         slots.sampleLess(slot);
       }
     }
