@@ -234,7 +234,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         sampling,
         sampling.coupon(hash));
     if (throttle.isSparing(slot)) {
-      throttle.spendGrace(this, slot, pairs.key().bytes(Header.isV6(batch.header[row])) + Long.BYTES);
+      throttle.spendGrace(
+          this, slot, pairs.key().bytes(Header.isV6(batch.header[row])) + Long.BYTES);
     }
     while (waiting.isFull()) {
       makeRoom();
