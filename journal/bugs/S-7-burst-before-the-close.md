@@ -1,5 +1,7 @@
 # S-7. A burst of pairs just before the close was not shed
 
+**Open.** A large flood that turns from one distinct count to the next can degrade another distinct count at that switch, inside its envelope, if much of that count's traffic comes later in the epoch. The stated bound holds, and the switch is in time.
+
 ## How it showed
 
 A million packets in the last 20 ms of an epoch put the switch's seal 2.1 s after the close, so it missed every first answer. In the last millisecond they overflowed the send buffer, and the epoch was never sealed.
@@ -11,13 +13,19 @@ A million packets in the last 20 ms of an epoch put the switch's seal 2.1 s afte
 ## Fix
 
 Pairs that come faster than two uplinks could send them are a burst, and a burst is taken to bring as much again, whatever time is left. The usual order of shedding then applies.
-A burst can also turn to one count after another, which no forecast can follow. So from 100 kB beyond the limit every count's probability halves with each further 4 kB.
+A burst can also turn to one count after another, which no forecast can follow. So from 35 kB beyond the limit every count's probability halves with each further 4 kB.
+
+A second reader broke the first form of that rule, which began at 100 kB and spared no count. A turning burst over the last 1.2 to 2.5 s still put the seal up to 2.04 s after the close, since the pacer's window was
+then already spent. And a count that the burst did not match was degraded in about one random flood in eight. Beyond the limit, pairs now leave in packs of 512, so that the throttle hears of them sooner. Counts inside their
+envelope are spared the halvings until each has sent its share of 12 kB. A larger share would make the seal late. What remains to try is to keep each count's reservation free until the close.
 
 ## Test
 
 `BurstAtTheCloseTest` runs a real switch and pacer in virtual time. Six of its nine cases fail without the fix. With it, the seal left at most 1.06 s after the close in all nine.
 They include 30 counts, IPv6, and a burst that turns to each count in its turn.
+Three more cases have longer bursts, whose seals left after 1.88 to 2.02 s under the first rule. In 168 bursts of 0.3 to 3.4 s the latest now left after 1.30 s.
+`SheddingTest` compares the answers with exact counts, and checks the count that is not matched. Its case `aBystanderIsAnsweredAsAskedThoughMostOfItsPairsFollowTheBurst` shows what remains, and is marked as expected to fail.
 
 ## Cost
 
-The counts that a late burst matches are `degraded`, where the whole switch was missing. The second rule spares no count, so it can also degrade one that is inside its envelope.
+The counts that a late burst matches are `degraded`, where the whole switch was missing. The second rule spares no count for long, so it can also degrade one that is inside its envelope.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
@@ -20,6 +21,7 @@ import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEvent;
@@ -43,7 +45,7 @@ final class RuleOutbox {
   /** A rule waits for its progress to be saved at this many: ten epochs of all new keys. */
   private static final int MAX_UNSAVED_ALERTS = 10 * AlertTracker.MAX_KEYS;
 
-  /** The oldest of these are all that can have a lease, with as many again to spare. */
+  /** Beyond those known to have a lease: a request that seemed to fail may have given more. */
   private static final int MAX_ENDED_LEASES = 2 * AlertTracker.MAX_KEYS;
 
   private final ClusterState state;
@@ -108,22 +110,27 @@ final class RuleOutbox {
         alerts.addAll(follower.firing());
       }
       if (!isCurrent && alerts.stream().anyMatch(Alert::firing)) {
-        keepLastStates();
+        keepLastStates(rule);
         Set<String> recent = hasReadAll ? follower.keysOpenAt(present) : Set.of();
         owesRenewal |=
             alerts.removeIf(alert -> alert.firing() && !recent.contains(alert.track().getKey()));
       }
     }
-    keepLastStates();
+    keepLastStates(rule);
   }
 
-  private void keepLastStates() {
+  private void keepLastStates(AlertRule rule) {
+    Set<String> leased =
+        delivered(rule).getTracksList().stream()
+            .filter(AlertTrack::getFiring)
+            .map(AlertTrack::getKey)
+            .collect(Collectors.toSet());
     Map<String, Alert> last = new LinkedHashMap<>();
     alerts.forEach(alert -> last.put(alert.subject(), alert));
     alerts.clear();
     int ended = 0;
     for (Alert alert : last.values()) {
-      if (alert.firing() || ended++ < MAX_ENDED_LEASES) {
+      if (alert.firing() || leased.contains(alert.track().getKey()) || ended++ < MAX_ENDED_LEASES) {
         alerts.add(alert);
       }
     }
