@@ -110,7 +110,7 @@ class RouterExportsIT {
    * that lost twice as many by chance.
    */
   private static Datagrams losingOneInAThousand(Datagrams output, AtomicBoolean atRandom) {
-    SplittableRandom random = new SplittableRandom();
+    SplittableRandom random = new SplittableRandom(1);
     AtomicLong sent = new AtomicLong();
     return datagram -> {
       if ((atRandom.get() ? random.nextLong() : sent.incrementAndGet()) % 1_000 != 0) {

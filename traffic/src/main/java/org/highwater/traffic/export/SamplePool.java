@@ -22,6 +22,9 @@ final class SamplePool {
   private long lastBreaks = -1;
   private long accounted;
 
+  /** Whether two samples have stated the same pool, which may then include samples yet to come. */
+  private boolean coarse;
+
   /**
    * Takes the sampler's next sample, and says whether too few have come.
    *
@@ -34,15 +37,18 @@ final class SamplePool {
     boolean comparable = breaks == lastBreaks && rate == lastRate && rate > 0 && packets >= 0;
     if (comparable && packets == 0) {
       // Some agents read the pool only now and then, and some leave it at 0.
+      coarse = true;
       return false;
     }
     boolean tooFew = false;
     for (int test = 0; comparable && test < LIMITS.length; test++) {
       double missing = (double) packets / rate - accounted * (1 + ALLOWED_PARTS[test]);
+      // The last step of a coarse pool is judged only at the next, when its samples have come.
+      double unjudged = coarse ? (double) packets / rate : 0;
       shortfalls[test] = Math.max(0, shortfalls[test] + missing);
       // A pool that is read now and then is out by as many samples as come between two readings.
-      if (shortfalls[test] > LIMITS[test] + accounted) {
-        shortfalls[test] = KEPT_PART * LIMITS[test];
+      if (shortfalls[test] - unjudged > LIMITS[test] + accounted) {
+        shortfalls[test] = KEPT_PART * LIMITS[test] + unjudged;
         tooFew = true;
       }
     }

@@ -33,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li><b>It has passed the epoch.</b> A datagram arrived, and by its header was sent, after the
- *       delay, and no backlog follows it ({@link StallDetector}).
+ *       delay. It has no overdue record of the epoch, and no backlog follows it ({@link
+ *       StallDetector}).
  *   <li><b>Nothing was lost,</b> which only that datagram's sequence number shows.
  *   <li><b>It holds nothing back.</b> A flow that it still holds leaves no trace, so its active
  *       timeout must be known: from the operator, its options records, or the {@link
  *       ActiveTimeoutDetector}.
- *   <li><b>Its sampling rate is known:</b> promised, in each record, or stated again after the
- *       epoch.
+ *   <li><b>Its sampling rate is known:</b> promised, in each record, or stated again after the last
+ *       flow that reaches into the epoch.
  *   <li><b>Its clock and ours are sound,</b> as each header shows.
  * </ul>
  *
@@ -65,6 +66,12 @@ public final class Collector {
 
   /** A header's time is cut to seconds, so it can be this much too early. */
   private static final int HEADER_ERROR_MS = 999;
+
+  /**
+   * Flows carry their own times, and a stream has passed only what its headers say, so datagrams
+   * may be this late: two seconds on the way, and the error that clocks are allowed.
+   */
+  private static final int LONGEST_TRANSIT_MS = 2_250;
 
   /**
    * A datagram that may have lain in the socket for longer has no usable time of arrival. This is
@@ -110,6 +117,7 @@ public final class Collector {
   private long nowMs;
   private long previousMs;
   private long exportMs;
+  private long oldestStartMs;
   private long startStamp;
   private int endReason;
   private @Nullable Object sender;
@@ -179,7 +187,7 @@ public final class Collector {
       Counter gap = losses.gap(openEpoch);
       if (gap == null) {
         Doubt doubt = doubt();
-        if (doubt != null && untilMs < Epochs.closeMs(openEpoch) + patienceMs(doubt.why())) {
+        if (doubt != null && untilMs < Epochs.closeMs(openEpoch) + doubt.patienceMs()) {
           return;
         }
         if (doubt != null) {
@@ -218,43 +226,54 @@ public final class Collector {
     }
   }
 
-  private record Doubt(Counter why, Object about) {}
+  /** Evidence that is lacking, and how long after the epoch's close it is waited for. */
+  private record Doubt(Counter why, Object about, long patienceMs) {}
 
   /** The evidence that the open epoch, which is due, still lacks; null if it has all. */
   private @Nullable Doubt doubt() {
     if (exporters.awaited(each -> true) == null) {
-      return new Doubt(Counter.EXPORTER_SILENCES, "an exporter");
+      return new Doubt(Counter.EXPORTER_SILENCES, "an exporter", patienceMs());
     }
     Exporter lacking = exporters.awaited(each -> !hasPassedOpenEpoch(each));
     if (lacking != null) {
-      return new Doubt(Counter.EXPORTER_SILENCES, lacking.id);
+      return new Doubt(Counter.EXPORTER_SILENCES, lacking.id, patienceMs(lacking));
     }
     lacking =
         exporters.awaited(each -> each.carriesFlows && !each.statedTimeout && !each.showedTimeout);
     if (lacking != null && !settings.timeoutStated()) {
-      return new Doubt(Counter.EXPORTER_TIMEOUT_UNKNOWN, lacking.id);
+      return new Doubt(Counter.EXPORTER_TIMEOUT_UNKNOWN, lacking.id, patienceMs());
     }
     long startMs = Epochs.startMs(openEpoch);
-    long closeMs = Epochs.closeMs(openEpoch);
+    long endMs = Math.max(Epochs.closeMs(openEpoch), losses.latestEndMs(openEpoch));
     lacking =
         exporters.awaited(
-            each -> each.stream.hasUnconfirmedRate(startMs, closeMs, settings.samplingRate()));
-    return lacking == null ? null : new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, lacking.id);
+            each -> each.stream.hasUnconfirmedRate(startMs, endMs, settings.samplingRate()));
+    return lacking == null
+        ? null
+        : new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, lacking.id, LONGEST_WAIT_MS);
   }
 
   private boolean hasPassedOpenEpoch(Exporter stream) {
     if (settings.trustSilence()) {
       return overflowedMs < Epochs.startMs(openEpoch) || stream.heardMs >= overflowedMs;
     }
-    return stream.passedMs >= dueMs() && drainedMs >= stream.stalls.settledMs();
+    long lastMomentMs = Epochs.closeMs(openEpoch) + patienceMs(stream);
+    return stream.passedMs >= dueMs()
+        && drainedMs >= stream.stalls.settledMs()
+        && (!stream.carriesFlows
+            || drainedMs >= Math.min(stream.stalls.firstRecordByMs(), lastMomentMs));
   }
 
-  /** How long after an epoch's close the evidence that it lacks is waited for. */
-  private long patienceMs(Counter lacking) {
+  private long patienceMs() {
     boolean delayIsFixed = settings.longestDelayMs() == settings.delayMs();
-    return delayIsFixed && lacking != Counter.EXPORTER_RATE_UNCONFIRMED
-        ? settings.delayMs() + SILENCE_GRACE_MS
-        : LONGEST_WAIT_MS;
+    return delayIsFixed ? settings.delayMs() + SILENCE_GRACE_MS : LONGEST_WAIT_MS;
+  }
+
+  /** A stream of flows that has been heard in time may still be on its way. */
+  private long patienceMs(Exporter stream) {
+    return stream.carriesFlows && stream.heardMs >= dueMs()
+        ? Math.max(patienceMs(), Math.min(patienceMs() + LONGEST_TRANSIT_MS, LONGEST_WAIT_MS))
+        : patienceMs();
   }
 
   /** Gives records in the order of their epochs, and roughly in time order within one. */
@@ -325,6 +344,7 @@ public final class Collector {
     exporter.stalls.heard(earliestArrivalMs(), nowMs);
     lastHeardMs = nowMs;
     exportMs = 0;
+    oldestStartMs = nowMs;
     if (exporter.stream.read(datagram, length, sink) && !exporter.carriesTraffic) {
       exporter.carriesTraffic = true;
       exporters.supersedeOthers(id);
@@ -343,7 +363,7 @@ public final class Collector {
   /** Takes what the datagram's header and its arrival show of how far its stream has come. */
   private void checkTiming(Exporter stream) {
     boolean byArrival = settings.stampByArrival() || !stream.carriesFlows;
-    if (!headerAgrees(byArrival ? stream.clockLagMs : 0)) {
+    if (byArrival ? !headerAgrees(stream.clockLagMs, MAX_SKEW_MS) : !clockIsSound()) {
       lose(byArrival ? Counter.EXPORTER_STALLS : Counter.EXPORTER_CLOCK_WRONG);
       stream.stalls.mistimed(nowMs);
       stream.clockLagMs = nowMs - exportMs - HEADER_ERROR_MS / 2;
@@ -354,18 +374,25 @@ public final class Collector {
         && stream.stalls.endsSamplerSilence()) {
       lose(Counter.EXPORTER_STALLS);
     }
-    stream.passedMs =
-        byArrival || exportMs == 0
-            ? stream.heardMs
-            : Math.min(stream.heardMs, exportMs + HEADER_ERROR_MS);
+    if (byArrival) {
+      stream.passedMs = stream.heardMs;
+      return;
+    }
+    long sentMs = Math.min(stream.heardMs, exportMs == 0 ? nowMs : exportMs + HEADER_ERROR_MS);
+    // An overdue record may be one of many, so its epoch waits for a datagram without one.
+    stream.passedMs = Math.min(sentMs, oldestStartMs + delayMs);
+  }
+
+  private boolean clockIsSound() {
+    return headerAgrees(0, LONGEST_TRANSIT_MS);
   }
 
   /** Whether the datagram can have arrived this long after its header's time, if it has one. */
-  private boolean headerAgrees(long lagMs) {
+  private boolean headerAgrees(long lagMs, int laterMs) {
     long sentMs = exportMs + lagMs;
     return exportMs == 0
         || (sentMs - MAX_SKEW_MS <= nowMs
-            && sentMs + HEADER_ERROR_MS + MAX_SKEW_MS >= earliestArrivalMs());
+            && sentMs + HEADER_ERROR_MS + laterMs >= earliestArrivalMs());
   }
 
   private void note(Counter why) {
@@ -450,6 +477,7 @@ public final class Collector {
       losses.markIncomplete(openEpoch, Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     checkAge(stream, one, startMs, endMs);
+    oldestStartMs = Math.min(oldestStartMs, startMs);
     keptAny = true;
     spread(one, startMs, endMs, rate);
   }
@@ -530,6 +558,7 @@ public final class Collector {
       double to = (toMs - startMs) / durationMs;
       // The switch paces its reports by the records' times, so the parts are scattered over theirs.
       long timeMs = fromMs + (++parts * 7_919) % (toMs - fromMs);
+      losses.flowEnds(Epochs.at(fromMs), endMs);
       hold(one, timeMs, part(packets, from, to), part(bytes, from, to), rate, jumbo);
       fromMs = toMs;
     }
@@ -560,7 +589,7 @@ public final class Collector {
         lose(Counter.RECORDS_WITHOUT_START);
         return;
       }
-      if (!settings.stampByArrival() && !headerAgrees(0)) {
+      if (!settings.stampByArrival() && !clockIsSound()) {
         // Its times show nothing, and the header spoils every epoch that it could belong to.
         return;
       }

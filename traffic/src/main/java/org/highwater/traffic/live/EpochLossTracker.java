@@ -23,6 +23,7 @@ public final class EpochLossTracker {
     long jumboBytes;
     long samples;
     long lostSamples;
+    long latestEndMs;
 
     @SuppressWarnings("NullAway.Init")
     Counter lossCause;
@@ -75,6 +76,17 @@ public final class EpochLossTracker {
     entry.jumboBytes += Math.min(jumboBytes, Long.MAX_VALUE / 2 - entry.jumboBytes);
     entry.samples++;
     lastRate = rate;
+  }
+
+  /** Notes the end of a flow that has a part in this epoch. */
+  void flowEnds(long epoch, long endMs) {
+    Entry entry = entry(epoch);
+    entry.latestEndMs = Math.max(entry.latestEndMs, endMs);
+  }
+
+  /** The epoch's parts of flows rest on what was sampled until then. */
+  long latestEndMs(long epoch) {
+    return find(epoch).latestEndMs;
   }
 
   /** Notes a sampler that runs in this epoch, whether or not it picks anything. */

@@ -4,9 +4,10 @@ import org.highwater.core.time.Epochs;
 
 /**
  * Tells an exporter that was held up from one that had nothing to say. A silence is <i>unusual</i>
- * if it is over twice the stream's recent gaps. What comes next shows whether it was a stall: flow
- * records that are overdue, or samples that come at their old pace again. A stalled exporter may
- * have lost traffic that it never counted, and its samples arrive in the wrong epoch.
+ * if it is over twice the stream's recent gaps, or if a busy stream's batch is late. What comes
+ * next shows whether it was a stall: flow records that are overdue, or samples that come at their
+ * old pace again. A stalled exporter may have lost traffic that it never counted, and its samples
+ * arrive in the wrong epoch.
  */
 final class StallDetector {
   /** A shorter silence moves no more traffic than the error that clocks are allowed. */
@@ -14,6 +15,9 @@ final class StallDetector {
 
   /** An agent that holds samples back sends them within a second, as sFlow requires. */
   private static final int SAMPLER_SILENCE_MS = 1_500;
+
+  /** Chosen, not measured: how much later than ever a batch may be. */
+  private static final int BATCH_JITTER_MS = 500;
 
   /** The time between an exporter's scans of its cache, by which its records' ages vary. */
   private static final int SCAN_MS = 2_000;
@@ -45,6 +49,7 @@ final class StallDetector {
   private long beats;
 
   private long mistimedMs = Long.MIN_VALUE;
+  private long firstRecordByMs = Long.MIN_VALUE;
 
   // Of the last unusual silence.
   private long silentFromMs = Long.MIN_VALUE;
@@ -66,8 +71,16 @@ final class StallDetector {
     if (first || gapMs > SCAN_SILENCE_MS) {
       audibleSinceMs = nowMs;
     }
+    if (gapMs > SAMPLER_SILENCE_MS && gapsMs.count() >= FEWEST_GAPS) {
+      firstRecordByMs = nowMs + SHORTEST_SILENCE_MS;
+    }
+    boolean lateBatch =
+        gapMs > Math.max(SAMPLER_SILENCE_MS, gapsMs.get() + BATCH_JITTER_MS)
+            && gapMs <= SCAN_SILENCE_MS
+            && gapMs * gapsMs.valuesPerMs() >= FEWEST_MISSED_DATAGRAMS;
     boolean unusual =
-        gapsMs.count() >= FEWEST_GAPS && gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get());
+        gapsMs.count() >= FEWEST_GAPS
+            && (lateBatch || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
     long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
     backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
@@ -101,6 +114,14 @@ final class StallDetector {
     return settledMs;
   }
 
+  /**
+   * A silence that seemed usual may have been a stall too. If no flow record has followed it yet to
+   * show that, one may until this time.
+   */
+  long firstRecordByMs() {
+    return firstRecordByMs;
+  }
+
   /** Whether the exporter has not once been quiet since this time. */
   boolean wasAudibleSince(long timeMs) {
     return timeMs >= audibleSinceMs;
@@ -108,6 +129,7 @@ final class StallDetector {
 
   /** Takes a flow record, and says whether it is overdue because of the last unusual silence. */
   boolean heldUp(long startMs, long ageMs, long delayMs) {
+    firstRecordByMs = Long.MIN_VALUE;
     boolean older = agesMs.count() > 0 && ageMs > agesMs.get() + SCAN_MS;
     boolean explained =
         ageMs > delayMs
@@ -125,12 +147,18 @@ final class StallDetector {
    * Whether the last datagram ends a silence too long for an agent that samples, and for chance.
    */
   boolean endsSamplerSilence() {
-    return datagramsSince == 1
-        && silentFromMs != Long.MIN_VALUE
-        && gapMs() > SAMPLER_SILENCE_MS
-        && (hadBeat
-            || gapMs() * usualPerMs >= FEWEST_MISSED_DATAGRAMS
-            || gapMs() > SCAN_SILENCE_MS);
+    boolean ends =
+        datagramsSince == 1
+            && silentFromMs != Long.MIN_VALUE
+            && gapMs() > SAMPLER_SILENCE_MS
+            && (hadBeat
+                || gapMs() * usualPerMs >= FEWEST_MISSED_DATAGRAMS
+                || gapMs() > SCAN_SILENCE_MS);
+    // Unless it follows straight on another, it is no habit that may hide the next.
+    if (ends && silenceMs == gapMs() && gapMs() * usualPerMs >= FEWEST_MISSED_DATAGRAMS) {
+      gapsMs.limit(usualGapMs);
+    }
+    return ends;
   }
 
   /**
@@ -145,7 +173,8 @@ final class StallDetector {
     }
     double lostMs = lastMs - silentFromMs - datagramsSince / usualPerMs;
     long movedMs = Epochs.startMs(Epochs.at(resumedMs)) - silentFromMs;
-    return Math.max(lostMs, movedMs) > SHORTEST_SILENCE_MS && stalled();
+    // Even a harmless stall is no habit.
+    return stalled() && Math.max(lostMs, movedMs) > SHORTEST_SILENCE_MS;
   }
 
   private long longestUsualGapMs() {
