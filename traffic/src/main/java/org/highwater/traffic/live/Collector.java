@@ -660,6 +660,7 @@ public final class Collector {
 
     @Override
     public void packet(RecordBatch one, int statedRate) {
+      requireNonNull(exporter).stalls.sampled();
       take(one, arrivalMs(), 0, statedRate);
     }
 

@@ -37,6 +37,15 @@ final class StallDetector {
   /** Random samples leave a gap that is worth so many datagrams about once in 500 million. */
   private static final int FEWEST_MISSED_DATAGRAMS = 20;
 
+  /**
+   * Datagrams of several samples come more evenly. A gap is as rare if it is worth as many samples,
+   * and so many datagrams more.
+   */
+  private static final double FILLING_DATAGRAMS = 2.5;
+
+  /** Chosen, not measured: the samples in a datagram are averaged over about so many. */
+  private static final int AVERAGED_DATAGRAMS = 16;
+
   /** Random gaps are about as long as the longest so many times in a row once in 30,000. */
   private static final int FEWEST_BEATS = 3;
 
@@ -44,6 +53,8 @@ final class StallDetector {
   private final RecentMaximum agesMs = new RecentMaximum();
   private long lastMs = Long.MIN_VALUE;
   private long audibleSinceMs;
+  private int samplesInLast;
+  private double samplesEach;
 
   /** How often in a row a long gap was as long as usual, as when an agent speaks by a timer. */
   private long beats;
@@ -59,6 +70,7 @@ final class StallDetector {
   private long usualGapMs;
   private double usualPerMs;
   private boolean hadBeat;
+  private boolean beyondChance;
   private long datagramsSince;
 
   /** Whether the last datagram is the first to show that the stream has its old pace again. */
@@ -74,10 +86,12 @@ final class StallDetector {
     if (gapMs > SAMPLER_SILENCE_MS && gapsMs.count() >= FEWEST_GAPS) {
       firstRecordByMs = nowMs + SHORTEST_SILENCE_MS;
     }
+    samplesEach += (samplesInLast - samplesEach) / AVERAGED_DATAGRAMS;
+    samplesInLast = 0;
     boolean lateBatch =
         gapMs > Math.max(SAMPLER_SILENCE_MS, gapsMs.get() + BATCH_JITTER_MS)
             && gapMs <= SCAN_SILENCE_MS
-            && gapMs * gapsMs.valuesPerMs() >= FEWEST_MISSED_DATAGRAMS;
+            && isBeyondChance(gapMs);
     boolean unusual =
         gapsMs.count() >= FEWEST_GAPS
             && (lateBatch || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
@@ -93,6 +107,7 @@ final class StallDetector {
       long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestUsualGapMs());
       settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : paceShowsMs);
       hadBeat = beats >= FEWEST_BEATS;
+      beyondChance = isBeyondChance(gapMs);
       backAtPace = false;
       datagramsSince = 0;
     }
@@ -102,6 +117,17 @@ final class StallDetector {
     datagramsSince++;
     gapsMs.add(gapMs, nowMs);
     lastMs = nowMs;
+  }
+
+  /** Takes a sampled packet of the last datagram. */
+  void sampled() {
+    samplesInLast++;
+  }
+
+  private boolean isBeyondChance(long gapMs) {
+    double missed = gapMs * gapsMs.valuesPerMs();
+    return missed >= FEWEST_MISSED_DATAGRAMS
+        || (missed - FILLING_DATAGRAMS) * samplesEach >= FEWEST_MISSED_DATAGRAMS;
   }
 
   /** The exporter's times have been wrong until now, so flows that it holds may seem overdue. */
@@ -151,11 +177,9 @@ final class StallDetector {
         datagramsSince == 1
             && silentFromMs != Long.MIN_VALUE
             && gapMs() > SAMPLER_SILENCE_MS
-            && (hadBeat
-                || gapMs() * usualPerMs >= FEWEST_MISSED_DATAGRAMS
-                || gapMs() > SCAN_SILENCE_MS);
+            && (hadBeat || beyondChance || gapMs() > SCAN_SILENCE_MS);
     // Unless it follows straight on another, it is no habit that may hide the next.
-    if (ends && silenceMs == gapMs() && gapMs() * usualPerMs >= FEWEST_MISSED_DATAGRAMS) {
+    if (ends && silenceMs == gapMs() && beyondChance) {
       gapsMs.limit(usualGapMs);
     }
     return ends;
@@ -166,9 +190,7 @@ final class StallDetector {
    * allowed error is lost or has arrived in a later epoch.
    */
   boolean endsInterruption() {
-    if (!backAtPace
-        || silentFromMs == Long.MIN_VALUE
-        || gapMs() * usualPerMs < FEWEST_MISSED_DATAGRAMS) {
+    if (!backAtPace || silentFromMs == Long.MIN_VALUE || !beyondChance) {
       return false;
     }
     double lostMs = lastMs - silentFromMs - datagramsSince / usualPerMs;
