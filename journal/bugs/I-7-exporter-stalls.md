@@ -17,14 +17,24 @@ Records that a stall explains no longer raise the delay, or keep the switch out 
 A first attempt looked only for a burst after a short silence. The real pmacct, paused for a second, lost most of its packets and sent no such burst, and two answers were still wrong.
 A pause of softflowd between two exports shows in no datagram ([K-2](K-2-input-that-reads-too-low.md)), so its documented command now has a buffer of 64 MB.
 
+A second reader found more stalls that left a complete epoch wrong by 20 to 60%:
+
+- **An earlier silence became the habit, and hid the next.** A busy sampler's unusual silence is now a habit only if another follows straight on it. A flow datagram with an overdue record of an epoch is no evidence for that epoch,
+  and a datagram without flows that ends a silence is none for 250 ms.
+- **A batch of samples that was under a second late** was within twice the usual gap. Half a second is now enough, if the gap is over 1.5 s.
+- **An agent with few but full datagrams** could pause for 2 s by what seemed chance. A gap is now weighed in samples too.
+- **A queue in front of an sFlow listener that emptied** put 7 s of samples into an epoch. `UptimeLag` spoils the open epoch when the lag behind the agent's uptime changes by over 1.5 s.
+
 ## Test
 
 In `ExportGapsTest`, `theFirstDatagramOfABacklogDoesNotFinalizeAnEpoch`, `aBacklogWithFreshHeadersCostsOnlyTheEpochsThatWereOpen`, `anExporterThatSpeaksEveryTwelveSecondsIsInEveryEpochAndBackSoonAfterAPause`,
 `anExportThatIsOnlyALittleOverdueShowsAPause`, `samplesThatAnAgentHeldOverACloseSpoilBothEpochs` and `anAgentThatLosesPacketsInAShortPauseSpoilsOnlyThoseEpochs` failed before the fix. Three more hold healthy exporters to every epoch.
+So did `aHarmlessPauseOfAnAgentDoesNotHideTheNext`, `aLongPauseOfAnAgentThatSendsBatchesDoesNotHideTheNext`, `aDatagramWithOverdueRecordsDoesNotFinalizeTheirEpoch`, `aTemplateAheadOfABacklogDoesNotFinalizeAnEpoch`,
+`anAgentThatSendsBatchesIsMissedEachTimeThatOneIsLate`, `aPauseOfAnAgentWithFewButFullDatagramsSpoilsOnlyItsEpochs` and `aQueueThatEmptiesDoesNotPutSevenSecondsOfSamplesInOneEpoch` before the second reader's.
 On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in a pause of 20 s. Each was back in the first or second whole epoch after it.
 A pause of 7 s that ended about 2 s after an export was due is at the limit of what shows. With softflowd's default buffer it was caught in one of two runs, and the other gave two wrong answers. With the documented buffer such pauses lost nothing.
 `lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
 
 ## Cost
 
-A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener. An epoch of flows is now given up after 29 s, and not 28.
+A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener: in a model of traffic that is on or off for 2 s on average, that cost 6 of 440 epochs. An epoch of flows is now given up after 29 s, and not 28.

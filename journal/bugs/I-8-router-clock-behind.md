@@ -10,14 +10,15 @@ Nothing compared a header's time with its arrival, and the listener did not noti
 
 ## Fix
 
-A header that is over a second from its datagram's arrival, beyond the rounding to seconds, spoils the open epochs as `exporter_clock_wrong`. A smaller lag delays the epoch by as much. Where records are stamped by arrival, a change of the lag spoils them.
+A header that is over a second after its datagram's arrival, or over 2.25 s before it beyond the rounding to seconds, spoils the open epochs as `exporter_clock_wrong`. A smaller lag delays the epoch by as much. Where records are stamped by arrival, a change of the lag spoils them.
 The listener compares the wall clock with the monotonic one, and a step of over 250 ms spoils every epoch that it touches.
 
 ## Test
 
 `ExportGapsTest.aClockThatEveryHeaderShowsToBeBehindDoesNotHideALongFlow`, `aWrongClockIsNamedAndCostsNothingOnceItIsSet` and `aStepOfTheSwitchsClockDoesNotPutEightSecondsOfSamplesInOneEpoch` failed before the fix.
+At first only a second was allowed either way, which kept out a sound router whose datagrams took 2 s to arrive (`datagramsThatTakeTwoSecondsToArriveAreInEveryEpoch`).
 On real processes the switch was `missing`, and counted `exporter_clock_wrong`.
 
 ## Cost
 
-A router whose clock is wrong by more than one or two seconds is `missing` until the clock is set, or `stamp_by_arrival` is.
+A router whose clock is ahead by one or two seconds, or behind by about three, is `missing` until the clock is set, or `stamp_by_arrival` is.

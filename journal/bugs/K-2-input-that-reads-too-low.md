@@ -1,6 +1,7 @@
 # K-2. Six kinds of input gave `ok` answers that were too low
 
 **Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. They also lack packets that an exporter loses without any trace in its datagrams, or that the kernel drops before a tcpdump whose buffer is smaller than documented.
+sFlow samples whose time on the way changes slowly are counted in the epoch of their arrival.
 
 ## How it showed
 
@@ -24,10 +25,13 @@ In each, the switch took the absence of records for the absence of traffic.
    What remains is the time between a silent raise and the first long record, and **no fix exists for that.** Take two routers with the same short flows. One has its timeout raised and holds a new long flow. The other has no such flow.
    They send the same datagrams until that flow's first record, which may be 30 minutes later. A report is of use for only 30 s, so a switch that is right about the first router is `missing` for the second, which is healthy.
    Watching for a long flow's overdue next record was considered. It would not see a new flow, and would put the switch out whenever a flow ends at an export. Have routers state their timeouts in options every 10 s, which closes this case.
+   At first it did not: a timeout of 15 s that was raised just after its options hid a flow for an epoch, which was finalized before the next. Unless `export_delay_ms` is fixed, an epoch now waits for options
+   that come a whole timeout after its close, if they are due within 29 s.
 3. **Fixed, down to case 2.** A record begins where its flow's last one ended ([I-11](I-11-repeated-flow-start.md)). A longer timeout is then spread truly if it can be waited for, and otherwise keeps the switch out from the first such record.
 4. **Fixed where the agent counts its pool.** `SamplePool` compares the samples that arrive with sFlow's `sample_pool`, and spoils the open epochs once about 100 are lacking beyond a tenth, or 700 beyond a hundredth.
    A smaller loss, such as of a few jumbo frames alone, cannot be told from chance. Packets that an exporter loses before any of its counters, while it keeps to its timeouts, change no datagram but for its totals, so the argument of case 2 holds for them.
    The real softflowd did that in a pause of 7 s. Its documented command now has a buffer of 64 MB, with which two such pauses lost nothing.
+   A delay in front of an sFlow listener is seen only when it has changed by 1.5 s, since agents' uptimes can be that coarse. The next step would be to learn each agent's own jitter.
 5. **Fixed for the documented buffer.** The kernel drops only while a backlog waits, and the switch is `missing` where a backlog was too large for that buffer, or has a hole ([I-3](I-3-stalled-writer-read-as-idle.md)). Drops that pcapng declares spoil their epoch ([I-9](I-9-unreadable-frames-in-a-pipe.md)).
    What remains is a buffer that overflows while tcpdump is under 250 ms behind, or that leaves only holes of under 50 ms, and drops in the network card. pcap then has the same bytes at the same times as for a link with less traffic, so no reader of it can tell.
    The next step would be a writer that puts the kernel's counts into its stream as it goes, which tcpdump does not.
@@ -36,7 +40,9 @@ In each, the switch took the absence of records for the absence of traffic.
 ## Test
 
 In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `aRepeatedStartDoesNotHideATimeoutThatIsTooLong` and `samplesThatOnlyThePoolShowsToBeLostSpoilTheirEpochs` failed before the fixes.
-`aTimeoutThatIsRaisedWithoutAWordDoesNotHideAFlow` shows what remains of case 2, and is marked as expected to fail. The real pmacct, and a real sFlow capture, raised no false alarm.
+`aTimeoutThatIsRaisedWithoutAWordDoesNotHideAFlow` shows what remains of case 2, and is marked as expected to fail.
+So are `packetsThatAProbeLosesBetweenTwoExportsSpoilTheirEpochs` and `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, for case 4.
+`aTimeoutThatIsRaisedBetweenTwoOptionsDoesNotHideAFlow` failed before its fix, and so did `aBurstAtAnAgentThatReadsItsPoolFirstIsNoLoss`, in which a sound agent was taken to drop samples. The real pmacct, and a real sFlow capture, raised no false alarm.
 
 `IpfixTraceTest.flowsThatCannotBeReadSpoilTheEpochsBetweenTheRecordsAroundThem` and `aFileOfWhichNothingCanBeReadIsNoIdleSwitch` fail without the fix of case 6.
 `aSetThatWasSkippedLongBeforeARestartSpoilsNothingAfterIt` covers a fault of its first form, which kept a restarted switch out until its next record, or for good.
@@ -44,5 +50,6 @@ In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `
 
 ## Cost
 
+A router that repeats its timeouts in options is waited for until the next, which is at most 25 s after the close with options every 10 s.
 An sFlow agent whose pool is over 1% more than its samples and rate account for is `missing` from some epochs.
 A file that ends with an unreadable set leaves its switch `missing` from its last record on.

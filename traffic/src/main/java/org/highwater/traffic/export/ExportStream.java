@@ -19,4 +19,13 @@ public interface ExportStream {
   default boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
     return false;
   }
+
+  /**
+   * A timeout that was raised since it was last stated may still hold flows from before this close.
+   * Gives the time by which the next statement is expected to show that, if it is no later than
+   * {@code latestMs}; otherwise a time long past.
+   */
+  default long timeoutRestatedByMs(long closeMs, long latestMs) {
+    return Long.MIN_VALUE;
+  }
 }

@@ -97,6 +97,11 @@ final class FlowStream implements ExportStream {
     return rates.anyUnconfirmed(fromMs, untilMs, promisedRate);
   }
 
+  @Override
+  public long timeoutRestatedByMs(long closeMs, long latestMs) {
+    return timeouts.restatedByMs(closeMs, latestMs);
+  }
+
   private void readNetflow(byte[] datagram, int length, ExportSink sink) {
     if (!sequence.followsDatagram(i32(datagram, 12))) {
       sink.lose(Counter.SEQUENCE_GAPS);

@@ -42,6 +42,7 @@ final class SflowStream implements ExportStream {
   private final Counters counters;
   private final Map<Long, Long> dropsBySampler = new HashMap<>();
   private final Map<Long, SamplePool> poolsBySampler = new HashMap<>();
+  private final UptimeLag lag = new UptimeLag();
   private final RecordBatch one;
   private long sequenceBreaks;
   private boolean heard;
@@ -80,7 +81,9 @@ final class SflowStream implements ExportStream {
     if (!checkSequence((int) xdr.u32(), sink)) {
       return false;
     }
-    xdr.skip(4); // uptime
+    if (lag.changed((int) xdr.u32(), sink.earliestArrivalMs(), sink.latestArrivalMs())) {
+      sink.lose(Counter.EXPORTER_STALLS);
+    }
     boolean traffic = false;
     for (long samples = xdr.u32(); samples > 0; samples--) {
       long type = xdr.u32();

@@ -70,6 +70,18 @@ final class StatedTimeouts {
     sink.timeout(longestMs, active);
   }
 
+  /** See {@link ExportStream#timeoutRestatedByMs}. */
+  long restatedByMs(long closeMs, long latestMs) {
+    long byMs = Long.MIN_VALUE;
+    for (Statement each : statements.values()) {
+      long nextMs = each.statedMs() + each.intervalMs() + SHORTEST_INTERVAL_MS;
+      if (each.statedMs() < closeMs + each.longestMs() && nextMs <= latestMs) {
+        byMs = Math.max(byMs, nextMs);
+      }
+    }
+    return byMs;
+  }
+
   private boolean lapsed(Statement statement, @Nullable Template template) {
     long patienceMs = Math.min(MISSED_REPEATS * statement.intervalMs(), LONGEST_INTERVAL_MS);
     return template == null

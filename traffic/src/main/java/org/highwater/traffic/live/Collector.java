@@ -190,6 +190,9 @@ public final class Collector {
         if (doubt != null && untilMs < Epochs.closeMs(openEpoch) + doubt.patienceMs()) {
           return;
         }
+        if (doubt == null && !delayIsFixed() && expectsTimeout()) {
+          return;
+        }
         if (doubt != null) {
           gap = doubt.why();
           counters.add(gap);
@@ -253,6 +256,14 @@ public final class Collector {
         : new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, lacking.id, LONGEST_WAIT_MS);
   }
 
+  /** Whether options will soon say if a timeout still held when the open epoch's flows were due. */
+  private boolean expectsTimeout() {
+    long closeMs = Epochs.closeMs(openEpoch);
+    long latestMs = closeMs + patienceMs();
+    return exporters.awaited(each -> drainedMs < each.stream.timeoutRestatedByMs(closeMs, latestMs))
+        != null;
+  }
+
   private boolean hasPassedOpenEpoch(Exporter stream) {
     if (settings.trustSilence()) {
       return overflowedMs < Epochs.startMs(openEpoch) || stream.heardMs >= overflowedMs;
@@ -264,9 +275,12 @@ public final class Collector {
             || drainedMs >= Math.min(stream.stalls.firstRecordByMs(), lastMomentMs));
   }
 
+  private boolean delayIsFixed() {
+    return settings.longestDelayMs() == settings.delayMs();
+  }
+
   private long patienceMs() {
-    boolean delayIsFixed = settings.longestDelayMs() == settings.delayMs();
-    return delayIsFixed ? settings.delayMs() + SILENCE_GRACE_MS : LONGEST_WAIT_MS;
+    return delayIsFixed() ? settings.delayMs() + SILENCE_GRACE_MS : LONGEST_WAIT_MS;
   }
 
   /** A stream of flows that has been heard in time may still be on its way. */

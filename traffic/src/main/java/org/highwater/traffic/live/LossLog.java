@@ -75,7 +75,7 @@ public final class LossLog {
               + " is gone for good";
       case EXPORTER_STALLS -> "the exporter was held up, so it may have lost or delayed traffic";
       case EXPORTER_CLOCK_WRONG ->
-          "its datagrams' times are over a second from their arrival; set its clock and this"
+          "its datagrams' times are too far from their arrival; set its clock and this"
               + " host's, or set stamp_by_arrival";
       case EXPORTER_RATE_CHANGES -> "the sampling rate changed, at a moment that is not known";
       case EXPORTER_RATE_UNCONFIRMED ->
