@@ -14,7 +14,7 @@ Without the secret, 300 connections that each sent one byte let none of 16 good 
 
 ## Test
 
-`AlertPortTest` holds 600 such connections. It tests the new class, so it could not be run before the fix. The first case was run again, and 16 of 16 requests got through.
+`AlertPortTest` holds 600 such connections. It fails when that class is given the former server and its limits. The first case was run again, and 16 of 16 requests got through.
 
 ## Cost
 

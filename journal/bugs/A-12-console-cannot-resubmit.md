@@ -14,7 +14,7 @@ The page forgets the key after a 422 too.
 
 ## Test
 
-`ConsoleIT.aRefusedQueryIsSubmittedAgainWithANewKey` is new. It was not run without the fix.
+`ConsoleIT.aRefusedQueryIsSubmittedAgainWithANewKey` fails without the fix and passes with it.
 
 ## Cost
 

@@ -10,17 +10,17 @@ Labels, `device` and `in_if` were not charged to a query's owner. Nothing bounde
 
 ## Fix
 
-A query is charged for all of its filter. `SizeLimits` refuses one that would bring its owner over 4 MB, the encoded plan with its cancelled queries over half of a message, or all queries on record over 64 MB. The last two hold for every token.
+A query is charged for all of its filter. `SizeLimits` refuses one that would bring its owner over 4 MB, the encoded plan with its cancelled queries over half of a message, or all queries on record over a sixteenth of the heap (64 to 512 MB). The last two hold for every token.
 
 A log is applied again at each start, so a new limit could have refused a query that was acknowledged long ago. Each request therefore names the edition of the rules that it was sent under, and an older one is applied as it was at first.
 
 ## Test
 
 `LargeStateTest.labelsCountTowardsAnOwnersFourMegabytes` now passes. `SizeLimitsTest` tests each limit at its edge, and that a state over them still loads.
-The first cases were run again with heaps of 1 GB. The operator saved 12 queries, and then got 403 for over four minutes. No process ended, another owner's answers stayed `ok`, and a restarted switch was in them.
+The first cases were run again with heaps of 1 GB. The operator saved 12 queries, and then got 403 to the end of the case's five minutes. No process ended, another owner's answers stayed `ok`, and a restarted switch was in them.
 With an unlimited token, 66 of 220 such queries were saved and the rest got 422. A switch that was restarted meanwhile was missing from one sampled answer, soon after its restart, and was in all later ones.
 Three data directories that the code before the fix had filled over an owner's limit were started with the new code, and had the same 212 queries.
 
 ## Cost
 
-The plan can hold 8 MB of queries. An unlimited token can have about 100,000 ordinary queries on record in the retention period. Commands have a new field.
+The plan can hold 8 MB of queries. An unlimited token can have 100,000 to 800,000 ordinary queries on record, by the heap, in the retention period. Commands have a new field.

@@ -10,15 +10,20 @@ A restore was bounded by its request and by one entry of the log, and nothing bo
 
 ## Fix
 
-`SizeLimits` owns the size of a backup, which follows from the log's largest entry. The state machine refuses, with a 422, any addition that would pass it, and keeps room for revocations.
+`SizeLimits` owns the size of a backup, which a coordinator with the smallest heap can read. The state machine refuses, with a 422, any addition that would pass it, and keeps room for revocations.
 The limit on a restore's request follows from the same number. Refused keys are left out of a backup, and are dropped from an older one before it goes to the log.
-If an earlier release let the state grow further, taking a backup is a 409 that gives both sizes. A backup that such a release took of over 16 MiB of state, without its refused keys, still cannot be restored.
+
+An earlier release let the state grow further, so a backup of over 2 MB goes to the log in parts. `RestoreParts` holds them until the restore that names them, which is still all or nothing. A retry sends only those that are missing.
+A request to restore may take a twentieth of the heap, and at least 28 MB. Taking a backup that the same coordinator could not restore is a 409 that gives both sizes.
+The client gives a large request more time. Without that, the command line gave up on the real backup below.
 
 ## Test
 
 `LargeStateTest.everyBackupThatCanBeTakenCanBeRestored` is the first case, and now passes. `aLargeBackupOfTheFirstReleaseLoadsWithoutItsRefusedKeys` failed before the fix too. `SizeLimitsTest.aStateThatIsFullCanBeRestoredAndStillTakesRevocations` tests the edge.
 On real processes, a backup of 14.8 MB with 187 queries and 2,500 refused keys was taken with the code from before the fix, and the command line restored it.
+`aBackupOfTheFirstReleaseThatIsLargerThanAnEntryOfTheLogLoads` fails without the parts, and `HighwaterClientTest.aLargeRequestGetsTimeToBeSaved` without the time. `RestorePartsTest` has a restart and a rival backup between the parts.
+A backup with 28 MB of state, taken by the code from before the fix, was restored in 12 s into three coordinators with heaps of 1 GB. Each then gave a backup of that size, and an answer was `ok`. The machine's load was over 40, and that cluster's leader changed more than once.
 
 ## Cost
 
-The saved state is limited to 15.5 MB. Revoked and expired tokens count towards that for good, at under 200 bytes each. A restore's request may have 28 MB.
+The saved state is limited to 15.5 MB. Revoked and expired tokens count towards that for good, at under 200 bytes each. A backup of an earlier release needs a heap of 20 times its file's size. The log has a new command, and snapshots a new field.

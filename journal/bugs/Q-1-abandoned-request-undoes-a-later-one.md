@@ -20,6 +20,8 @@ There are two mechanisms, both in the state machine.
 
 A submission that was given up may still be saved, since it undoes nothing. A client that names no stamp is safe only if its close reaches the coordinator before its next change is saved.
 
+Requests that lose such a race now wait their turn ([Q-13](Q-13-plain-requests-refused-under-churn.md)).
+
 ## Test
 
 `RepeatedChangesTest` and `HighwaterClientTest.everyChangeKeepsItsKeyAndAsksAgainAfterTheChangeThatCameFirst` failed before the fix, but for the healthy case. The first case was run again on real processes, and nothing was undone in 12 tries.
