@@ -29,6 +29,7 @@ Entries describe the code as it was at the commits that they name. Older ones us
 - [A merge in shards: partition by key while decoding](sharded-merge.md)
 - [A failover on a full uplink](failover-on-a-full-uplink.md), and a storm that begins in an outage
 - [A cutoff for each epoch](cutoff.md)
+- [The deadline at any load](deadline.md): the last resort, and pacing a full link
 - The design that it replaced: [merging in the relay](relay-merge.md), and [its overloads](relay-overload.md)
 - [A query saved at the last moment](plan-delivery.md)
 - [From the merge to the client](answer-delivery.md)

@@ -41,12 +41,15 @@ public record AdmissionSettings(
   /**
    * The most reports an epoch that may be reserved. Reservations are for the headroom, so today's
    * traffic keeps the deadline through failures in the worst order. With all of the headroom used,
-   * it keeps it only through failures that come before the cutoff.
+   * it keeps it only through failures that come before the cutoff. All of it, with its spare
+   * copies, fits the configured links.
    */
   public long reportsWithinDeadline(List<Member> members) {
     int coordinators = Math.max(1, members.size());
     int failures = Placement.failuresTolerated(members);
-    return timeBudget.bookedCapacity(coordinators, mergeThreads, failures, headroom);
+    return Math.min(
+        timeBudget.bookedCapacity(coordinators, mergeThreads, failures, headroom),
+        timeBudget.linkCapacity(coordinators, failures));
   }
 
   public static AdmissionSettings withHeadroom(double headroom) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.AdmissionSettings.ExpectedLoad;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.Verdict;
@@ -21,6 +22,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.time.TimeBudget;
 import org.junit.jupiter.api.Test;
 
 class AdmissionPolicyTest {
@@ -175,6 +177,25 @@ class AdmissionPolicyTest {
     TestNetwork expecting = new TestNetwork(new AdmissionSettings(2, fullLinks, 40_000_000));
     assertThat(expecting.submit(heavy("", 0.01))).isTrue();
     assertThat(expecting.submit(spreaders(0.1))).isFalse();
+  }
+
+  @Test
+  void whatTheConfiguredLinksCannotTakeInIsRefused() {
+    assertThat(onLinksOf(2_500_000_000L).assess(spreaders(0.25)))
+        .isInstanceOf(Verdict.Admitted.class);
+
+    Verdict refused = onLinksOf(1_000_000).assess(spreaders(0.25));
+
+    assertThat(refused).isInstanceOf(Verdict.Refused.class);
+    assertThat(((Verdict.Refused) refused).budget()).isEqualTo(Budget.MERGE);
+    assertThat(onLinksOf(1_000_000).submit(heavy("", 0.1))).as("a cheap query").isTrue();
+  }
+
+  private static TestNetwork onLinksOf(long bitsPerSecond) {
+    TimeBudget budget = new TimeBudget(40, bitsPerSecond);
+    return new TestNetwork(
+            new AdmissionSettings(2, ExpectedLoad.NONE, 40_000_000, DeviceSet.EMPTY, budget, 8))
+        .carry(100_000);
   }
 
   @Test

@@ -843,7 +843,7 @@ components:
         epoch: {type: integer}
         revision: {type: integer}
         status: {enum: [ok, degraded, no_data]}
-        reason: {type: string}
+        reason: {type: string, description: "Why it is degraded, or why it was published without the switches of other coordinators."}
         published_at_ms: {type: integer}
         late: {type: boolean}
         contributors: {type: string, examples: ["0-1711,1713-3999"]}

@@ -109,6 +109,15 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    */
   private static final double LOADED_MERGE_NANOS_PER_BYTE = 30;
 
+  /**
+   * A pair takes about 3 bytes of a frame and a sum 6 or more. An epoch of kestrel has 3 to 4 for
+   * each report.
+   */
+  private static final int BYTES_PER_REPORT = 4;
+
+  /** What a paced link gave to reports in the simulation: see journal/deadline.md. */
+  private static final double LINK_PART_FOR_REPORTS = 0.8;
+
   /** How long a coordinator may hear nothing from a peer before that link is late. */
   public int suspicionMs() {
     return PAUSE_TOLERANCE_MS + HEARTBEAT_MS + roundTripMs;
@@ -241,6 +250,15 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return Math.min(
         (long) (headroom * mergeCapacity(coordinators, cores, failures)),
         capacityOfOneMerge(coordinators, cores, failures));
+  }
+
+  /**
+   * The most reports an epoch that the links of the coordinators that survive can take in. Each
+   * report arrives at one more coordinator than failures are tolerated.
+   */
+  public long linkCapacity(int coordinators, int failures) {
+    double bytes = LINK_PART_FOR_REPORTS * linkBitsPerSecond / 8_000 * Epochs.LENGTH_MS;
+    return (long) (bytes * (coordinators - failures) / (1 + failures) / BYTES_PER_REPORT);
   }
 
   /** The longest wait if all failures come before the cutoff, so that there is no second merge. */
