@@ -88,6 +88,8 @@ public final class PeerMesh implements Connection.Listener {
   private long starvedUntilMs = Long.MIN_VALUE;
   private long narrowUntilMs = Long.MIN_VALUE;
   private long strainedUntilMs = Long.MIN_VALUE;
+  private long stalledMs = Long.MIN_VALUE / 2;
+  private long stallingUntilMs = Long.MIN_VALUE;
   private long servingMs = Long.MIN_VALUE / 2;
   private boolean overloaded;
   private long behindSinceMs = Long.MAX_VALUE;
@@ -212,6 +214,7 @@ public final class PeerMesh implements Connection.Listener {
     links.setInTouch(inTouch).setLogBehind(behind).setStarved(asksToBeLeftOut(now));
     strainedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : strainedUntilMs;
     links.setCrowded(link.isCrowded(now)).setStrained(now < strainedUntilMs || link.isCrowded(now));
+    links.setStalling(now < stallingUntilMs);
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
     servingMs = isServing() ? now : servingMs;
@@ -263,6 +266,9 @@ public final class PeerMesh implements Connection.Listener {
     if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS && gapMs <= TimeBudget.SILENCE_MS) {
       // Anything longer is a pause, and no shortage of processors.
       strainedUntilMs = now + TimeBudget.HOLD_DOWN_MS;
+      boolean again = now - stalledMs < TimeBudget.HOLD_DOWN_MS;
+      stallingUntilMs = again ? now + TimeBudget.HOLD_DOWN_MS : stallingUntilMs;
+      stalledMs = now;
     }
     if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2) {
       stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
@@ -368,7 +374,7 @@ public final class PeerMesh implements Connection.Listener {
         catalog.members().stream().map(Member::name).filter(each -> !next.contains(each)).toList();
     ownLinks = ownLinks.toBuilder().addAllExcluded(out).build();
     states.set(0, ownLinks);
-    overloaded = (view.congested() || link.isFull()) && areTooMany(LinkState::getStrained, now);
+    overloaded = areTooMany(LinkState::getStalling, now) || ((view.congested() || link.isFull()) && areTooMany(LinkState::getStrained, now));
     List<Member> byMajority = view.excludedByMajority(catalog.members(), states);
     for (Peer peer : peers.values()) {
       peer.includedMs = byMajority.contains(peer.member) ? peer.includedMs : now;
