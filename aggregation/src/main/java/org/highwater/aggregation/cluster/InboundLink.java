@@ -29,11 +29,11 @@ public final class InboundLink {
   /** The rate is back where the link was full after credit has been short for this long. */
   private static final double PLATEAU_MS = 600;
 
-  /**
-   * A link that was full only once may not be narrow at all, and one that has had no queue for an
-   * epoch may have been widened. The rate of either doubles when credit has been short this long.
-   */
+  /** A link that was full only once may not be narrow at all, so its rate doubles in this time. */
   private static final double DOUBLING_MS = 200;
+
+  /** After an epoch without a queue the link may have been widened, and spare copies find out. */
+  private static final double COPY_DOUBLING_MS = 500;
 
   /** Pacing ends when the link has not been full, and credit has not been short, for this long. */
   private static final int CALM_MS = 15_000;
@@ -59,7 +59,7 @@ public final class InboundLink {
   /** How long credit has been short since the link was last full. */
   private long shortForMs;
 
-  private double doublings;
+  private long copiesShortForMs;
   private long troubledMs;
   private long wantedMs = Long.MIN_VALUE / 2;
   private long copingMs;
@@ -108,11 +108,11 @@ public final class InboundLink {
       drainingPeak = arriving;
       arrivingMs = now;
     }
-    boolean clear = now - queuedMs > Epochs.LENGTH_MS;
-    if (!draining && (timesFull == 1 || clear) && (isShort || (copiesShort && clear))) {
-      doublings += elapsedMs / DOUBLING_MS;
-    } else if (!draining && isShort) {
-      shortForMs += elapsedMs;
+    shortForMs += isShort && !draining ? elapsedMs : 0;
+    boolean clear = isPaced() && !draining && now - queuedMs > Epochs.LENGTH_MS;
+    copiesShortForMs = clear ? copiesShortForMs + (copiesShort ? elapsedMs : 0) : 0;
+    if (clear && arriving > 1.5 * bytesPerSecond()) {
+      resumeFrom(arriving);
     }
     troubledMs = isShort || draining ? now : troubledMs;
     timesFull = now - troubledMs > CALM_MS ? 0 : timesFull;
@@ -129,17 +129,25 @@ public final class InboundLink {
   private void drain(List<QueueDelay> peers, long arriving, long now) {
     drainingPeak = Math.max(drainingPeak, arriving);
     arrivingMs = 3 * arriving > drainingPeak ? now : arrivingMs;
-    if (peers.stream().anyMatch(peer -> now - peer.promptMs() < TimeBudget.HEARTBEAT_MS)) {
-      draining = false;
-      fullBytesPerSecond = drainingPeak;
-      shortForMs = 0;
-      doublings = 0;
+    boolean drained =
+        peers.stream().anyMatch(peer -> now - peer.promptMs() < TimeBudget.HEARTBEAT_MS);
+    if (drained || now - arrivingMs > TimeBudget.CONGESTED_SILENCE_MS) {
+      resumeFrom(drainingPeak);
     } else if (now - arrivingMs > STANDING_MS
-        && (stands(peers, arrivingMs) || now - arrivingMs > TimeBudget.SILENCE_MS)) {
+        && stands(peers, arrivingMs)
+        // Where a queue overflows, little arrives too, but heartbeats then come in fits.
+        && peers.stream().allMatch(peer -> peer.isSteadyOrGone(now))) {
       peers.forEach(peer -> peer.rebase(now));
       draining = false;
       timesFull--;
     }
+  }
+
+  private void resumeFrom(long bytesPerSecond) {
+    draining = false;
+    fullBytesPerSecond = bytesPerSecond;
+    shortForMs = 0;
+    copiesShortForMs = 0;
   }
 
   public boolean isPaced() {
@@ -156,8 +164,10 @@ public final class InboundLink {
     if (draining && timesFull == 1) {
       return drainingPeak;
     }
-    double cubic = 1 + (1 - DECREASE) * Math.pow(shortForMs / PLATEAU_MS - 1, 3);
-    double factor = cubic * Math.pow(2, doublings);
+    double factor =
+        timesFull == 1
+            ? DECREASE * Math.pow(2, shortForMs / DOUBLING_MS)
+            : 1 + (1 - DECREASE) * Math.pow(shortForMs / PLATEAU_MS - 1, 3);
     return (long) Math.min(1e12, Math.max(MIN_BYTES_PER_SECOND, fullBytesPerSecond * factor));
   }
 
@@ -200,6 +210,9 @@ public final class InboundLink {
     if (!isPaced()) {
       return CopyRate.UNLIMITED;
     }
-    return draining || now - wantedMs < RecentBytes.WINDOW_MS ? 0 : bytesPerSecond() * 2 / 3;
+    double share = 2.0 / 3 * Math.pow(2, copiesShortForMs / COPY_DOUBLING_MS);
+    return draining || now - wantedMs < RecentBytes.WINDOW_MS
+        ? 0
+        : (long) Math.min(1e12, share * bytesPerSecond());
   }
 }

@@ -224,7 +224,7 @@ public final class PeerMesh implements Connection.Listener {
     link.tick(
         peers.values().stream().map(peer -> peer.delay).toList(),
         peers.values().stream()
-            .anyMatch(peer -> 2 * peer.copyRate.received.perSecond(now) > peer.copyBytesPerSecond),
+            .anyMatch(peer -> peer.copyBytesPerSecond > 0 && 2 * peer.copyRate.received.perSecond(now) > peer.copyBytesPerSecond),
         now);
     long allCopies = link.copyBytesPerSecond(now);
     for (Peer peer : peers.values()) {

@@ -15,6 +15,11 @@ final class QueueDelay {
   /** The least delay is that of the last one or two such periods. */
   private static final int BASE_PERIOD_MS = 10_000;
 
+  /** A retransmission leaves a longer gap between two heartbeats than this. */
+  private static final int STEADY_GAP_MS = 5 * TimeBudget.HEARTBEAT_MS / 2;
+
+  private long heardMs = Long.MIN_VALUE / 2;
+  private long steadySinceMs;
   private long leastMs = Long.MAX_VALUE;
   private long formerLeastMs = Long.MAX_VALUE;
   private long periodEndsMs = Long.MIN_VALUE;
@@ -35,6 +40,8 @@ final class QueueDelay {
       leastMs = Long.MAX_VALUE;
       periodEndsMs = now + BASE_PERIOD_MS;
     }
+    steadySinceMs = now - heardMs > STEADY_GAP_MS ? now : steadySinceMs;
+    heardMs = now;
     lastDelayMs = now - sentMs;
     leastMs = Math.min(leastMs, lastDelayMs);
     if (lastDelayMs - Math.min(leastMs, formerLeastMs) <= PROMPT_MS) {
@@ -56,6 +63,12 @@ final class QueueDelay {
     leastMs = lastDelayMs;
     formerLeastMs = lastDelayMs;
     excuse(now);
+  }
+
+  /** Whether its heartbeats have lately come without a gap, or have long ceased. */
+  boolean isSteadyOrGone(long now) {
+    return now - heardMs > TimeBudget.HOLD_DOWN_MS
+        || (now - heardMs <= STEADY_GAP_MS && now - steadySinceMs >= 2 * RecentBytes.WINDOW_MS);
   }
 
   long promptMs() {

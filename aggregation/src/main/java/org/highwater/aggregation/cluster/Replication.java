@@ -75,7 +75,7 @@ final class Replication {
         int[] next =
             cursors.computeIfAbsent(reports.epoch(), epoch -> new int[Placement.MAX_FAILURES]);
         for (;
-            next[copy] < frames.size() && allowance > 0 && window.hasRoom(inFlightBytes, maxBytes);
+            next[copy] < frames.size() && isAllowed() && window.hasRoom(inFlightBytes, maxBytes);
             next[copy]++) {
           StoredFrame frame = frames.get(next[copy]);
           Contribution from = frame.from();
@@ -96,6 +96,11 @@ final class Replication {
       }
     }
     return inFlightBytes - before;
+  }
+
+  /** What is in a socket cannot be held back, so under a limit little may be there. */
+  private boolean isAllowed() {
+    return allowance > 0 && inFlightBytes <= bytesPerSecond / 5;
   }
 
   long lastNumber() {

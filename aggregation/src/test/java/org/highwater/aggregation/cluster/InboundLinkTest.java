@@ -48,9 +48,21 @@ class InboundLinkTest {
     assertThat(link.isPaced()).isFalse();
   }
 
+  @Test
+  void aQueueThatOverflowsAndLetsLittleThroughIsNot() {
+    run(1_000, 1_000, 5, 5);
+    run(300, 1_000, 60, 60);
+    for (int i = 0; i < 4; i++) {
+      run(240, 0);
+      run(120, 0, 60, 60);
+    }
+
+    assertThat(link.isFull()).isTrue();
+  }
+
   private void run(int forMs, int bytesPerMs, int... delaysMs) {
     for (long endMs = nowMs + forMs; nowMs < endMs; nowMs += STEP_MS) {
-      for (int i = 0; i < peers.size() && nowMs % TimeBudget.HEARTBEAT_MS == 0; i++) {
+      for (int i = 0; i < delaysMs.length && nowMs % TimeBudget.HEARTBEAT_MS == 0; i++) {
         peers.get(i).onHeartbeat(nowMs - delaysMs[i], nowMs);
       }
       link.onReceived(bytesPerMs * STEP_MS, true, nowMs);
