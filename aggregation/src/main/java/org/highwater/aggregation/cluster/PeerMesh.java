@@ -92,6 +92,7 @@ public final class PeerMesh implements Connection.Listener {
   private long stallingUntilMs = Long.MIN_VALUE;
   private long servingMs = Long.MIN_VALUE / 2;
   private boolean overloaded;
+  private boolean linksPaced;
   private long behindSinceMs = Long.MAX_VALUE;
   private long firstOpenEpoch;
   private long tickedMs;
@@ -214,7 +215,7 @@ public final class PeerMesh implements Connection.Listener {
     links.setInTouch(inTouch).setLogBehind(behind).setStarved(asksToBeLeftOut(now));
     strainedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : strainedUntilMs;
     links.setCrowded(link.isCrowded(now)).setStrained(now < strainedUntilMs || link.isCrowded(now));
-    links.setStalling(now < stallingUntilMs);
+    links.setStalling(now < stallingUntilMs).setPaced(link.isPaced());
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
     servingMs = isServing() ? now : servingMs;
@@ -354,7 +355,8 @@ public final class PeerMesh implements Connection.Listener {
     }
     MembershipView next =
         self == null ? MembershipView.NONE : MembershipView.of(catalog.members(), states, fresh);
-    if (next.blamed().contains(name) && linksRecentlyLate(states) > 1) {
+    linksPaced = areTooMany(LinkState::getPaced, now);
+    if (next.blamed().contains(name) && linksRecentlyLate(states) > 1 && !linksPaced) {
       // With only one late link, the fault may as well be at its other end.
       heldDownUntilMs = now + TimeBudget.HOLD_DOWN_MS;
     } else if (next.contains(name)) {
@@ -389,12 +391,14 @@ public final class PeerMesh implements Connection.Listener {
 
   /**
    * In an overload everybody is out of the view now and then. Moving its switches, or the lead of
-   * the log, would only add to the load, so both wait until it has stayed out.
+   * the log, would only add to the load, so both wait until it has stayed out. On paced links, where a heartbeat is lost now and then, they wait a little.
    */
   private boolean isSpared(String member, long now) {
     Peer peer = peers.get(member);
     long sinceMs = peer == null ? servingMs : peer.includedMs;
-    return overloaded && now - sinceMs < TimeBudget.CONGESTED_SILENCE_MS;
+    int patienceMs =
+        overloaded ? TimeBudget.CONGESTED_SILENCE_MS : linksPaced ? TimeBudget.SILENCE_MS : 0;
+    return now - sinceMs < patienceMs;
   }
 
   private long linksRecentlyLate(List<LinkState> states) {
