@@ -457,6 +457,11 @@ public final class PeerMesh implements Connection.Listener {
     return overloaded;
   }
 
+  /** Whether more coordinators' links are paced than failures are tolerated. */
+  public boolean areLinksPaced() {
+    return linksPaced;
+  }
+
   public InboundLink link() {
     return link;
   }

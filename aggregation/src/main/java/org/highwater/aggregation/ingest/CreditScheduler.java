@@ -57,7 +57,7 @@ final class CreditScheduler {
     long granted = 0;
     boolean ranShort = false;
     for (SwitchSession each :
-        inOrder(asking, link.bytesPerSecond(), budget.cutoffMs(), clusterMs)) {
+        inOrder(asking, link.bytesPerSecond(), budget.pacedCutoffMs(), clusterMs)) {
       long left = merging ? 0 : link.credit() - granted;
       if (left <= 0) {
         ranShort = true;

@@ -1,5 +1,9 @@
 package org.highwater.aggregation.publish;
 
+import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.core.catalog.Member;
+import java.util.function.Predicate;
+import java.util.Comparator;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -25,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>The log's leader goes first, since its proposal has the shortest way, and then the others
+ * <p>As a rule the log's leader goes first, since its proposal has the shortest way, and then the others
  * seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator that
  * holds nothing or whose workers have made nothing. journal/deadline.md has the measurements.
  */
@@ -34,6 +38,8 @@ public final class LastResort {
 
   private final MergeDispatcher.Host host;
   private final TimeBudget budget;
+  private final PeerMesh mesh;
+  private final ReportLocations locations;
   private final SplittableRandom random;
   private final Counter partial;
   private final Counter empty;
@@ -57,10 +63,14 @@ public final class LastResort {
   public LastResort(
       MergeDispatcher.Host host,
       TimeBudget budget,
+      PeerMesh mesh,
+      ReportLocations locations,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
     this.budget = budget;
+    this.mesh = mesh;
+    this.locations = locations;
     this.random = random;
     partial = proposals("some", metrics);
     empty = proposals("none", metrics);
@@ -78,14 +88,14 @@ public final class LastResort {
    * Call it every few milliseconds.
    *
    * @param inTouch whether the log was current just before the catalog was read
-   * @param overloaded whether a commit may take longer than usual
    */
-  public void tick(Catalog catalog, boolean inTouch, boolean overloaded) {
+  public void tick(Catalog catalog, boolean inTouch) {
+    boolean overloaded = mesh.isOverloaded();
     long now = host.clock().monotonicMs();
     long clusterMs = host.clusterTimeMs().getAsLong();
     follow(clusterMs, inTouch, now);
     long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
-    int momentMs = budget.lastResortMs(overloaded);
+    int momentMs = budget.lastResortMs(overloaded || mesh.areLinksPaced());
     // An epoch that closed in an outage has no deadline, and is better answered whole. Nor could a
     // node that was out of touch be sure to know the epoch's queries and lists.
     if (done || owedEpoch < epoch || sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS) {
@@ -131,7 +141,7 @@ public final class LastResort {
   }
 
   private void propose(SoloMerge from, List<PlannedQuery> lacking, long overdueMs, long clusterMs) {
-    if (overdueMs < (host.log().isLeader(host.name()) ? 0 : TimeBudget.LAST_RESORT_TURN_MS)) {
+    if (overdueMs < (long) turn(from.catalog()) * TimeBudget.LAST_RESORT_TURN_MS) {
       return;
     }
     List<Answer> answers = new ArrayList<>();
@@ -154,6 +164,22 @@ public final class LastResort {
         clusterMs - Epochs.closeMs(epoch));
     // If the log does not decide, the scheduler's merges still owe these answers.
     var unused = host.log().propose(answers, from.catalog());
+  }
+
+  /** From 0. One that holds under half as many switches as another lets that one go first. */
+  private int turn(Catalog catalog) {
+    List<String> reached =
+        catalog.members().stream().map(Member::name).filter(mesh::reaches).toList();
+    String fullest =
+        reached.stream().max(Comparator.comparingInt(this::switchesAt)).orElse(host.name());
+    Predicate<String> holdsEnough = name -> 2 * switchesAt(name) >= switchesAt(fullest);
+    String first =
+        reached.stream().filter(host.log()::isLeader).filter(holdsEnough).findAny().orElse(fullest);
+    return first.equals(host.name()) ? 0 : holdsEnough.test(host.name()) ? 1 : 2;
+  }
+
+  private int switchesAt(String coordinator) {
+    return locations.whole(epoch, List.of(coordinator)).cardinality();
   }
 
   private Answer explained(Answer answer, long clusterMs) {

@@ -266,6 +266,9 @@ public final class MergeScheduler {
     // This node holds its share of the fleet's frames, with the spare copies.
     long bytes = locations.bytesHeldHere(epoch) * coordinators / mesh.holders();
     long bytesPerCore = bytes / ((long) working * host.workers().threads());
+    if (mesh.areLinksPaced()) {
+      return Math.min(budget.pacedCutoffMs(), budget.cutoffMs(bytesPerCore));
+    }
     int lost = coordinators - working;
     return lost > 0 && awaited.intersects(keepingUp.apply(TimeBudget.PAUSE_TOLERANCE_MS))
         ? budget.extendedCutoffMs(bytesPerCore, lost < mesh.holders() - 1)

@@ -122,7 +122,7 @@ public final class ReportNode {
             fleet::keepingUpWithin,
             on.random().split(),
             metrics);
-    lastResort = new LastResort(host, on.budget(), on.random().split(), metrics);
+    lastResort = new LastResort(host, on.budget(), mesh, locations, on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
   }
@@ -164,7 +164,7 @@ public final class ReportNode {
       decoder.tick(catalog.plan());
       merges.tick();
       scheduler.tick(catalog);
-      lastResort.tick(catalog, inTouch, mesh.isOverloaded());
+      lastResort.tick(catalog, inTouch);
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;

@@ -149,6 +149,12 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return Math.min(cutoffMs(), Math.max(deliveryWithoutFailoverMs(), lastStartMs(bytesPerCore)));
   }
 
+  /** On paced links a merge and a commit are slow, so both begin sooner. */
+  public int pacedCutoffMs() {
+    return Math.min(
+        cutoffMs(), Math.max(deliveryWithoutFailoverMs(), cutoffMs() - PAUSE_TOLERANCE_MS));
+  }
+
   /**
    * How long an epoch may wait for switches that are still sending, after a coordinator was lost.
    * The usual cutoff keeps time for two merges at the full capacity. A smaller epoch needs less,
