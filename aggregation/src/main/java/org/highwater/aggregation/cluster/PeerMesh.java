@@ -225,7 +225,10 @@ public final class PeerMesh implements Connection.Listener {
     link.tick(
         peers.values().stream().map(peer -> peer.delay).toList(),
         peers.values().stream()
-            .anyMatch(peer -> peer.copyBytesPerSecond > 0 && 2 * peer.copyRate.received.perSecond(now) > peer.copyBytesPerSecond),
+            .anyMatch(
+                peer ->
+                    peer.copyBytesPerSecond > 0
+                        && 2 * peer.copyRate.received.perSecond(now) > peer.copyBytesPerSecond),
         now);
     long allCopies = link.copyBytesPerSecond(now);
     for (Peer peer : peers.values()) {
@@ -376,7 +379,9 @@ public final class PeerMesh implements Connection.Listener {
         catalog.members().stream().map(Member::name).filter(each -> !next.contains(each)).toList();
     ownLinks = ownLinks.toBuilder().addAllExcluded(out).build();
     states.set(0, ownLinks);
-    overloaded = areTooMany(LinkState::getStalling, now) || ((view.congested() || link.isFull()) && areTooMany(LinkState::getStrained, now));
+    overloaded =
+        areTooMany(LinkState::getStalling, now)
+            || ((view.congested() || link.isFull()) && areTooMany(LinkState::getStrained, now));
     List<Member> byMajority = view.excludedByMajority(catalog.members(), states);
     for (Peer peer : peers.values()) {
       peer.includedMs = byMajority.contains(peer.member) ? peer.includedMs : now;
@@ -391,7 +396,8 @@ public final class PeerMesh implements Connection.Listener {
 
   /**
    * In an overload everybody is out of the view now and then. Moving its switches, or the lead of
-   * the log, would only add to the load, so both wait until it has stayed out. On paced links, where a heartbeat is lost now and then, they wait a little.
+   * the log, would only add to the load, so both wait until it has stayed out. On paced links,
+   * where a heartbeat is lost now and then, they wait a little.
    */
   private boolean isSpared(String member, long now) {
     Peer peer = peers.get(member);

@@ -1,21 +1,21 @@
 package org.highwater.aggregation.publish;
 
-import org.highwater.aggregation.cluster.PeerMesh;
-import org.highwater.core.catalog.Member;
-import java.util.function.Predicate;
-import java.util.Comparator;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.merge.SoloMerge;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -29,9 +29,9 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>As a rule the log's leader goes first, since its proposal has the shortest way, and then the others
- * seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator that
- * holds nothing or whose workers have made nothing. journal/deadline.md has the measurements.
+ * <p>As a rule the log's leader goes first, since its proposal has the shortest way, and then the
+ * others seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator
+ * that holds nothing or whose workers have made nothing. journal/deadline.md has the measurements.
  */
 public final class LastResort {
   private static final Logger LOG = LoggerFactory.getLogger(LastResort.class);
