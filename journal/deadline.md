@@ -1,0 +1,84 @@
+# The deadline at any load
+
+**Outcome.** The deadline now rests on one commit of the log, and a full link is paced so that the log keeps working. On real processes, links that stopped all answers now give every answer on time.
+What is left: the first epoch on a link that has just become narrow, links that barely carry the control traffic, and coordinators that are short of processors. [The protocol](../docs/protocol.md#full-links) has the rules.
+
+## The problem
+
+Links with 1.9 times the room that the reports need stopped all answers for 29 s, with no fault. There were four causes.
+
+1. Nothing answered if the merge did not, and a merge needs every participant through eight messages in a row.
+2. Every remedy added load. A lost heartbeat moved switches, which sent their epochs again, and took the lead of the log from its holder.
+3. Nothing limited what was sent to a link. Each switch may have 64 kB in flight and each peer had at least 128 kB of spare copies, where the link's queue held 90 kB. Heartbeats carried up to 1 MB of statistics.
+4. All switches shared a link evenly, so all were equally late.
+
+## The design
+
+| part | classes | idea |
+| --- | --- | --- |
+| the last resort | `LastResort`, `SoloMerge` | Each coordinator prepares answers over its own switches, and one proposes them at 2,650 ms |
+| finding the link's rate | `QueueDelay`, `InboundLink` | The one-way delay of heartbeats shows a standing queue. What arrives while it stands is the rate |
+| dividing it | `CreditScheduler`, `Credit` | The home gives credit by strict priority, and only to switches that can be whole in time |
+| spare copies | `CopyRate`, `Replication` | The receiver names a rate, which can be nothing |
+| no remedy adds load | `PeerMesh.isSpared` | In an overload an exclusion must last before it moves switches or the lead |
+| admission | `TimeBudget.linkCapacity` | The `merge` budget is no more than the configured links take in |
+
+Nothing is limited until a queue has stood, so a healthy cluster sends what it sent before. The rate is measured and not configured, since the runs that failed had links far narrower than their configuration.
+
+**The moment.** 2,650 ms is the deadline less a commit (150), two turns (160) and a heartbeat (40). The longest waits of the recorded fault campaigns were 2.4 and 2.54 s, so it should overtake none of their merges.
+In 12 faults of `lab chaos` (seed 107, 25 switches, 480 queries) it was never used, and 1,000 seeds of the simulation lose no healthy switch to it. It does overtake a merge that would have been read between about 2.7 and 3 s.
+With workers that are all slow, 6 of 8 epochs were on time with 59 of 60 switches before. Now all 8 are on time, with about 25.
+
+## Measurements
+
+The real processes ran on three to seven cores of a machine of 32, whose load average was 12 to 45 from other work. Each row is a single run.
+
+**Sixty equal switches and two queries,** with each coordinator's link shaped both ways by `tc tbf ... burst 32k latency 50ms`. With three coordinators, each takes in 4.8 Mbit/s of reports, 4.3 of copies and 1.7 of all else. With five, that is 2.9, 5.0 and 2.4.
+
+| code | link; coordinators | late epochs | longest wait | switches in revision 0 | failovers; new terms |
+| --- | --- | ---: | ---: | --- | --- |
+| 71beb445 | 9 Mbit/s; 3 | 6 of 6 | 29 s | 5 to 60, late | 1,981; 21 |
+| the last resort alone | 9; 3 | 4 of 6 | 3.9 s | 1 to 5 | 1,836; 20 |
+| first pacing | 9; 3 | 0 of 6 | 1.9 s | 60 | 21; 2 |
+| | 3; 3 | 0 of 6 | 2.9 s | 3, then 12 to 19 | 57; 2 |
+| the rate doubled after 5 s without a queue | 9; 3 | 0 of 12 | 2.3 s | 51 to 60 | 45; 2 |
+| | 3.5; 5 | 1 of 5 | 3.02 s | 3 to 34 | 238; 8 |
+| | 2; 5 | 8 of 8, and 5 of 5 | 6.0 s | 0 or 1 | 891; 9, and 481; 12 |
+| only copies probe; an overflowing queue stays paced | 9; 3 | 0 of 12 | 1.5 s | 60 | 40; 0 |
+| | 3.5; 5 | 0 of 8 | 2.6 s | 3 to 26 | 423; 3 |
+
+**`lab/overload`** (five coordinators on 40 Mbit/s, 200 switches, 500 queries, a threefold storm and the leader lost), with seed 7309 unless another is named:
+
+| code | late epochs of 12 | longest wait | switches in revision 0 | failovers |
+| --- | ---: | ---: | --- | ---: |
+| 71beb445 | 11, of which 10 had no answer | | | 9,480 |
+| pacing, with the usual cutoff | 2 | 3.3 s | 2 to 100% | 211 |
+| brief exclusions move nothing, and the cutoff is 200 ms sooner | 0 | 2.2 s | 94 to 100% | 40 |
+
+The script still ends with `FAILED`, since `lab bench` asks for 99.9% of the switches and of `ok` answers.
+
+**The simulation,** as the mean of eight epochs of `FULL_LINKS`. A capacity of 1 is what a coordinator's own switches send.
+
+| coordinators; capacity; a full link drops 10% | switches of 60 at 71beb445 | now | the link could carry |
+| --- | ---: | ---: | ---: |
+| 3; 0.7; no | 1 | 34 | 42 |
+| 5; 0.7; no | 6 | 38 | 42 |
+| 5; 1.2; no | 18 | 60 | 60 |
+| 3; 0.4; yes | 1, with 7 epochs late | 19 | 24 |
+
+## What failed
+
+- **The last resort alone** left the log on full links, where it kept losing its leader.
+- **A last resort after every outage** gave late and partial answers, where a moment's wait gave whole ones. After the deadline it now runs only in an overload.
+- **Credit for every switch of the closed epoch** was spread over several that their own uplinks kept from finishing. Leaving those to revisions raised 27 switches to 32.
+- **Doubling the rate after 5 s without a queue** overshot in each later burst. Spare copies now do that probing, and the rate follows only what has really arrived.
+- **Ending the pacing when a delay outlasted the arrivals** is meant for a route that has become longer. It also fired when a queue overflowed and little got through. Heartbeats must now be steady too.
+- **The leader always first** let a leader that had just come back publish 3 switches, where another held 29.
+
+## Next steps
+
+1. **The first narrow epoch** ([K-3](bugs/K-3-full-links-stop-answers.md)). Start paced where `network.link_bits_per_second` is near the traffic, and keep the last known rate for longer than 15 s.
+2. **Very narrow links.** A fleet's statistics are about 1 MB an epoch whatever its size, and go to every coordinator. Send fewer samples while paced. Take the cutoff from the last merge's bytes and the link's rate.
+3. **Processors** ([R-10](bugs/R-10-cold-switches-starve-coordinators.md)). Nothing here lengthens the log's own election timeout in an overload.
+4. **Admission** takes a report for 4 bytes. A budget of its own, in bytes, would be exact, and would let a refusal name the links.
+5. The runs with 4,000 switches, `growth` and `kestrel` have not been repeated, nor has the whole fault campaign.
