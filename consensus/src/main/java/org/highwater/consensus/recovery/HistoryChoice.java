@@ -19,12 +19,13 @@ final class HistoryChoice {
   static long of(NodeStatus self, Set<String> configuredVoters, Collection<NodeStatus> present) {
     // A disk that names no cluster may be a stray, so it does not stop a cluster that is at work.
     boolean isAtWork = present.stream().anyMatch(status -> status.inTouch() && isNamed(status));
-    List<NodeStatus> all =
+    List<NodeStatus> unnamed =
         present.stream()
-            .filter(
-                status ->
-                    !isAtWork || isNamed(status) || status.stage() != NodeStatus.Stage.WAITING)
+            .filter(status -> !isNamed(status) && status.stage() == NodeStatus.Stage.WAITING)
             .toList();
+    boolean areStrays = isAtWork && !isHeldByMost(unnamed, configuredVoters);
+    List<NodeStatus> all =
+        present.stream().filter(status -> !areStrays || !unnamed.contains(status)).toList();
     Map<Long, List<NodeStatus>> clusters =
         all.stream()
             .filter(status -> status.history() != 0)
@@ -39,8 +40,8 @@ final class HistoryChoice {
             .filter(cluster -> isHeldByMost(cluster.getValue(), configuredVoters))
             .map(Map.Entry::getKey)
             .findAny();
-    if (self.history() != 0 && all.contains(self)) {
-      long own = latestOf(self, all);
+    if (self.history() != 0) {
+      long own = all.contains(self) ? latestOf(self, all) : self.history();
       return inTouch.contains(own) ? own : heldByMost.orElse(own);
     }
     Collection<Long> candidates = inTouch.isEmpty() ? clusters.keySet() : inTouch;
@@ -59,7 +60,7 @@ final class HistoryChoice {
         .orElse(status.history());
   }
 
-  private static boolean isHeldByMost(List<NodeStatus> holders, Set<String> voters) {
+  static boolean isHeldByMost(List<NodeStatus> holders, Set<String> voters) {
     return holders.stream().filter(one -> !one.diskLost() && voters.contains(one.name())).count()
         > voters.size() / 2;
   }

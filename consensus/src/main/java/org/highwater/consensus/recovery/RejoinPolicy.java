@@ -110,11 +110,40 @@ public final class RejoinPolicy {
     }
     List<String> unheard = unheardBeforeJoining(self, configuredVoters, members);
     if (!unheard.isEmpty()) {
-      return new StartDecision.Wait(
-          names(unheard)
-              + ", which may know of revoked certificates that this disk does not. Take any that is"
-              + " gone for good out of this coordinator's configuration file");
+      return mayKnowOfRevocations(unheard);
     }
+    StartDecision decision = byEitherRule(self, configuredVoters, members);
+    List<String> unasked = unasked(self, configuredVoters);
+    return decision instanceof StartDecision.Admit && !unasked.isEmpty()
+        ? mayKnowOfRevocations(unasked)
+        : decision;
+  }
+
+  private static StartDecision mayKnowOfRevocations(List<String> names) {
+    return new StartDecision.Wait(
+        names(names)
+            + ", which may know of revoked certificates that this disk does not. Take any that is"
+            + " gone for good out of this coordinator's configuration file");
+  }
+
+  /**
+   * A revoked holder may claim any history and members, so answering first must not be enough.
+   * Unless enough configured voters have answered, returns those that may be about to.
+   */
+  private List<String> unasked(String self, Set<String> configuredVoters) {
+    long answered =
+        configuredVoters.stream()
+            .filter(name -> !name.equals(self) && poll.present().containsKey(name))
+            .count();
+    return meetsEveryMajority(answered, configuredVoters)
+        ? List.of()
+        : poll.absentAmong(configuredVoters).stream()
+            .filter(name -> !poll.absences().containsKey(name))
+            .toList();
+  }
+
+  private StartDecision byEitherRule(
+      String self, Set<String> configuredVoters, RaftMembers members) {
     Set<String> voters = new TreeSet<>();
     members.voterSets().forEach(voters::addAll);
     if (members.isSoleVoter(self)) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a node may believe after a {@link StatusRound}. No I/O.
@@ -43,13 +44,15 @@ public record StatusPoll(
       Set<String> configuredVoters,
       List<Reply> replies,
       Map<String, Absence> known) {
-    List<Reply> heard = replies.stream().filter(reply -> !accuses(self, reply)).toList();
+    long usual = heldByMost(self, replies, configuredVoters);
+    List<Reply> heard = replies.stream().filter(reply -> !accuses(self, reply, usual)).toList();
     List<Reply> believed =
         heard.stream()
-            .filter(reply -> heard.stream().noneMatch(other -> accuses(other.status(), reply)))
+            .filter(
+                reply -> heard.stream().noneMatch(other -> accuses(other.status(), reply, usual)))
             .toList();
     NodeStatus own =
-        believed.stream().anyMatch(reply -> disowns(reply.status(), self))
+        believed.stream().anyMatch(reply -> disowns(reply.status(), self, usual))
             ? self.withoutLog()
             : self;
     Map<String, NodeStatus> present = new TreeMap<>(Map.of(own.name(), own));
@@ -69,16 +72,34 @@ public record StatusPoll(
     return new StatusPoll(present, absences, history, lineage);
   }
 
-  private static boolean accuses(NodeStatus witness, Reply reply) {
-    return witness.revoked().contains(reply.serial()) || disowns(witness, reply.status());
+  /** The history that most of the configured voters say they are in, or 0. */
+  private static long heldByMost(NodeStatus self, List<Reply> replies, Set<String> voters) {
+    return Stream.concat(Stream.of(self), replies.stream().map(Reply::status))
+        .collect(Collectors.groupingBy(NodeStatus::history))
+        .entrySet()
+        .stream()
+        .filter(holders -> HistoryChoice.isHeldByMost(holders.getValue(), voters))
+        .mapToLong(Map.Entry::getKey)
+        .findAny()
+        .orElse(0);
+  }
+
+  private static boolean accuses(NodeStatus witness, Reply reply, long usual) {
+    return witness.revoked().contains(reply.serial()) || disowns(witness, reply.status(), usual);
   }
 
   /**
    * Whether the other's history came through a certificate that was revoked in the history which it
-   * claims to replace. Otherwise a node that was misled would mislead the rest.
+   * claims to replace or, if it is of another cluster, in the usual one, which most voters hold.
+   * Otherwise a node that was misled would mislead the rest, or have them revoke what it was told.
    */
-  private static boolean disowns(NodeStatus witness, NodeStatus other) {
-    return other.lineage().supersedes(witness.lineage())
+  private static boolean disowns(NodeStatus witness, NodeStatus other, long usual) {
+    boolean isStray =
+        usual != 0
+            && witness.history() == usual
+            && other.history() != usual
+            && !witness.lineage().supersedes(other.lineage());
+    return (isStray || other.lineage().supersedes(witness.lineage()))
         && !Collections.disjoint(witness.revoked(), other.lineage().sources());
   }
 

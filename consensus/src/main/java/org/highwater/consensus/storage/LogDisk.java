@@ -66,6 +66,7 @@ public final class LogDisk {
       Pattern.compile("cluster (\\d+) sources([ \\p{XDigit}]*)");
   private static final int MAX_SET_ASIDE = 3;
   private static final String SET_ASIDE = "set-aside";
+  private static final String DRAFT = "log.draft";
 
   /** With this much free, or a tenth of the disk, files may be kept for others. Chosen by hand. */
   private static final long AMPLE_BYTES = 1L << 30;
@@ -129,6 +130,7 @@ public final class LogDisk {
    */
   public DiskContents inspect() {
     try {
+      settleDraft();
       return Files.exists(root) ? read() : DiskContents.EMPTY;
     } catch (IOException | RuntimeException e) {
       if (String.valueOf(e.getMessage()).contains("Too many open files")) {
@@ -136,6 +138,19 @@ public final class LogDisk {
       }
       LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString());
       return DiskContents.EMPTY;
+    }
+  }
+
+  /**
+   * After a crash in {@link #beginHistory}. A draft is whole once it has its snapshot, and must
+   * then take the place of a log that was set aside for it, which may be the only one left.
+   */
+  private void settleDraft() throws IOException {
+    LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
+    if (!Files.exists(root) && draft.snapshots.latest().isPresent()) {
+      DurableFiles.move(draft.root, root);
+    } else {
+      DurableFiles.delete(draft.root);
     }
   }
 
@@ -275,7 +290,7 @@ public final class LogDisk {
   public void beginHistory(
       Lineage lineage, LogPosition start, RaftMembers members, Snapshots.Saver state)
       throws IOException {
-    LogDisk draft = new LogDisk(dataDir, "log.draft", clock);
+    LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
     DurableFiles.delete(draft.root);
     draft.reset(lineage);
     draft.enterTerm(start.term());

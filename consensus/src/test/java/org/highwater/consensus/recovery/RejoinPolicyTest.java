@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The node that asks is always "a", of the voters a, b and c. */
 class RejoinPolicyTest {
@@ -121,23 +122,81 @@ class RejoinPolicyTest {
         with(status("a", WAITING, HISTORY + 1, at(9), alone("a")), Lineage.UNKNOWN_CLUSTER, -1);
     assertThat(decide(Set.of(), unnamed, starting("b", 5), starting("c", 5)))
         .isEqualTo(new StartDecision.Admit(HISTORY + 1, 3, at(9), alone("a"), List.of()));
-    NodeStatus serving =
-        new NodeStatus(
-            "b",
-            RECOVERED,
-            true,
-            HISTORY,
-            3,
-            at(5),
-            THREE,
-            false,
-            false,
-            List.of(),
-            new Lineage(HISTORY, HISTORY, Set.of()),
-            Set.of(),
-            5);
-    assertThat(decide(Set.of(), unnamed, serving, working("c", 5)))
+    assertThat(decide(Set.of(), unnamed, serving("b", HISTORY, THREE), working("c", 5)))
         .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+  }
+
+  /** The cluster was forced to start under a release that recorded no identity. */
+  @Test
+  void aStrayAtWorkDoesNotTakeOverDisksOfNoKnownCluster() {
+    NodeStatus a = with(starting("a", 5), Lineage.UNKNOWN_CLUSTER, -1);
+    NodeStatus b = with(starting("b", 5), Lineage.UNKNOWN_CLUSTER, -1);
+    for (long history : new long[] {HISTORY - 1, HISTORY + 1}) {
+      NodeStatus stray = serving("c", history, alone("c"));
+      assertThat(decide(Set.of(), a, b, stray))
+          .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+      assertWaits(decide(Set.of("b"), a, stray), "b, which may hold");
+    }
+  }
+
+  /** The revoked c claims that this disk's own history went on with c as its only voter. */
+  @Test
+  void anOldDiskDoesNotBelieveWhoeverAnswersFirst() {
+    NodeStatus forged = status("c", RECOVERED, HISTORY, at(99), alone("c"));
+    assertWaits(decide(Set.of(), starting("a", 2), forged), "b, which may know of revoked");
+    NodeStatus knowing = with(working("b", 5), HISTORY, 5, "c");
+    assertWaits(decide(Set.of(), starting("a", 2), knowing, forged), "c, which may hold");
+  }
+
+  @Test
+  void votersThatAreDownDoNotSpareAnEmptyDiskFromAskingTheRest() {
+    Set<String> five = Set.of("a", "b", "c", "d", "e");
+    RaftMembers claimed = new RaftMembers(Map.of("c", ""), Map.of(), Map.of("a", ""));
+    NodeStatus forged = status("c", RECOVERED, HISTORY, at(99), claimed);
+    assertWaits(
+        decide(five, Set.of("d", "e"), empty("a", false), forged), "b, which may know of revoked");
+  }
+
+  /** The holder of the revoked key f formed a cluster of its own, which an empty c joined. */
+  @Test
+  void revocationsFromARevokedHoldersOwnClusterAreNotPassedOn() {
+    Set<String> voters = THREE.voters().keySet();
+    NodeStatus a = with(starting("a", 5), HISTORY, -1, "f");
+    NodeStatus b = with(working("b", 5), HISTORY, 5, "f");
+    NodeStatus misled =
+        with(
+            status("c", WAITING, HISTORY + 1, at(9), THREE),
+            new Lineage(HISTORY + 1, HISTORY + 1, Set.of(serial("f"))),
+            -1,
+            "e");
+    assertThat(poll(voters, Set.of(), a, b, misled).revoked()).containsExactly(serial("f"));
+    StatusPoll own = poll(voters, Set.of(), misled, a, b);
+    assertThat(own.revoked()).containsExactly(serial("f"));
+    assertThat(RejoinPolicy.decide("c", voters, own))
+        .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+  }
+
+  /** The trial was made from a backup, in which the cluster's first certificate is revoked. */
+  @Test
+  void aStraysRevocationsDiscreditNoHistory() {
+    Lineage lineage = new Lineage(HISTORY, HISTORY, Set.of(serial("f")));
+    NodeStatus a = with(starting("a", 5), lineage, -1, "f");
+    NodeStatus b = with(starting("b", 5), lineage, -1, "f");
+    NodeStatus trial = with(serving("c", HISTORY + 1, alone("c")), HISTORY + 1, 5, "f");
+    assertThat(decide(Set.of(), a, b, trial))
+        .isEqualTo(new StartDecision.Admit(HISTORY, 3, at(5), THREE, List.of()));
+  }
+
+  /**
+   * Here c is revoked, and only b knows. All that a sees is the same as in {@link
+   * #aWitnessedDeathStandsInForTheDead}, where it must go on.
+   */
+  @Test
+  @ExpectedToFail("L-2: a node that can hear of a revocation from nobody believes the revoked one")
+  void aDiskThatMissedARevocationIsNotMisledWhileThoseWhoKnowAreDown() {
+    NodeStatus revoked = working("c", 99, crash("b", 6, false));
+    assertThat(decide(Set.of("b"), starting("a", 6), revoked))
+        .isInstanceOf(StartDecision.Wait.class);
   }
 
   @Test
@@ -193,6 +252,15 @@ class RejoinPolicyTest {
   }
 
   private static StartDecision decide(Set<String> refusing, NodeStatus... present) {
+    return decide(THREE.voters().keySet(), refusing, present);
+  }
+
+  private static StartDecision decide(
+      Set<String> voters, Set<String> refusing, NodeStatus... present) {
+    return RejoinPolicy.decide("a", voters, poll(voters, refusing, present));
+  }
+
+  private static StatusPoll poll(Set<String> voters, Set<String> refusing, NodeStatus... present) {
     Map<String, StatusPoll.Absence> absences =
         refusing.stream()
             .collect(Collectors.toMap(name -> name, name -> StatusPoll.Absence.REFUSING));
@@ -201,8 +269,7 @@ class RejoinPolicyTest {
             .skip(1)
             .map(one -> new StatusPoll.Reply(serial(one.name()), one))
             .toList();
-    Set<String> voters = THREE.voters().keySet();
-    return RejoinPolicy.decide("a", voters, StatusPoll.of(present[0], voters, replies, absences));
+    return StatusPoll.of(present[0], voters, replies, absences);
   }
 
   private static BigInteger serial(String name) {
@@ -210,6 +277,10 @@ class RejoinPolicyTest {
   }
 
   private static NodeStatus with(NodeStatus one, long cluster, long applied, String... revoked) {
+    return with(one, new Lineage(one.history(), cluster, Set.of()), applied, revoked);
+  }
+
+  private static NodeStatus with(NodeStatus one, Lineage lineage, long applied, String... revoked) {
     return new NodeStatus(
         one.name(),
         one.stage(),
@@ -221,7 +292,7 @@ class RejoinPolicyTest {
         one.diskLost(),
         one.bootstrapping(),
         one.crashes(),
-        new Lineage(one.history(), cluster, Set.of()),
+        lineage,
         Arrays.stream(revoked).map(RejoinPolicyTest::serial).collect(Collectors.toSet()),
         applied);
   }
@@ -249,6 +320,23 @@ class RejoinPolicyTest {
         Lineage.NONE,
         Set.of(),
         -1);
+  }
+
+  private static NodeStatus serving(String name, long history, RaftMembers members) {
+    return new NodeStatus(
+        name,
+        RECOVERED,
+        true,
+        history,
+        3,
+        at(5),
+        members,
+        false,
+        false,
+        List.of(),
+        new Lineage(history, history, Set.of()),
+        Set.of(),
+        5);
   }
 
   private static NodeStatus starting(String name, long index) {

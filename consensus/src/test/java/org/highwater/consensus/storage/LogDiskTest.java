@@ -55,6 +55,25 @@ class LogDiskTest {
   }
 
   @Test
+  void aCrashBetweenTheTwoMovesOfANewHistoryLeavesThatHistory() throws IOException {
+    Files.move(disk.root(), directory.resolve("log.draft"));
+
+    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+  }
+
+  @Test
+  void aDraftThatNeverReplacedTheLogIsNotTakenUpLater() throws IOException {
+    Path draft = directory.resolve("log.draft");
+    for (Path path : DurableFiles.tree(disk.root())) {
+      Files.copy(path, draft.resolve(disk.root().relativize(path)));
+    }
+    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+
+    DurableFiles.delete(disk.root());
+    assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+  }
+
+  @Test
   void aLogOfTheFirstReleaseIsRefused() throws IOException {
     Files.move(historyFile, historyFile.resolveSibling("era"));
 
