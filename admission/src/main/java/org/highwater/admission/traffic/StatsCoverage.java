@@ -47,7 +47,9 @@ public final class StatsCoverage {
    */
   public Optional<List<TrafficStats>> look(Fleet fleet, long nowMs) {
     List<Fleet.Peer> peers = fleet.peers();
-    if (2 * peers.stream().filter(Fleet.Peer::reachable).count() < Math.max(1, peers.size())) {
+    long reached = peers.stream().filter(Fleet.Peer::reachable).count();
+    // The members include non-voters, and those that a forced start has left behind.
+    if (!fleet.hasMajority() && 2 * reached < Math.max(1, peers.size())) {
       return Optional.empty();
     }
     if (!listening || nowMs - inTouchMs > TRUSTED_MS) {

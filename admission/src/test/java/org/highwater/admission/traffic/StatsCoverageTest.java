@@ -21,6 +21,7 @@ class StatsCoverageTest implements Fleet {
   private final List<TrafficStats> recentStats = new ArrayList<>();
   private int connected = SWITCHES;
   private boolean cutOff;
+  private boolean soleVoter;
   private long nowMs = 1_800_000_000_000L;
 
   @Test
@@ -106,6 +107,15 @@ class StatsCoverageTest implements Fleet {
     assertThat(coverage.lacksSwitches()).isFalse();
   }
 
+  /** As after a forced start, or with many non-voters down. */
+  @Test
+  void aMajorityOfTheVotersIsEnoughThoughMostMembersAreGone() {
+    cutOff = true;
+    soleVoter = true;
+    hear(0, SWITCHES, 100);
+    assertThat(after(0)).isPresent();
+  }
+
   @Test
   void afterALongPauseAFewStatsAreNotTheNetwork() {
     hear(0, SWITCHES, 100);
@@ -164,6 +174,6 @@ class StatsCoverageTest implements Fleet {
 
   @Override
   public boolean hasMajority() {
-    return true;
+    return soleVoter || !cutOff;
   }
 }

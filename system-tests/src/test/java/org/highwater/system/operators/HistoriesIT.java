@@ -69,10 +69,12 @@ class HistoriesIT {
     cluster.kill(a.name(), b.name());
 
     force(c);
+    JsonNode alone = add(c, "alone");
     cluster.restart(a.name(), b.name());
     read(a, "/readyz");
     read(b, "/readyz");
     JsonNode added = add(c, "added");
+    assertThat(alone.path("id")).isNotEqualTo(lost.path("id"));
     long epoch = added.path("first_epoch").asLong() + 1;
     assertThat(added.path("id")).isNotEqualTo(lost.path("id"));
     for (String id : List.of(standing, added.path("id").asText())) {
