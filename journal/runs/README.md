@@ -28,6 +28,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 ## Reviews
 
 - [The accuracy proof](proof-reviews.md)
+- [Histories, revocations and crash records](review-of-histories.md)
 - [The structure of the code](structure-reviews.md)
 - [The fixes of shedding, admission and alerts](review-of-limits-and-alerts.md)
 - [Trying it as a new user](new-user-trials.md)
