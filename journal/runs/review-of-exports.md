@@ -1,6 +1,6 @@
 # A second reader's review of the rules for routers' exports
 
-It covers I-2, I-4 to I-8, I-10 to I-15 and cases 1 to 4 of K-2. Runs were on 3 cores of 32, at a load of 30 to 40.
+It covers I-2, I-4 to I-8, I-10 to I-15 and cases 1 to 4 of K-2. Runs were on 3 cores of 32, at a load of 30 to 60.
 
 ## What broke
 
@@ -16,12 +16,14 @@ Each has a test in `ExportGapsTest` that failed before its fix.
 | Flow datagrams that take 2 s to arrive | `missing` though sound | [I-8](../bugs/I-8-router-clock-behind.md) |
 
 Still open, each with a marked test: softflowd after a switch's restart ([I-17](../bugs/I-17-softflowd-on-a-quiet-link.md)), a probe that loses packets between two exports, and a delay of samples that changes slowly (both K-2).
+An sFlow agent with few samples (15 a second in a model) can still pause for 2 s unseen, since chance leaves such gaps too.
 A rate that is stated only once, and not promised, keeps its switch `missing`. I-4 says why that must be.
 
 ## What held
 
-- On real processes before these fixes, softflowd with and without biflows, a paused pmacct, a paused switch, a stalled exporter, a new rate, a slow clock, a silent line card and a crafted datagram gave no wrong answer.
+- On real processes, before these fixes and after them, softflowd with and without biflows, a paused pmacct, a paused switch, a stalled exporter, a new rate, a slow clock, a silent line card and a crafted datagram gave no wrong answer.
 - With the first of them, neither did pmacct that was steady, slow, bursty or paused four times, a paused or restarted switch, or softflowd paused for 20 s. Each was back by the second whole epoch after its fault.
+- With all of them, pmacct at 60 to 10,000 packets a second was in every epoch, and at 1,000 was `missing` just where it was paused for 1.6 to 2.5 s.
 - A model of flow exporters (timeouts of 1 and 10 s, 0.2 to 10 flows a second, clocks within 250 ms, stalls and losses of up to 25 s) had no wrong epoch in 864 runs, and none `missing` away from its fault.
 - K-2's argument for case 2 is sound: the two routers send the same datagrams. Its remedy was not, and has been mended.
 
