@@ -4,13 +4,13 @@ import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.traffic.KeyFields;
+import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.KeyPart;
-import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 
 /**
@@ -48,35 +48,31 @@ final class WorstCaseEnvelope {
    */
   static Envelope of(
       Query query, CostModel model, BudgetLimits limits, Reservations standing, int others) {
-    Envelope counted = countable(query, model, limits, standing, others);
-    double listed = Math.floor(listable(query));
+    int place = others + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
+    double part = 1 / (HARMONIC_SUM * place);
+    Envelope counted = countable(query, model, limits, standing, part);
+    double keys = Math.min(ListingCutoff.MAX_KEYS, part * KeyAllowance.KEYS_OF_ENVELOPES);
+    double listed = Math.floor(listable(query, keys));
     return listed >= counted.total()
         ? counted
         : new Envelope(listed, Math.min(listed, counted.busiestSwitch()));
   }
 
-  /** The most traffic that cannot bring more keys near the threshold than an answer can list. */
-  private static double listable(Query query) {
+  /** The most traffic that cannot bring more than so many keys near the threshold. */
+  private static double listable(Query query, double keys) {
     double leastListed = (1 - query.epsilon()) * query.threshold().value();
     boolean isShare = query.threshold().isShare();
-    if ((isShare && 1 / leastListed <= ListingCutoff.MAX_KEYS)
+    if ((isShare && 1 / leastListed <= keys)
         || (query.key().stream().allMatch(KeyPart::isInHeader)
-            && new KeyFields(query.key()).domain(1) <= ListingCutoff.MAX_KEYS)) {
+            && new KeyFields(query.key()).domain(1) <= keys)) {
       return Double.POSITIVE_INFINITY;
     }
-    return ListingCutoff.MAX_KEYS * Math.max(smallest(query), isShare ? 0 : leastListed);
-  }
-
-  /** What the smallest packet adds to the query's measure. */
-  private static double smallest(Query query) {
-    return query.measure().kind() == Measure.Kind.BYTES ? SMALLEST_PACKET_BYTES : 1;
+    return keys * Math.max(Envelope.smallestPacket(query), isShare ? 0 : leastListed);
   }
 
   /** What the query's part of each switch carries. */
   private static Envelope countable(
-      Query query, CostModel model, BudgetLimits limits, Reservations standing, int others) {
-    int place = others + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
-    double part = 1 / (HARMONIC_SUM * place);
+      Query query, CostModel model, BudgetLimits limits, Reservations standing, double part) {
     int switches = Math.max(1, standing.plan.switches());
     double reportBytes = new KeyFields(query.key()).bytes(1) + VALUE_BYTES;
     double reports = part * limits.of(Budget.UPLINK) / reportBytes;
@@ -87,7 +83,7 @@ final class WorstCaseEnvelope {
       int level = model.ampleLevel(query, switches);
       return everywhere(entries / sampling.reportedPart(level), switches);
     }
-    double smallest = smallest(query);
+    double smallest = Envelope.smallestPacket(query);
     double link = LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
     // Switches would take a wider spread for a promise that no one of them will stand out.
     int spread = Math.min(switches, ErrorBudgetAllocator.THIN_SPREAD);

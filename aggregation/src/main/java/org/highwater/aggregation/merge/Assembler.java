@@ -321,7 +321,7 @@ final class Assembler {
                 Asked asked = questions.get(place);
                 int count = countFrom(asked.question().cutoff(), rising);
                 wanted[place] = Math.min(ListingCutoff.MAX_KEYS, count);
-                reserved[place] = merge.reservedKeys(asked.query());
+                reserved[place] = merge.assuredKeys(asked.query(), wanted[place]);
               }
             });
     return KeyAllowance.share(wanted, reserved, merge.spareKeys(group));

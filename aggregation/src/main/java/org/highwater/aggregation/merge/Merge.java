@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ final class Merge {
   /** The sum of those queries' digests, by this node's catalog. */
   final long premises;
 
+  private final Map<Long, Integer> envelopeKeys = new HashMap<>();
   private final long id;
   private int tasksRunning;
   private volatile boolean stopped;
@@ -68,6 +70,7 @@ final class Merge {
         queries.values().stream()
             .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
             .sum();
+    shareEnvelopeKeys(catalog.plan().activeIn(request.getEpoch()));
   }
 
   List<String> participants() {
@@ -88,7 +91,30 @@ final class Merge {
     return (int) (query.measurement().id() % request.getGroups());
   }
 
-  int reservedKeys(PlannedQuery query) {
+  /**
+   * What an answer may list whatever the others do: its query's reservation, and if traffic inside
+   * its envelope could bring so many keys, its part of those that are kept for envelopes.
+   */
+  int assuredKeys(PlannedQuery query, int wanted) {
+    int ofEnvelope = wanted <= roomFor(query) ? envelopeKeys.getOrDefault(query.number(), 0) : 0;
+    return Math.max(reservedKeys(query), Math.min(wanted, ofEnvelope));
+  }
+
+  /** It goes by the catalog alone, so that groups need not wait for each other. */
+  private void shareEnvelopeKeys(List<PlannedQuery> all) {
+    int[] reserved = all.stream().mapToInt(this::reservedKeys).toArray();
+    int[] room = all.stream().mapToInt(each -> Math.max(reservedKeys(each), roomFor(each))).toArray();
+    int[] shares = KeyAllowance.share(room, reserved, KeyAllowance.KEYS_OF_ENVELOPES);
+    for (int i = 0; i < shares.length; i++) {
+      envelopeKeys.put(all.get(i).number(), shares[i]);
+    }
+  }
+
+  private static int roomFor(PlannedQuery query) {
+    return (int) Math.min(ListingCutoff.MAX_KEYS, query.envelope().mostKeys(query.query()));
+  }
+
+  private int reservedKeys(PlannedQuery query) {
     long reserved = catalog.reservedKeys().getOrDefault(query.number(), 0L);
     return (int) Math.max(0, Math.min(ListingCutoff.MAX_KEYS, reserved));
   }

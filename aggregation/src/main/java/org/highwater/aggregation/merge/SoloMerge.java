@@ -205,7 +205,7 @@ public final class SoloMerge {
       long cutoff = questions.get(i).cutoff();
       long count = IntStream.range(0, keys.size()).filter(key -> keys.sum(key) >= cutoff).count();
       wanted[i] = (int) Math.min(ListingCutoff.MAX_KEYS, count);
-      reserved[i] = merge.reservedKeys(questions.get(i).wanted().query());
+      reserved[i] = merge.assuredKeys(questions.get(i).wanted().query(), wanted[i]);
     }
     synchronized (this) {
       int[] allowed = KeyAllowance.share(wanted, reserved, spareKeys);

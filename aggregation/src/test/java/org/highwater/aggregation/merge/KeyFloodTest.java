@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.plan.Envelope;
 import org.junit.jupiter.api.Test;
 
 /** The n-th of 15,000 keys has n bytes, and many queries would list nearly all of them. */
 class KeyFloodTest {
   private static final int KEYS = 15_000;
+  private static final Envelope AMPLE = new Envelope(2e8, 2e8);
 
   private final SharedMeasurement epoch = new SharedMeasurement();
 
@@ -43,6 +45,47 @@ class KeyFloodTest {
     }
 
     assertThat(epoch.merge(KEYS, 1, 1)).allMatch(answer -> answer.status() == Answer.Status.OK);
+  }
+
+  @Test
+  void aQueryThatReservedNothingIsOkInsideItsEnvelopeWhateverItsNeighboursList() {
+    addOneInsideItsEnvelopeAndThirtyBeyond();
+
+    assertThatOnlyTheFirstIsOk(epoch.merge(KEYS, 1, 1));
+  }
+
+  @Test
+  void soItIsInTheLastResort() {
+    addOneInsideItsEnvelopeAndThirtyBeyond();
+
+    assertThatOnlyTheFirstIsOk(epoch.mergeAlone(KEYS));
+  }
+
+  private void addOneInsideItsEnvelopeAndThirtyBeyond() {
+    Envelope small = epoch.envelope;
+    epoch.envelope = AMPLE;
+    epoch.add(6_000, 0);
+    epoch.envelope = small;
+    for (int i = 0; i < 30; i++) {
+      epoch.add(100, 0);
+    }
+  }
+
+  private static void assertThatOnlyTheFirstIsOk(List<Answer> answers) {
+    assertThat(answers.get(0).status()).isEqualTo(Answer.Status.OK);
+    assertThat(answers.subList(1, answers.size()))
+        .allMatch(answer -> answer.status() == Answer.Status.DEGRADED);
+  }
+
+  @Test
+  void envelopesDoNotLiftTheLimitForEver() {
+    epoch.envelope = AMPLE;
+    for (int i = 0; i < 40; i++) {
+      epoch.add(100, 0);
+    }
+
+    assertThat(epoch.merge(KEYS, 1, 1).stream().mapToInt(answer -> answer.keys().size()).sum())
+        .isBetween(399_000, 400_000);
   }
 
   @Test

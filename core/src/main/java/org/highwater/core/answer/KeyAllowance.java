@@ -11,6 +11,12 @@ public final class KeyAllowance {
   /** What admission may reserve, and what a merge shares out. About 20 MB of JSON. */
   public static final int KEYS_PER_EPOCH = 200_000;
 
+  /**
+   * Beside those, what is kept for the keys that the queries' envelopes have room for. Admission
+   * cannot estimate the keys of traffic that it has not seen, so it fits such envelopes to this.
+   */
+  public static final int KEYS_OF_ENVELOPES = 200_000;
+
   private KeyAllowance() {}
 
   /**

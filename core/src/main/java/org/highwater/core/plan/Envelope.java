@@ -1,5 +1,8 @@
 package org.highwater.core.plan;
 
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+
 /**
  * The traffic up to which a query's accuracy is promised: matching bytes, packets or distinct pairs
  * an epoch, by the query's measure.
@@ -87,5 +90,17 @@ public record Envelope(
   /** What the busiest switch would usually have at the envelope's total. */
   public double usualBusiestSwitch() {
     return Math.min(busiestSwitch, total / Math.max(1, spread));
+  }
+
+  /** What the smallest packet adds to a query's measure. */
+  public static double smallestPacket(Query query) {
+    return query.measure().kind() == Measure.Kind.BYTES ? 20 : 1;
+  }
+
+  /** The most keys that traffic inside it can have an {@code ok} answer of that query list. */
+  public double mostKeys(Query query) {
+    double leastListed = (1 - query.epsilon()) * query.threshold().value();
+    double packets = total / smallestPacket(query);
+    return Math.min(packets, (query.threshold().isShare() ? 1 : total) / leastListed);
   }
 }
