@@ -1,6 +1,6 @@
 # Q-7. An answer with too many keys is degraded inside its envelope
 
-**Open.** If traffic that stays inside a query's envelope brings over 20,000 keys above its threshold, as a botnet can, the answer is `degraded`. So it can be with fewer, if the query lists more than it reserved while the epoch's 200,000 keys are used up.
+**Open.** If traffic that stays inside a query's envelope brings over 20,000 keys above its threshold, as a botnet can, the answer is `degraded`. So it can be with fewer, if the query lists more than it reserved while the epoch's keys are used up, and all the envelopes together have room for over 200,000 more.
 
 ## How it showed
 

@@ -103,7 +103,8 @@ final class Merge {
   /** It goes by the catalog alone, so that groups need not wait for each other. */
   private void shareEnvelopeKeys(List<PlannedQuery> all) {
     int[] reserved = all.stream().mapToInt(this::reservedKeys).toArray();
-    int[] room = all.stream().mapToInt(each -> Math.max(reservedKeys(each), roomFor(each))).toArray();
+    int[] room =
+        all.stream().mapToInt(each -> Math.max(reservedKeys(each), roomFor(each))).toArray();
     int[] shares = KeyAllowance.share(room, reserved, KeyAllowance.KEYS_OF_ENVELOPES);
     for (int i = 0; i < shares.length; i++) {
       envelopeKeys.put(all.get(i).number(), shares[i]);

@@ -77,6 +77,7 @@ public final class MergeScheduler {
   private static final class Attempt {
     long id;
     long startedMs;
+    boolean isRevision;
 
     @SuppressWarnings("NullAway.Init")
     List<String> participants;
@@ -296,6 +297,7 @@ public final class MergeScheduler {
     Attempt attempt = new Attempt();
     attempt.id = random.nextLong();
     attempt.startedMs = now;
+    attempt.isRevision = trigger == Trigger.REVISION;
     attempt.participants = mesh.view().members();
     attempt.switches = switches;
     attempt.groupsLeft = MergeDispatcher.groupsFor(attempt.participants.size());
@@ -368,7 +370,9 @@ public final class MergeScheduler {
     long now = host.clock().monotonicMs();
     LOG.debug("Merged epoch {} in {} ms", epoch, now - attempt.startedMs);
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
-    state.switchesThatImprovedNothing = attempt.answers == 0 ? attempt.switches : null;
+    // A merge of first answers may have left switches out for lack of time, and been overtaken.
+    state.switchesThatImprovedNothing =
+        attempt.isRevision && attempt.answers == 0 ? attempt.switches : null;
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     List.copyOf(state.attempts).forEach(each -> end(state, each));

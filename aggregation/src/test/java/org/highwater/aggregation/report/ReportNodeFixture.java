@@ -55,7 +55,11 @@ final class ReportNodeFixture implements AnswerLog {
   /** What the second node's log has in its place, if that differs. */
   @Nullable Catalog catalogOfSecond;
 
+  /** While it is true, the workers of both nodes do nothing. */
+  boolean workersStalled;
+
   private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private final Queue<Runnable> work = new ArrayDeque<>();
   private final List<Link> peerLinks = new ArrayList<>();
   private long nowMs = CLOSE_MS - 1_500;
 
@@ -109,7 +113,7 @@ final class ReportNodeFixture implements AnswerLog {
               Clock.of(() -> nowMs),
               (address, listener) -> dial(name, address, listener),
               tasks::add,
-              tasks::add,
+              task -> (workersStalled ? work : tasks).add(task),
               1,
               new SplittableRandom(name.hashCode()),
               new ChunkPool(64 << 20),
@@ -177,6 +181,9 @@ final class ReportNodeFixture implements AnswerLog {
   }
 
   private void runTasks() {
+    while (!workersStalled && !work.isEmpty()) {
+      tasks.add(work.poll());
+    }
     while (!tasks.isEmpty()) {
       tasks.poll().run();
     }
