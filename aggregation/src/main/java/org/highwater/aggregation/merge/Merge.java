@@ -70,7 +70,6 @@ final class Merge {
         queries.values().stream()
             .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
             .sum();
-    shareEnvelopeKeys(catalog.plan().activeIn(request.getEpoch()));
   }
 
   List<String> participants() {
@@ -96,8 +95,18 @@ final class Merge {
    * its envelope could bring so many keys, its part of those that are kept for envelopes.
    */
   int assuredKeys(PlannedQuery query, int wanted) {
-    int ofEnvelope = wanted <= roomFor(query) ? envelopeKeys.getOrDefault(query.number(), 0) : 0;
-    return Math.max(reservedKeys(query), Math.min(wanted, ofEnvelope));
+    int reserved = reservedKeys(query);
+    return wanted <= reserved || wanted > roomFor(query)
+        ? reserved
+        : Math.min(wanted, envelopeKeysOf(query));
+  }
+
+  /** At least its reservation. Workers call it. */
+  private synchronized int envelopeKeysOf(PlannedQuery query) {
+    if (envelopeKeys.isEmpty()) {
+      shareEnvelopeKeys(catalog.plan().activeIn(request.getEpoch()));
+    }
+    return requireNonNull(envelopeKeys.get(query.number()));
   }
 
   /** It goes by the catalog alone, so that groups need not wait for each other. */
