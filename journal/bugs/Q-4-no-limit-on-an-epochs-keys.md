@@ -27,6 +27,7 @@ A coordinator that merges alone, as the last resort, keeps the same budget, and 
 
 `KeyFloodTest` holds the sum, the reservation, the shares and the bounds, that spare keys need no reservation, and that a query which reserved none is `ok` inside its envelope beside a flood. `OverbookingTest` holds the sum of an idle network's envelopes.
 In the case on real processes, with the same heaps, no coordinator died, and another owner's answers were read after 0.2 s in every epoch.
+Eighty queries were admitted on an idle network of real processes, and 4,200 keys came inside the first one's envelope. Before the keys for envelopes it was `degraded`, and with them it is `ok`, from the earlier release's data too.
 
 ## Cost
 

@@ -53,9 +53,8 @@ final class WorstCaseEnvelope {
     Envelope counted = countable(query, model, limits, standing, part);
     double keys = Math.min(ListingCutoff.MAX_KEYS, part * KeyAllowance.KEYS_OF_ENVELOPES);
     double listed = Math.floor(listable(query, keys));
-    return listed >= counted.total()
-        ? counted
-        : new Envelope(listed, Math.min(listed, counted.busiestSwitch()));
+    // Its spread stays, since switches choose their way of counting by that.
+    return counted.loweredTo(listed, listed);
   }
 
   /** The most traffic that cannot bring more than so many keys near the threshold. */
