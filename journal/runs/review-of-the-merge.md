@@ -11,7 +11,7 @@ It covers R-1, R-4 to R-8, Q-4, S-9 and K-7, and the first form of the last reso
 
 ## What held
 
-- R-1 on real processes: a list changes while one coordinator is paused, and another is lost as it returns. STALE
+- R-1 on real processes: a list changes while one coordinator is paused, and another is lost as it returns. No answer had a wrong label in 20 rounds. The run outlasted its trace, though, so in the last two rounds the script counted 18 rightly empty answers as wrong.
 - All 159 cut answers of the two runs with 80 queries were true to their bounds. Queries that the earlier release saved kept their keys.
 - In 120 simulated runs the last resort was never used: a coordinator's clock stepped by 0.3 to 3.5 s, clocks 200 ms apart, and one, most or all coordinators paused that long around a close. No revision 0 lost more than one switch, and half of the runs had a slow one.
 - It takes one whole run of each switch, and the log keeps one revision 0, so it cannot count twice. It stays out of epochs that closed in an outage. Both were only read.
