@@ -31,7 +31,7 @@ With workers that are all slow, 6 of 8 epochs were on time with 59 of 60 switche
 
 ## Measurements
 
-The real processes ran on three to seven cores of a machine of 32, whose load average was 12 to 45 from other work. Each row is a single run.
+The real processes ran on two to seven cores of a machine of 32, whose load average was 12 to 70 from other work. Each row is a single run.
 
 **Sixty equal switches and two queries,** with each coordinator's link shaped both ways by `tc tbf ... burst 32k latency 50ms`. With three coordinators, each takes in 4.8 Mbit/s of reports, 4.3 of copies and 1.7 of all else. With five, that is 2.9, 5.0 and 2.4.
 
@@ -46,8 +46,9 @@ The real processes ran on three to seven cores of a machine of 32, whose load av
 | | 2; 5 | 8 of 8, and 5 of 5 | 6.0 s | 0 or 1 | 891; 9, and 481; 12 |
 | only copies probe; an overflowing queue stays paced | 9; 3 | 0 of 12 | 1.5 s | 60 | 40; 0 |
 | | 3.5; 5 | 0 of 8 | 2.6 s | 3 to 26 | 423; 3 |
+| brief exclusions move nothing, and the cutoff is 200 ms sooner | 9; 3 | 0 of 6 | 0.9 s | 60 | 13; 1 |
 
-**`lab/overload`** (five coordinators on 40 Mbit/s, 200 switches, 500 queries, a threefold storm and the leader lost), with seed 7309 unless another is named:
+**`lab/overload`** (five coordinators on 40 Mbit/s, 200 switches, 500 queries, a threefold storm and the leader lost), with seed 7309:
 
 | code | late epochs of 12 | longest wait | switches in revision 0 | failovers |
 | --- | ---: | ---: | --- | ---: |
@@ -81,4 +82,4 @@ The script still ends with `FAILED`, since `lab bench` asks for 99.9% of the swi
 2. **Very narrow links.** A fleet's statistics are about 1 MB an epoch whatever its size, and go to every coordinator. Send fewer samples while paced. Take the cutoff from the last merge's bytes and the link's rate.
 3. **Processors** ([R-10](bugs/R-10-cold-switches-starve-coordinators.md)). Nothing here lengthens the log's own election timeout in an overload.
 4. **Admission** takes a report for 4 bytes. A budget of its own, in bytes, would be exact, and would let a refusal name the links.
-5. The runs with 4,000 switches, `growth` and `kestrel` have not been repeated, nor has the whole fault campaign.
+5. The runs with 4,000 switches, `growth` and `kestrel` have not been repeated, nor have the whole fault campaign, `lab/overload` with seed 2494, and the links of 2 Mbit/s.
