@@ -6,6 +6,12 @@ what failed, and our wrong guesses. [The design](../docs/design.md) is the short
 Entries describe the code as it was at the commits that they name. Older ones use [earlier names](earlier-names.md) for some classes and ideas.
 `wide`, `kestrel`, `dense` and "the mix" are [the benchmark's workloads](../docs/reference/workloads.md).
 
+## Bugs
+
+[bugs/](bugs/) has one file for each bug that was known at `71beb445` or has been found since: how it showed, its cause, its fix, its test and what the fix cost. Those that are still open say so under
+their titles, and are in [the known issues](../README.md#known-issues). An id's letters name the area: L the log, I input, R reports and the merge, S the switch, Q admission and the clients,
+A the API and alerts, PF promises under faults, and K what the documents had admitted.
+
 ## Counting on a switch
 
 - [Error as a budget that switches earn](error-as-a-budget.md), and how it compares with simpler policies
