@@ -378,6 +378,18 @@ class Scenario(Recorder):
                     for revision in range(revisions + 1):
                         self.verify(name, epoch, self.serial["cust"] if epoch >= changed else before, None if revision == revisions else set(), revision)
 
+    def restarted_admission(self):
+        """The busiest switch is away while a coordinator restarts. That one must still count its traffic when it admits a query."""
+        self.signal(self.switches[:1], signal.SIGKILL)
+        self.signal(self.nodes[:1], signal.SIGKILL)
+        self.start(self.nodes[:1])
+        self.all_ready()
+        time.sleep(3)
+        spec = dict(STANDING["plain"], filter={"proto": [6]})
+        envelopes = [self.until(p, "POST", "/v1/queries", dict(spec, key=[key]))["envelope"] for p, key in zip(self.nodes, ("src_port", "dst_port"))]
+        self.start(self.switches[:1])
+        self.expect(envelopes[0]["busiest_switch"] > 0.8 * envelopes[1]["busiest_switch"], "the restarted coordinator gives the envelope %s, and another %s" % tuple(envelopes))
+
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)

@@ -122,6 +122,33 @@ class OutagesTest {
     }
   }
 
+  @Test
+  void aRestartedCoordinatorLearnsTheTrafficOfAConnectedSwitch() {
+    assertThat(whoKnowsASwitchAfterARestart(false)).containsExactly(true, true, true);
+  }
+
+  @Test
+  @ExpectedToFail("Q-15: only a switch's home passes its statistics on, and it has none")
+  void aRestartedCoordinatorLearnsTheTrafficOfASwitchThatIsAway() {
+    assertThat(whoKnowsASwitchAfterARestart(true)).containsExactly(true, true, true);
+  }
+
+  /** For each coordinator, whether admission has that switch's statistics. */
+  private List<Boolean> whoKnowsASwitchAfterARestart(boolean away) {
+    start(Scenario.STANDARD);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_500);
+    if (away) {
+      cluster.network.crash(cluster.switches.get(0), false);
+    }
+    Host restarted = cluster.coordinatorHosts().get(0);
+    cluster.network.crash(restarted, false);
+    timeline.after(3_000, restarted::start);
+    timeline.runUntil(timeline.nowMs() + 15_000);
+    return cluster.coordinators.stream()
+        .map(coordinator -> coordinator.devices().get(0).stats() != null)
+        .toList();
+  }
+
   /** One switch reports 19 s after the close, as one that waits for flow exports does. */
   private List<String> missingAfterRestarts(int restarts) {
     start(Scenario.STANDARD);
