@@ -17,8 +17,9 @@ The listener compares the wall clock with the monotonic one, and a step of over 
 
 `ExportGapsTest.aClockThatEveryHeaderShowsToBeBehindDoesNotHideALongFlow`, `aWrongClockIsNamedAndCostsNothingOnceItIsSet` and `aStepOfTheSwitchsClockDoesNotPutEightSecondsOfSamplesInOneEpoch` failed before the fix.
 At first only a second was allowed either way, which kept out a sound router whose datagrams took 2 s to arrive (`datagramsThatTakeTwoSecondsToArriveAreInEveryEpoch`).
+Allowing more brought the bug back under `trust_silence`, where no epoch waits for the headers: with a clock 3 s behind, a complete epoch had 500 of 800,500 bytes. So there the first limit still holds (`aSlowClockDoesNotHideALongFlowWhereSilenceIsTrusted`).
 On real processes the switch was `missing`, and counted `exporter_clock_wrong`.
 
 ## Cost
 
-A router whose clock is ahead by one or two seconds, or behind by about three, is `missing` until the clock is set, or `stamp_by_arrival` is.
+A router whose clock is ahead by one or two seconds, or behind by about three, is `missing` until the clock is set, or `stamp_by_arrival` is. With `trust_silence`, so is one whose clock or datagrams are behind by over a second.

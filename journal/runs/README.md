@@ -31,4 +31,5 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Histories, revocations and crash records](review-of-histories.md)
 - [The structure of the code](structure-reviews.md)
 - [The fixes of shedding, admission and alerts](review-of-limits-and-alerts.md)
+- [The second readers' own fixes](review-of-the-second-fixes.md)
 - [Trying it as a new user](new-user-trials.md)

@@ -397,8 +397,9 @@ public final class Collector {
     stream.passedMs = Math.min(sentMs, oldestStartMs + delayMs);
   }
 
+  /** Where silence is trusted no epoch waits for the headers, so they may not be late. */
   private boolean clockIsSound() {
-    return headerAgrees(0, LONGEST_TRANSIT_MS);
+    return headerAgrees(0, settings.trustSilence() ? MAX_SKEW_MS : LONGEST_TRANSIT_MS);
   }
 
   /** Whether the datagram can have arrived this long after its header's time, if it has one. */
