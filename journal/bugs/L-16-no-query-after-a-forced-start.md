@@ -3,7 +3,7 @@
 ## How it showed
 
 One of three coordinators was forced to start, and the other two stayed down. It was ready and published `ok` answers,
-but every new query got a 503, "this coordinator has yet to hear what traffic the switches have".
+but every new query got a 503, "this coordinator has yet to hear what traffic the switches have". 71beb445 gives the same 503.
 
 ## Cause
 

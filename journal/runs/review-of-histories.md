@@ -20,6 +20,8 @@ The last was seen on real processes. The others were found by reading, and shown
 
 - **Five coordinators on real processes,** in one run: two killed, and each of the other three then restarted or wiped in turn; all killed and two wiped; one frozen and one wiped;
   three killed and one restarted; a forced start that old and empty disks joined; all killed again. Each step was ready within 13 s, no query was lost, no id came twice, and no answer changed.
+- **`RandomFaultsIT` with five voters,** 12 rounds of seed 7, after this reader's changes. So did the log's other fault tests but `UnderLoadIT`, which was not run, and `RunbookIT`, `ReplaceVoterIT` and the original case of the forged status.
+- **L-1's test fails without its fix:** with the call of `beginHistory` taken out, `HistoriesIT` finds `q-2` given out twice. No other fix was taken out.
 - **The security tests** on real processes: 25 of 25, before this reader's changes.
 - **The order of syncs,** by reading only: `lineage` is durable before `history` and any snapshot, and `revoked` is replaced atomically and can be made again from the log.
 - **L-4, L-10 and A-6,** by reading and by their tests. No order of events was found that leaves enough stale crash records.
