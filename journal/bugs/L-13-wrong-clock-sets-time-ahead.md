@@ -15,11 +15,16 @@ Requests and periodic commands wait until the cluster's time is known. Changes o
 The record of delivered alerts no longer has a timestamp. A tick that is more than an epoch behind the state's time sets it back, though never to before the newest published epoch.
 That also repairs a state that already has a wrong time. Only ticks with the new field `corrects_time` do so, and an old log is replayed as it was first applied.
 
+A second reader found three uses of the lone clock that remained. A revocation's timestamp put the time of the fleet's last change ahead for good, and with it the checks of answers against retirements and revocations were off.
+A token's expiry was set and judged by that clock. A leader that began with it renewed no alert's lease until the true time had caught up.
+So changes of members and revocations now have no timestamp while the time is unknown, and tokens with an expiry, new tokens and alerts wait for it.
+
 ## Test
 
 `QueriesTest.nothingTakesItsTimeFromACoordinatorsOwnClock` and `SavedStateFaultsTest.cancelledQueriesAreStillForgottenAfterOneTimestampFromAWildClock`.
 The script with a wrong clock on real processes was run again: the cancelled query ended with the present epoch, and the new one began 4 s after its 201.
+For the later three, `QueriesTest.aRevocationTakesNoTimeFromACoordinatorsOwnClock`, `noTokenExpiresOrLivesOnByACoordinatorsOwnClock` and `AlertDeliveryTest.leasesAreRenewedThoughTheLeaderBeganWithAWrongClock` each failed before the fix.
 
 ## Cost
 
-After a start, a change gets a 503 until the coordinator has reached a majority on the peer ports. A tick has a new field.
+After a start, a change gets a 503 until the coordinator has reached a majority on the peer ports. So does any request with a token that has an expiry, except for the status. A tick has a new field.

@@ -131,7 +131,9 @@ public final class Coordinator implements AutoCloseable {
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     owned(ApiServer.start(new Backend(config, state, log, submitter, fleet, admission, metrics)));
-    owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, metrics));
+    owned(
+        Alerter.start(
+            config.name(), state, log, this::clusterTimeMs, fleet::knowsClusterTime, metrics));
 
     owned(new PeriodicGc());
 

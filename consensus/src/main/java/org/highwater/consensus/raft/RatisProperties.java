@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
-import java.nio.file.Path;
 import java.util.List;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
@@ -29,9 +28,9 @@ import org.highwater.core.time.TimeBudget;
 final class RatisProperties {
   private RatisProperties() {}
 
-  static RaftProperties of(Path storage, RpcType rpc) {
+  static RaftProperties of(LogDisk disk, RpcType rpc) {
     RaftProperties p = new RaftProperties();
-    RaftServerConfigKeys.setStorageDir(p, List.of(storage.toFile()));
+    RaftServerConfigKeys.setStorageDir(p, List.of(disk.root().toFile()));
     RaftConfigKeys.Rpc.setType(p, rpc);
 
     // Narrower than the default of 150 to 300 ms, since VotePolicy breaks ties between candidates.
@@ -46,8 +45,13 @@ final class RatisProperties {
     RaftServerConfigKeys.setStagingCatchupGap(p, 100);
     RaftServerConfigKeys.setStagingTimeout(p, TimeDuration.valueOf(10, SECONDS));
 
-    // Drops a torn tail. Damage elsewhere has been found before Ratis starts.
-    Log.setCorruptionPolicy(p, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // Drops a torn tail, but only one that was found before Ratis starts. It would do the same to
+    // sound entries that a passing error kept it from reading.
+    Log.setCorruptionPolicy(
+        p,
+        disk.endsInBadEntry()
+            ? Log.CorruptionPolicy.WARN_AND_RETURN
+            : Log.CorruptionPolicy.EXCEPTION);
     // Saves a second sync for each commit. The appender announces commits instead.
     Log.setLogMetadataEnabled(p, false);
     // One thread delivers requests, so an entry is in the log before the next vote is judged.

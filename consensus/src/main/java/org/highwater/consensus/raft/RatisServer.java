@@ -79,7 +79,7 @@ public final class RatisServer {
             .setServerId(id)
             .setGroup(RaftGroup.valueOf(LogDisk.GROUP, peers))
             .setStateMachine(stateMachine)
-            .setProperties(RatisProperties.of(context.disk().root(), rpc))
+            .setProperties(RatisProperties.of(context.disk(), rpc))
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();

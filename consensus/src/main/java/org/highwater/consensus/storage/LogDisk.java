@@ -81,6 +81,7 @@ public final class LogDisk {
   private final Path current;
   private final CatchUpHolds holds;
   private final Snapshots snapshots;
+  private boolean endsInBadEntry;
 
   public LogDisk(Path dataDir, Clock clock) {
     this(dataDir.toAbsolutePath().normalize(), "log", clock);
@@ -154,6 +155,11 @@ public final class LogDisk {
     }
   }
 
+  /** Whether the last inspection found a bad entry in the open segment, which Ratis may cut off. */
+  public boolean endsInBadEntry() {
+    return endsInBadEntry;
+  }
+
   private DiskContents read() throws IOException {
     if (snapshots.latest().isEmpty()) {
       if (DurableFiles.children(current).stream()
@@ -176,7 +182,7 @@ public final class LogDisk {
         || requireNonNull(members.get()).getConfigurationEntry().getPeersCount() < 1) {
       throw new IOException("its vote or its members are missing");
     }
-    boolean superseded =
+    Segments.End end =
         Segments.read(
             current,
             snapshot.position(),
@@ -187,7 +193,8 @@ public final class LogDisk {
                 members.set(entry);
               }
             });
-    if (superseded) {
+    endsInBadEntry = end == Segments.End.BAD_ENTRY;
+    if (end == Segments.End.SUPERSEDED) {
       // Ratis would append to the open segment, across the gap. A kill may have left the snapshot
       // in place but not yet durable.
       LOG.warn("The log ends before its snapshot, so its entries are dropped");

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
@@ -100,6 +103,64 @@ class LogDiskTest {
       disk.requireReadableFormat();
       assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
     }
+  }
+
+  @Test
+  void anOpenSegmentThatCannotBeReadForAWhileLosesNothing() throws IOException {
+    Path segment = writeOpenSegment(9);
+    Path away = Files.move(segment, directory.resolve("away"));
+    Path target = directory.resolve("back");
+    Files.createSymbolicLink(segment, target);
+    // First it cannot be opened, and then even its size is unknown.
+    Files.createSymbolicLink(target, directory);
+    assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+    Files.delete(target);
+    assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+
+    Files.move(away, target);
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 9));
+  }
+
+  @Test
+  void aBadEntryInTheOpenSegmentOnlyMakesTheDiskOld() throws IOException {
+    Path segment = writeOpenSegment(9);
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length - 1] ^= 1;
+    Files.write(segment, content);
+
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 8));
+    assertThat(disk.endsInBadEntry()).isTrue();
+  }
+
+  @Test
+  void entriesAreDroppedOnlyIfTheyEndBeforeTheSnapshotOrInAnEarlierTerm() throws IOException {
+    Path segment = writeOpenSegment(9);
+    disk.snapshots().take(new LogPosition(1, 9), Files::createDirectory);
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 9));
+    assertThat(segment).exists();
+
+    disk.snapshots().take(new LogPosition(1, 10), Files::createDirectory);
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 10));
+    assertThat(segment).doesNotExist();
+
+    writeOpenSegment(20);
+    disk.snapshots().take(new LogPosition(2, 11), Files::createDirectory);
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(2, 11));
+    assertThat(segment).doesNotExist();
+  }
+
+  /** With entries of term 1, from the first to this one. */
+  private Path writeOpenSegment(long lastIndex) throws IOException {
+    Path file = disk.root().resolve(LogDisk.GROUP.getUuid() + "/current/log_inprogress_1");
+    try (SegmentedRaftLogOutputStream out =
+        new SegmentedRaftLogOutputStream(
+            file.toFile(), false, 4_096, 4_096, ByteBuffer.allocateDirect(4_096))) {
+      for (long index = 1; index <= lastIndex; index++) {
+        out.write(LogEntryProto.newBuilder().setTerm(1).setIndex(index).build());
+      }
+      out.flush();
+    }
+    return file;
   }
 
   @Test

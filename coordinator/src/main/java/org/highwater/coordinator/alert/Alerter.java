@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
@@ -53,6 +54,7 @@ public final class Alerter implements AutoCloseable {
   private final ClusterState state;
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
+  private final BooleanSupplier knowsTime;
   private final AlertMeters meters;
   private final WebhookClient webhooks = new WebhookClient();
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
@@ -65,11 +67,13 @@ public final class Alerter implements AutoCloseable {
       ClusterState state,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
+      BooleanSupplier knowsTime,
       MeterRegistry metrics) {
     this.name = name;
     this.state = state;
     this.log = log;
     this.clusterTimeMs = clusterTimeMs;
+    this.knowsTime = knowsTime;
     this.meters = new AlertMeters(metrics);
   }
 
@@ -81,8 +85,9 @@ public final class Alerter implements AutoCloseable {
       ClusterState state,
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
+      BooleanSupplier knowsTime,
       MeterRegistry metrics) {
-    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, metrics);
+    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, metrics);
     alerter.thread.scheduleWithFixedDelay(alerter::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
     return alerter;
   }
@@ -96,7 +101,7 @@ public final class Alerter implements AutoCloseable {
     try {
       if (log.leader().filter(name::equals).isEmpty()) {
         deliveries.clear();
-      } else if (log.inTouch()) {
+      } else if (log.inTouch() && knowsTime.getAsBoolean()) {
         deliver(clusterTimeMs.getAsLong());
       }
     } catch (RuntimeException e) {

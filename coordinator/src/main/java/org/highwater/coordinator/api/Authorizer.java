@@ -90,7 +90,13 @@ final class Authorizer {
   }
 
   private Token check(Token token, Endpoint endpoint) {
-    if (!TokenState.isValid(token, backend.fleet().clusterTimeMs())) {
+    // The status says why a coordinator is not ready, so for that its own clock must do.
+    boolean needsTime =
+        token.getExpiresAtMs() != 0
+            && token.getRevokedAtMs() == 0
+            && !endpoint.path().equals(Endpoints.STATUS);
+    long nowMs = needsTime ? backend.knownTimeMs() : backend.fleet().clusterTimeMs();
+    if (!TokenState.isValid(token, nowMs)) {
       throw unauthenticated("this token is revoked or has expired");
     }
     if (!limits.tryRequest(token)) {

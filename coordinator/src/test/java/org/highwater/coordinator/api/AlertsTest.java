@@ -74,6 +74,7 @@ class AlertsTest extends TwoNodes {
         node.backend.state(),
         node.backend.log(),
         () -> clock.addAndGet(Epochs.LENGTH_MS),
+        () -> true,
         new SimpleMeterRegistry());
   }
 

@@ -104,6 +104,40 @@ class QueriesTest extends TwoNodes {
         .isEqualTo(Epochs.at(fleet.nowMs));
   }
 
+  /** Answers are checked against the time of the fleet's last change, which never falls. */
+  @Test
+  void aRevocationTakesNoTimeFromACoordinatorsOwnClock() {
+    long trueMs = fleet.nowMs;
+    fleet.knowsTime = false;
+    fleet.nowMs += 86_400_000;
+    assertThat(a.send(ADMIN, "PUT", "/v1/revocations/0A:FF", null).status()).isEqualTo(200);
+    assertThat(a.backend.state().catalog().fleetChangedMs()).isBetween(trueMs, trueMs + 10);
+    assertThat(a.backend.state().backup().getTakenAtMs()).isEqualTo(trueMs);
+  }
+
+  @Test
+  void noTokenExpiresOrLivesOnByACoordinatorsOwnClock() {
+    String body = "{\"owner\":\"ana\",\"role\":\"viewer\",\"expires_in_seconds\":60}";
+    String token = a.send(ADMIN, "POST", "/v1/tokens", body).text("token");
+    long trueMs = fleet.nowMs;
+    fleet.knowsTime = false;
+    fleet.nowMs += 86_400_000;
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(503);
+    assertThat(a.send(ADMIN, "GET", "/v1/queries", null).status()).isEqualTo(200);
+
+    // The cluster's time becomes known while the request waits for it.
+    fleet.afterDenyingTime =
+        () -> {
+          fleet.nowMs = trueMs;
+          fleet.knowsTime = true;
+        };
+    assertThat(a.send(ADMIN, "POST", "/v1/tokens", body).status()).isIn(201, 503);
+    assertThat(a.backend.state().tokens().all())
+        .allMatch(each -> each.getExpiresAtMs() <= trueMs + 60_000);
+    fleet.afterDenyingTime.run();
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(200);
+  }
+
   @Test
   void revisionsHistoryAndRetention() {
     long epoch = a.submit().number("first_epoch");

@@ -12,6 +12,7 @@ import org.highwater.wire.message.StatsMessage;
 final class StillFleet implements Fleet {
   volatile long nowMs = 1_800_000_000_000L;
   volatile boolean knowsTime = true;
+  volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
 
   @Override
@@ -63,7 +64,11 @@ final class StillFleet implements Fleet {
 
   @Override
   public boolean knowsClusterTime() {
-    return knowsTime;
+    boolean knew = knowsTime;
+    if (!knew) {
+      afterDenyingTime.run();
+    }
+    return knew;
   }
 
   @Override

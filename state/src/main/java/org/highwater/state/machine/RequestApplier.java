@@ -251,7 +251,9 @@ final class RequestApplier {
       parts.queries.rotation.expose();
     }
     if (CHANGE_THE_FLEET.contains(command.getKindCase())) {
-      parts.cluster.noteFleetChange(command.getTimestampMs());
+      // A revocation has no timestamp if its sender did not know the time.
+      parts.cluster.noteFleetChange(
+          command.getTimestampMs() == 0 ? nowMs : command.getTimestampMs());
     }
     parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
     return Outcome.getDefaultInstance();

@@ -49,7 +49,7 @@ public final class CommandSubmitter {
 
   /**
    * These do the same at any time, and may be what it takes for the coordinators to hear each
-   * other's clocks again.
+   * other's clocks again. Until then they go without a timestamp.
    */
   private static final Set<Command.KindCase> TIMELESS =
       EnumSet.of(
@@ -170,7 +170,8 @@ public final class CommandSubmitter {
           () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
     } else {
       retries.increment(sent == 0 ? 0 : 1);
-      log.append(command.setTimestampMs(clusterTimeMs.getAsLong()).build().toByteArray(), ATTEMPT)
+      long nowMs = knowsTime.getAsBoolean() ? clusterTimeMs.getAsLong() : 0;
+      log.append(command.setTimestampMs(nowMs).build().toByteArray(), ATTEMPT)
           .thenApply(CommandSubmitter::parse)
           .whenComplete(
               (reply, failure) -> {

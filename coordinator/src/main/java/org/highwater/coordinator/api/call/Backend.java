@@ -60,6 +60,16 @@ public record Backend(
         : Optional.of("waiting for a majority of the voters to answer on their peer ports");
   }
 
+  /** The cluster's time, or a 503 while this node has only its own clock to go by. */
+  public long knownTimeMs() {
+    if (!fleet.knowsClusterTime()) {
+      throw new Problem(
+          Problem.Kind.UNAVAILABLE,
+          "a token's expiry needs the time: waiting to hear the clocks of a majority of the voters, on their peer ports");
+    }
+    return fleet.clusterTimeMs();
+  }
+
   public Problem notReady() {
     return new Problem(
         Problem.Kind.UNAVAILABLE,

@@ -69,7 +69,7 @@ public final class Tokens {
     String salt = call.idempotencyKey().isEmpty() ? "" : Secrets.sha256(Secrets.newToken());
     String secret = salt.isEmpty() ? Secrets.newToken() : derivedSecret(call, salt);
     String hash = Secrets.sha256(secret);
-    long nowMs = backend.fleet().clusterTimeMs();
+    long nowMs = backend.knownTimeMs();
     int lifeSeconds = body.count("expires_in_seconds", 0);
     Token token =
         Token.newBuilder()
