@@ -9,12 +9,13 @@
 
 ## Cause
 
-`RouterExportsIT` sampled and lost datagrams without a seed. `AlertDeliveryTest` raced with its own still clock. `SpreadFloodTest` had only a limit in milliseconds. The other three causes are inferred.
+`RouterExportsIT` samples and loses datagrams without a seed. `AlertDeliveryTest` raced with its own still clock. `SpreadFloodTest` had only a limit in milliseconds. The other three causes are inferred.
 The simulation's tests are exact for one commit, so any change of timing makes new runs.
 
 ## Fix
 
-`RouterExportsIT` has a seed, `AlertDeliveryTest` waits for its retry, and `SpreadFloodTest` also has a limit that does not depend on the processor. `RouterExportsIT` and `LiveTrafficIT` can still fail if a process stalls for over 250 ms across a close.
+`AlertDeliveryTest` waits for its retry, and `SpreadFloodTest` also has a limit that does not depend on the processor. `RouterExportsIT` and `LiveTrafficIT` can still fail if a process stalls for over 250 ms across a close.
+A fixed seed was tried for `RouterExportsIT` and taken back: it lost at most six datagrams in any epoch, so the test was less strict.
 The next step is to run `ScenariosIT`, `EnvelopeIT` and `RecoveryIT` many times on an idle machine.
 
 ## Test

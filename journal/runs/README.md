@@ -31,5 +31,10 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Histories, revocations and crash records](review-of-histories.md)
 - [The structure of the code](structure-reviews.md)
 - [The fixes of shedding, admission and alerts](review-of-limits-and-alerts.md)
+- [Pipes, clocks and plans](review-of-pipes.md)
+- [Routers' exports](review-of-exports.md)
+- [Changes, backups and limits on saved state](review-of-changes-and-limits.md)
+- [The merge, and the last resort](review-of-the-merge.md)
+- [Recovery of the log](review-of-recovery.md)
 - [The second readers' own fixes](review-of-the-second-fixes.md)
 - [Trying it as a new user](new-user-trials.md)

@@ -31,5 +31,5 @@ A rate that is stated only once, and not promised, keeps its switch `missing`. I
 
 - The marks that were removed from `ExportGapsTest`, and softflowd's buffer in the command that `LiveTrafficIT` reads, weaken nothing.
 - `aRateThatIsStatedTooSeldomIsNotBelievedInBetween` demanded two epochs with parts of flows that outlast the last options. That is the fault above, so it now demands the four epochs before them.
-- `RouterExportsIT` now seeds its sampling and its loss. Unseeded, it could lose enough datagrams in one epoch to pass the epsilon that it asks for.
+- `RouterExportsIT` now seeds its sampling and its loss. Unseeded, it could lose enough datagrams in one epoch to pass the epsilon that it asks for. The seed was later [found to be too mild](review-of-the-second-fixes.md), and taken out again.
   It and `LiveTrafficIT` still fail if a sender or the listener stands still for over 250 ms across a close that they check.

@@ -27,6 +27,6 @@ Runs were on 4 cores of 32, at a load of 50 to 60.
 | test | verdict |
 | --- | --- |
 | `aRateThatIsStatedTooSeldomIsNotBelievedInBetween` | sound: the two epochs that it dropped rest on a rate that was never confirmed. It asks for four complete epochs where it asked for five, and every complete one must still be true |
-| `RouterExportsIT` and `Routers` have a fixed seed | the assertions are the same, but they now try one pattern of loss, which is known to be mild, in place of a new one in each run |
+| `RouterExportsIT` and `Routers` have a fixed seed | the assertions are the same, but they now try one pattern of loss, which is known to be mild, in place of a new one in each run. The seed was therefore taken out again |
 | `MemoryLog` refuses oversized commands, and `IdempotencyKeysTest` and `HistoriesIT` assert more | stricter |
 | `Node` reads long strings, `StatsCoverageTest`'s fleet has no majority while it is cut off, and the helpers of `BurstAtTheCloseTest`, `RejoinPolicyTest` and `SavedStateFaultsTest` take another argument | as strict |

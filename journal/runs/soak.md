@@ -30,3 +30,19 @@ The same command failed at about `73a517d`: a coordinator's memory rose from 1,6
 were never read. None of that came back.
 
 This is a tenth of `wide` with under a third of the mix, and an hour cannot show a slower leak.
+
+## Again, after the first fixes
+
+One run of the same command, with seed 965134, at `270c33cf`, which is before the last resort and the pacing of links. It shared a machine of 32 cores with builds and
+other tests, at a load average of 25 to 70, and had 17 of those cores for its last 20 minutes. It had no faults.
+
+**Memory and disk stayed flat. It ends `FAILED`, because not every query was admitted, and because the wait rose.** The other work grew meanwhile, so the run does not show whose fault the wait is.
+
+| medians | second quarter | last quarter |
+| --- | ---: | ---: |
+| a coordinator's resident memory | 1,939 MB | 1,978 MB |
+| its disk | 9 MB | 9 MB |
+| the resident memory of a process of 100 switches | 1,045 MB | 1,073 MB |
+| the wait | 60 ms | 86 ms |
+
+It admitted 143 of 150 queries at first, and 3,481 of 3,636 arrivals. All 101,710 answers were `ok`, with every switch, and the slowest was read after 358 ms. None was missing, and none of the 3,258 that were counted exactly was wrong.

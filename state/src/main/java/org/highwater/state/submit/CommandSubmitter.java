@@ -160,17 +160,17 @@ public final class CommandSubmitter {
 
   private void attempt(
       Command.Builder command, CompletableFuture<Outcome> outcome, int sent, int paused) {
+    boolean isTimeKnown = knowsTime.getAsBoolean();
     if (sent == ATTEMPTS || paused == PAUSES) {
       outcome.completeExceptionally(
           noQuorum(sent == 0 ? "nothing was saved" : "it is not known whether this was saved"));
-    } else if (!log.inTouch()
-        || !(knowsTime.getAsBoolean() || TIMELESS.contains(command.getKindCase()))) {
+    } else if (!log.inTouch() || !(isTimeKnown || TIMELESS.contains(command.getKindCase()))) {
       // Sent now, it might commit much later, with a stale timestamp, or have a wrong clock's.
       timer.schedule(
           () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
     } else {
       retries.increment(sent == 0 ? 0 : 1);
-      long nowMs = knowsTime.getAsBoolean() ? clusterTimeMs.getAsLong() : 0;
+      long nowMs = isTimeKnown ? clusterTimeMs.getAsLong() : 0;
       log.append(command.setTimestampMs(nowMs).build().toByteArray(), ATTEMPT)
           .thenApply(CommandSubmitter::parse)
           .whenComplete(

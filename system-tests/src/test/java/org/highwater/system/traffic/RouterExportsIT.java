@@ -107,10 +107,10 @@ class RouterExportsIT {
   /**
    * Loses every thousandth datagram until the queries are admitted, and then one in a thousand at
    * random. Admission allows for the worst recent epoch, and rightly refuses the share after one
-   * that lost twice as many by chance. The seed loses at most six in any epoch.
+   * that lost twice as many by chance.
    */
   private static Datagrams losingOneInAThousand(Datagrams output, AtomicBoolean atRandom) {
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom();
     AtomicLong sent = new AtomicLong();
     return datagram -> {
       if ((atRandom.get() ? random.nextLong() : sent.incrementAndGet()) % 1_000 != 0) {

@@ -99,7 +99,7 @@ final class Routers {
   /** Flows of 10 s from many sources, each exported as it ends. They start at an even rate. */
   static void manyFlows(IpfixExporter exporter, int flowsAMs)
       throws IOException, InterruptedException {
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom();
     RecordBatch flow = flow(0, 0, FLOW_BYTES);
     for (long ms = System.currentTimeMillis(); ; ms++) {
       sleepUntil(ms);
@@ -117,7 +117,7 @@ final class Routers {
 
   /** Packets sampled at random, 1 in 1,024. Host h gets h Gbit/s, from port 1000 + h. */
   static void sflow(Datagrams output, int... hosts) throws IOException, InterruptedException {
-    SplittableRandom random = new SplittableRandom(1);
+    SplittableRandom random = new SplittableRandom();
     SflowAgent agent = new SflowAgent(output, 1_024);
     RecordBatch[] flows = new RecordBatch[hosts.length];
     double[] dueMs = new double[hosts.length];
