@@ -1,5 +1,7 @@
 # I-3. A stalled writer, and drops that the switch caused, read as no traffic
 
+**Open.** With `trust_silence`, a writer or an exporter that stalls or dies reads as no traffic, so `ok` answers are too low. The default is not affected.
+
 ## How it showed
 
 While tcpdump was paused for 10 s, answers were `ok` with 2,000 and 0 of 10,000 packets. When the switch was paused for 3 s and tcpdump's buffer of 1 MB overflowed, the answer was `ok` with 6,585.
@@ -25,6 +27,7 @@ And a calm switch rested for up to 900 ms, and so held up a burst by itself. A l
 `aWriterThatIsSteadilyLateHasNoBacklog` and `PollScheduleTest` cover the two healthy cases.
 
 On real processes, once each: the epochs in which tcpdump was paused came exactly in revision 1. The epoch of the overflow was `missing`, and the next was in revision 0. With steady traffic, and with none, every epoch was exact in revision 0.
+`PipeGapsTest.aStalledWriterDoesNotLeaveAnEpochShortWhereSilenceIsTrusted` is marked as expected to fail. Nothing was tried, since the setting asks for just this: a stalled writer and a quiet link both leave the pipe empty.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # I-5. A line card that stopped exporting was taken to be idle after a minute
 
+**Open.** If a line card's exporter is already silent when its switch starts, `ok` answers lack that card's traffic until it speaks again.
+
 ## How it showed
 
 One of a router's two observation domains fell silent. After nine `missing` epochs, every answer was `ok` with 5,000 of 50,000 packets.
@@ -15,6 +17,7 @@ A stream that has carried traffic is waited for until it speaks again, or the sa
 ## Test
 
 `ExportGapsTest.aDomainThatHasFallenSilentIsNotTakenToBeIdle` and `aSilentDomainIsNamedUntilItIsBack` failed before the fix. On real processes the switch stayed `missing` for all 80 s.
+`norIsItAfterTheSwitchHasRestarted` has 5,000 of 50,000 bytes in complete epochs, and is marked as expected to fail. Nothing was tried. The next step would be to have the streams named in the configuration, or saved across a restart.
 
 ## Cost
 

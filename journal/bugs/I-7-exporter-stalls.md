@@ -1,5 +1,7 @@
 # I-7. An exporter that stalled gave short `ok` answers
 
+**Open.** A pause of about 2 s of an sFlow agent that sends few samples in full datagrams, such as 15 a second, can pass for chance. Its samples are then counted in the next epoch, and `ok` answers can be off by half.
+
 ## How it showed
 
 An IPFIX exporter was silent for 15 s and then sent its backlog: revisions said `ok` with 49,000 and 30,000 of 50,000 packets. pmacct was paused for 2.5 s over a close: the first answer was `ok` with [26,012, 34,391] for a true 50,000.
@@ -34,6 +36,8 @@ So did `aHarmlessPauseOfAnAgentDoesNotHideTheNext`, `aLongPauseOfAnAgentThatSend
 On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in a pause of 20 s. Each was back in the first or second whole epoch after it.
 A pause of 7 s that ended about 2 s after an export was due is at the limit of what shows. With softflowd's default buffer it was caught in one of two runs, and the other gave two wrong answers. With the documented buffer such pauses lost nothing.
 `lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
+`aPauseOfAnAgentWithFifteenSamplesASecondSpoilsItsEpochs` is marked as expected to fail. In 12 of its 20 runs the epoch is complete, with 49 to 72% of its samples. With so few samples the stated bound is wide, but it does not allow for this.
+A stricter limit would take healthy agents out, whose random gaps can be as long. The next step would be to put the samples of a long gap over a close into the bound of both epochs.
 
 ## Cost
 

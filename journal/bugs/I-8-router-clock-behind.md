@@ -1,5 +1,7 @@
 # I-8. A router's slow clock hid the start of an attack
 
+**Open.** With `trust_silence`, a router's clock that is under 2 s behind can go unnoticed, and shortens the wait for long flows by as much. An `ok` answer can then lack the start of such a flow.
+
 ## How it showed
 
 A router's clock was 8 s behind, as every header showed. A long flow's first epoch was `ok` with 500 of 5,000,500 packets. A step of the switch's own clock put 8 s of sFlow samples into one complete epoch.
@@ -19,6 +21,7 @@ The listener compares the wall clock with the monotonic one, and a step of over 
 At first only a second was allowed either way, which kept out a sound router whose datagrams took 2 s to arrive (`datagramsThatTakeTwoSecondsToArriveAreInEveryEpoch`).
 Allowing more brought the bug back under `trust_silence`, where no epoch waits for the headers: with a clock 3 s behind, a complete epoch had 500 of 800,500 bytes. So there the first limit still holds (`aSlowClockDoesNotHideALongFlowWhereSilenceIsTrusted`).
 On real processes the switch was `missing`, and counted `exporter_clock_wrong`.
+`norDoesAClockThatIsOnlyALittleSlow` has 500 of 800,500 bytes in a complete epoch, with a clock 1.9 s behind and a record that waits a second for a scan. It is marked as expected to fail. The next step would be to wait longer by the lag that headers may have.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # I-9. A pipe's switch counted frames that it could not read, and still contributed
 
+**Open.** The sequence numbers of IPFIX in a pipe are not read, so `ok` answers lack records that were lost before the pipe. Drops that pcapng declares only after an epoch's seal do not take that epoch back.
+
 ## How it showed
 
 With `tcpdump -s 30` the switch counted 39,999 damaged frames, and answered `ok` with a total of 0. Frames of an unknown link type, and drops that a pcapng capture declared, were ignored in the same way.
@@ -17,6 +19,7 @@ Nor does a short frame whose ports or flags were captured and are really 0. The 
 ## Test
 
 Five cases of `PipeGapsTest` fail without the fix, and `aFrameThatWasMalformedOnTheWireSpoilsNothing` is their control. A real switch behind `tcpdump -s 30` was `missing` from both epochs that were judged.
+`ipfixRecordsThatWereLostBeforeThePipeSpoilTheirEpoch` is marked as expected to fail. Nothing was tried. The next step would be to check a live pipe's numbers as a listener does.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # L-13. One wrong clock at a restart of all coordinators set the state's time ahead for good
 
+**Open.** If a coordinator's clock is over a minute ahead when it forms a new cluster, no query begins until the true time has nearly reached that clock's. Form the cluster anew with right clocks.
+
 ## How it showed
 
 One of three coordinators started with its clock a day ahead, and a client retried a cancel there. The query's `last_epoch` was a day away. With that coordinator gone,
@@ -24,6 +26,8 @@ So changes of members and revocations now have no timestamp while the time is un
 `QueriesTest.nothingTakesItsTimeFromACoordinatorsOwnClock` and `SavedStateFaultsTest.cancelledQueriesAreStillForgottenAfterOneTimestampFromAWildClock`.
 The script with a wrong clock on real processes was run again: the cancelled query ended with the present epoch, and the new one began 4 s after its 201.
 For the later three, `QueriesTest.aRevocationTakesNoTimeFromACoordinatorsOwnClock`, `noTokenExpiresOrLivesOnByACoordinatorsOwnClock` and `AlertDeliveryTest.leasesAreRenewedThoughTheLeaderBeganWithAWrongClock` each failed before the fix.
+`SavedStateFaultsTest.aClusterThatWasFormedByAFastClockBeginsItsQueriesInTime` is marked as expected to fail. With a clock a day ahead, its query begins a day later.
+Forming does not wait for the cluster's time, and closes every epoch up to a minute before its timestamp. Nothing was tried. The next step would be to leave that to the first tick.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 # R-1. A coordinator whose log was behind put the wrong labels into an `ok` answer
 
+**Open.** If the fleet changes both before an epoch's close and after it, the log keeps an answer from coordinators that knew of neither change. Its `missing` can then lack a switch that was enrolled, and it can count one that was retired or revoked. Its values are true of its contributors.
+
 ## How it showed
 
 A prefix list changed while one coordinator was paused. It came back just as another was lost, and so took part in a merge before its log had caught up.
@@ -21,6 +23,7 @@ A change of the fleet after an epoch's close is not insisted on. Otherwise a lon
 
 `UnusualOrdersTest.aCoordinatorThatMissedAChangeOfAListGivesNoKeyAnotherLabel` replays the case in 20 simulated runs. `StaleParticipantTest` covers the merge's check, and `StaleAnswersTest` the log's.
 The case on real processes gave no wrong answer in 20 rounds of 20.
+`StaleAnswersTest.soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose` is marked as expected to fail. Nothing was tried. The next step would be to compare the last change before the close, for which the state must keep more than the newest.
 
 ## Cost
 

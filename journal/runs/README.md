@@ -37,4 +37,5 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [The merge, and the last resort](review-of-the-merge.md)
 - [Recovery of the log](review-of-recovery.md)
 - [The second readers' own fixes](review-of-the-second-fixes.md)
+- [The last fixes, and what the journal admits](review-of-the-last-fixes.md)
 - [Trying it as a new user](new-user-trials.md)

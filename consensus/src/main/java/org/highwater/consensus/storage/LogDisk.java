@@ -160,6 +160,14 @@ public final class LogDisk {
     return endsInBadEntry;
   }
 
+  /**
+   * For the moment before Ratis starts, since it may delete a segment that it cannot read, and the
+   * inspection may be long past.
+   */
+  public void requireReadableSegments() throws IOException {
+    Segments.requireReadable(current);
+  }
+
   private DiskContents read() throws IOException {
     if (snapshots.latest().isEmpty()) {
       if (DurableFiles.children(current).stream()

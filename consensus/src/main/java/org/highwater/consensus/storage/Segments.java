@@ -106,6 +106,14 @@ final class Segments {
         reader);
   }
 
+  /** Throws unless every file has a size, and the newest segment can be read to its end. */
+  static void requireReadable(Path directory) throws IOException {
+    List<LogSegmentPath> segments = list(directory);
+    if (!segments.isEmpty()) {
+      Files.copy(segments.get(segments.size() - 1).getPath(), OutputStream.nullOutputStream());
+    }
+  }
+
   /** The oldest goes first, so that a crash leaves no gap between those that remain. */
   static void deleteAll(Path directory) throws IOException {
     for (LogSegmentPath segment : list(directory)) {

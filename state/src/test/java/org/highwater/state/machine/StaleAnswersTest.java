@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a merge's participants may have missed the same change, so the log checks too. */
 class StaleAnswersTest {
@@ -74,6 +75,16 @@ class StaleAnswersTest {
 
     assertThat(isKept(query.firstEpoch(), before)).isTrue();
     assertOnlyACurrentAnswerIsKept(query.firstEpoch() + 1);
+  }
+
+  @Test
+  @ExpectedToFail("R-1: a change of the fleet after the close hides one from before it")
+  void soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose() {
+    replica.request(Command.newBuilder().setEnrol("16"));
+    replica.nowMs = Epochs.closeMs(query.firstEpoch() + 1);
+    replica.request(Command.newBuilder().setEnrol("17"));
+
+    assertThat(isKept(query.firstEpoch() + 1, before)).isFalse();
   }
 
   @Test
