@@ -11,6 +11,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [The promises, checked after the report path was rewritten](fault-check-after-the-rewrite.md)
 - [Bad disks and changes of members, under load](log-under-load.md)
 - [The promises, checked after the merge was sharded](fault-check-of-the-sharded-merge.md)
+- [The promises, checked after the first fixes](promises-after-the-first-fixes.md)
 - [Tests that were changed after they failed](test-changes.md), and what a second reader made of each change
 
 ## Benchmarks
