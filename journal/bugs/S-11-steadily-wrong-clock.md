@@ -1,5 +1,7 @@
 # S-11. A live switch with a steadily wrong clock put traffic in the wrong epochs
 
+**Open.** A live switch whose clock is 250 to 500 ms off can still contribute. If its input is stamped by that clock, up to a tenth of an epoch's traffic is in the `ok` answers of the epoch beside it.
+
 ## How it showed
 
 A switch listened to pmacct's sFlow with its clock 3 s ahead. Two `ok` answers gave 20,352 packets for a true 31,940, and 31,888 for a true 20,000, both outside their intervals.
@@ -17,6 +19,7 @@ A switch on live input seals an epoch as partial, and says `epochs_by_wrong_cloc
 
 `ClockStepTest.aLiveSourceContributesOnlyWhileItsClockAgreesWithTheCluster` fails without the fix. `aTraceHasItsOwnTimesAndContributesWhateverTheClock` and `oldNewsAfterAPauseIsNoWrongClock` are its controls.
 In the first case the real switch is now `missing` from every epoch.
+`norDoesItWithAClockThatIsOnlyALittleWorseThanAllowed` is marked as expected to fail. The next step would be to measure the message's way by a round trip.
 
 ## Cost
 

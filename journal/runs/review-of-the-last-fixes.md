@@ -19,6 +19,7 @@ Each now has a marked test, which was also run without its mark to see why it fa
 | [I-7](../bugs/I-7-exporter-stalls.md) | a pause of 2 s at 15 samples a second | the same; the test shows the count, and not an answer's bound |
 | [I-9](../bugs/I-9-unreadable-frames-in-a-pipe.md) | a gap in the sequence numbers of IPFIX in a pipe | the same |
 | [I-16](../bugs/I-16-stragglers-at-a-close.md) | a packet after a pipe's seal | the same; only traces are excused |
+| [S-11](../bugs/S-11-steadily-wrong-clock.md) | a live switch whose clock is 250 to 500 ms off | no input gives a wrong `ok` |
 | [L-13](../bugs/L-13-wrong-clock-sets-time-ahead.md) | forming on a fast clock | a query begins within 10 s; no data is lost |
 | [R-1](../bugs/R-1-stale-coordinator-gives-wrong-labels.md) | changes of the fleet on both sides of a close | `missing` is every other enrolled device |
 
@@ -27,7 +28,6 @@ These were judged by reading, and left as they are:
 - **Q-1.** A request without a stamp, whose close is held back too, can undo a later change. Its outcome was unknown to its client, and the coordinator cannot tell it from a new request.
 - **L-3.** A start that is forced by mistake, or the disk of a trial restore, replaces the cluster's history. Both take an operator's act.
 - **I-4.** A `sampling_rate` that is promised falsely, or a rate that changes and changes back between two options, leaves no trace, like the cases of K-2.
-- **S-11.** A switch's clock that is 250 to 500 ms off passes, and moves up to a tenth of an epoch's records to the next. They are in the epoch of their own timestamps.
 
 ## What held
 
