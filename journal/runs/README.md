@@ -25,6 +25,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [`kestrel` and `growth` with the merge in shards](kestrel-with-shards.md)
 - [All results after the report path was rewritten](results-after-the-rewrite.md)
 - [Distinct counts at full size](distinct-counts-at-full-size.md), on full links and under the spread attacks
+- [What the first fixes cost](cost-of-the-first-fixes.md) on `wide`, where two runs of three fell behind
 
 ## Reviews
 
