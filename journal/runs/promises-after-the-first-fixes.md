@@ -84,9 +84,12 @@ Three scenarios ran at once on four cores, beside one longer run on four others.
 | `real-exporters`, with the corrected check | none | 13 to 26 | passed |
 | the command of `recorder-5`, with `--faults 10` | 8601 | 21 at its start, 13 at its end | passed, with 1,378 answers and revisions |
 | the command of `chaos-5`, with `--faults 6 --kinds kill-all,flapping,kill-two` and no meter on the wire | 8801 | 24, at most 34 | `lab check` passed, with 8,977 answers and revisions; but see below |
+| `overload`, alone on eight cores | 8701 | 11 to 32 | **failed,** only because admission refused 2 of the 500 queries. Every answer was `ok`, had all 200 switches, and was read within 1,827 ms |
 
 In seed 8801 an epoch closed within half a second of the majority's return from `kill-all`. The last resort answered all 240 queries with `no_data` at 2.6 s, and revision 1 had every switch at 8.2 s.
 `lab check` excuses that epoch, since it lacked a majority. It is a cost of the fix for K-4, and five coordinators that had just started shared four cores with the switches. The same seed was not run on `71beb445`.
+
+`overload` was then run on `71beb445` with the same seed, at a load of 11 to 43. It refused 3 of the 500, so the refusals are not new, and they break no promise. It **failed** with 4,473 answers missing, and none at all in its last nine epochs (K-3).
 
 ## Each promise
 
@@ -107,10 +110,10 @@ In seed 8801 an epoch closed within half a second of the majority's return from 
 | P8 | **broken** by an open bug; no run met it | K-16, R-3, K-3, R-10 |
 | P9 | **broken** by an open bug; no run met it | K-3, R-3, R-10, K-16 |
 | P11 | **broken** by an open bug; no run met it | L-5 |
-| P17 | **broken** by an open bug; no run met it | L-13 |
-| P19 | **broken** by an open bug; no run met it | R-1, K-2 |
+| P17 | **broken** by an open bug; no run met it | L-13, S-11 |
+| P19 | **broken** by an open bug; no run met it | R-1, K-2, S-11 |
 | P21 | **broken** by an open bug; no run met it | K-2 |
-| P23 | **broken** by an open bug; no run met it | I-16 |
+| P23 | **broken** by an open bug; no run met it | S-11, I-16 |
 | P24 | **broken** by an open bug; no run met it | I-9 |
 | P25 | **broken** by an open bug; no run met it | R-1 |
 | P32 | **broken** by an open bug; no run met it | Q-15 |
