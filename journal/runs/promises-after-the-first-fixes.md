@@ -111,11 +111,11 @@ In seed 8801 an epoch closed within half a second of the majority's return from 
 | P9 | **broken** by an open bug; no run met it | K-3, R-3, R-10, K-16 |
 | P11 | **broken** by an open bug; no run met it | L-5 |
 | P17 | **broken** by an open bug; no run met it | L-13, S-11 |
-| P19 | **broken** by an open bug; no run met it | R-1, K-2, S-11 |
+| P19 | **broken** by an open bug; no run met it | K-2, S-11 |
 | P21 | **broken** by an open bug; no run met it | K-2 |
+| P22 | **broken** by an open bug; no run met it | R-1 |
 | P23 | **broken** by an open bug; no run met it | S-11, I-16 |
 | P24 | **broken** by an open bug; no run met it | I-9 |
-| P25 | **broken** by an open bug; no run met it | R-1 |
 | P32 | **broken** by an open bug; no run met it | Q-15 |
 | P33 | **broken** by an open bug; no run met it | Q-7, Q-8, Q-9, K-12, K-7, S-7 |
 | P40 | **broken** by an open bug; no run met it | PF-7 |
@@ -129,10 +129,10 @@ In seed 8801 an epoch closed within half a second of the majority's return from 
 | P68 | **broken** by an open bug; no run met it | L-2 |
 | P71 | **broken** by an open bug; no run met it | K-8 |
 | P72 | **broken** by an open bug; not checked | K-8 |
-| P10, P12, P16, P18, P20, P22, P26, P27, P28, P29, P30, P31, P34, P36, P37, P39, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P57, P58, P59, P60, P63, P64, P65, P66, P70, P73, P75 | held | |
+| P10, P12, P16, P18, P20, P25, P26, P27, P28, P29, P30, P31, P34, P36, P37, P39, P43, P44, P45, P46, P47, P48, P49, P50, P51, P52, P57, P58, P59, P60, P63, P64, P65, P66, P70, P73, P75 | held | |
 | P38, P42, P69, P74 | not checked | |
 
-"Held" means that no run broke it, on 4 to 15 switches, and that no open bug is known to. Some were checked only in part.
+"Held" means that no run broke it, on 4 to 15 switches (200 in `overload`), and that no open bug is known to. Some were checked only in part.
 P20 was checked without the spread flood, P51 for its peaks, P52 without the console, and P73 without a first build. P57 and P66 met only the bad input and attacks that these runs have.
 
 **Not run:** `chaos-storms`, `recorder-clocks`, `lab/plant`, the seeds of the earlier check, 4,000 switches, and changes of members under load. So P17 was checked with coordinators' clocks at most 10 s off.
