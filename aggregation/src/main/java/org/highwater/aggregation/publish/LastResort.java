@@ -56,6 +56,10 @@ public final class LastResort {
   private long owedEpoch;
 
   private long outOfTouchMs;
+  private long inTouchMs = Long.MIN_VALUE / 2;
+
+  /** The cluster's time when the log was first current after a start, or a gap of over an epoch. */
+  private long backAtMs;
 
   /**
    * @param random secret
@@ -134,8 +138,14 @@ public final class LastResort {
       done = false;
     }
     long nearest = Epochs.at(clusterMs + Epochs.LENGTH_MS / 2) - 1;
-    if (inTouch && Math.abs(clusterMs - Epochs.closeMs(nearest)) <= TimeBudget.SILENCE_MS) {
-      owedEpoch = nearest;
+    if (inTouch) {
+      backAtMs = now - inTouchMs > Epochs.LENGTH_MS ? clusterMs : backAtMs;
+      inTouchMs = now;
+      // An election may span the close, but an outage may not.
+      long closeMs = Epochs.closeMs(nearest);
+      if (backAtMs <= closeMs && Math.abs(clusterMs - closeMs) <= TimeBudget.SILENCE_MS) {
+        owedEpoch = nearest;
+      }
     }
     outOfTouchMs = inTouch ? outOfTouchMs : now;
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Observations.Revision;
@@ -16,6 +17,7 @@ import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
 import org.highwater.lab.simulation.invariant.Findings;
 import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,37 @@ class LastResortTest {
     timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 1));
 
     assertThat(uses()).isEqualTo(atStart);
+  }
+
+  /** The coordinators are cold, and their log comes back at various moments after the close. */
+  @Test
+  void anEpochThatClosedJustBeforeTheEndOfAnOutageWaitsForAWholeMerge() {
+    long closeMs = Epochs.closeMs(FIRST + 2);
+    int runs = 0;
+    for (int aheadMs = 100; aheadMs <= 700; aheadMs += 100) {
+      start(4, Scenario.STANDARD);
+      timeline.runUntil(closeMs - 8_000);
+      cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
+      cluster.coordinators.forEach(each -> each.mergeDelayMs = 3_000);
+      timeline.runUntil(closeMs - aheadMs);
+      cluster.coordinatorHosts().forEach(Host::start);
+      timeline.runUntil(closeMs + Epochs.DEADLINE_MS);
+      cluster.coordinators.forEach(each -> each.mergeDelayMs = 0);
+      timeline.runUntil(closeMs + 20_000);
+
+      if (hadNoLeader(closeMs - aheadMs, closeMs)) {
+        runs++;
+        assertThat(cluster.seen.revisions(1, FIRST + 2).get(0).answer().contributors())
+            .as("revision 0, after a start %d ms before the close", aheadMs)
+            .isEqualTo(cluster.enrolled());
+      }
+    }
+    assertThat(runs).isGreaterThan(2);
+  }
+
+  private boolean hadNoLeader(long fromMs, long untilMs) {
+    return LongStream.iterate(fromMs, ms -> ms <= untilMs, ms -> ms + 25)
+        .noneMatch(ms -> cluster.seen.leaderless.subSet(ms, ms + 25).isEmpty());
   }
 
   /** Faults on top leave some logs behind, and new queries keep coming. */
