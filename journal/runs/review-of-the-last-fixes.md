@@ -45,3 +45,17 @@ These were judged by reading, and left as they are:
 | `KnownGapsTest` | the floor rose from 50 to 70%. Marked cases that run many seeds fail at the first bad one, so they do not show that another seed has got worse |
 | `StillFleet`, and the new argument of `Alerter.start` | as strict |
 | `CombinedFaultsIT.openSegmentsThatCannotBeOpenedForAWhileAreKept` | the same assertions. The new check now stops it before Ratis does, so no test shows any more that Ratis is told to throw |
+
+## Three later changes
+
+Another reader judged these, by reading and with a few simulations on one core. No real process was run.
+
+- **[R-12](../bugs/R-12-last-resort-just-after-an-outage.md) has one flaw at `8f50f5c1`.** It notes the moment of a return in the cluster's time, which just after a start can still be the coordinator's own clock.
+  One of three was restarted with its clock an hour ahead, and the clock was put right 5 s later. In slow merges afterwards it proposed no answer, against 12 before the change. The other two still kept the deadline.
+  Noting the moment by the monotonic clock gave 12 again, and R-12's test still passed.
+  The last resort worked, and the deadline held, in the later epochs after a restart of all, after a pause of all for 8 s, and with two of five lost.
+  By reading, a cluster's first epochs and congestion lose it only where the log was not current at the close, nor for over 4 s before it.
+  R-12's test fails without the fix. It does not ask that the last resort returns after the outage.
+- **L-17's check before Ratis starts held,** by reading. An absent or empty directory passes, the bytes are not parsed, and a damaged log is set aside before it. The inspection already reads the same files, and a failed start is tried again.
+- **The old check of `softflowd-control` was wrong, and `heard_from` is as strict as it can be.** The first export comes 5 s or more into the run, and a stream counts from its first whole epoch, so the epoch of seconds 5 to 10 cannot have the switch.
+  The saved outputs show that epoch alone `missing`, at `71beb445` too. Only it is excused, only in that scenario, and a wrong total in it would still fail.
