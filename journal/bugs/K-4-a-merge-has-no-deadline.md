@@ -18,9 +18,11 @@ The deadline still needs a log that commits: see [R-10](R-10-cold-switches-starv
 ## Test
 
 `KnownGapsTest.aSlowMergeGivesUpContributorsBeforeTheDeadline` and `FullLinksTest.fiveCoordinatorsKeepTheDeadlineOnLinksThatCarryOnlyPartOfTheReports` failed before, and pass. So does seed 53673.
-`LastResortTest` checks contributors, the reason, revisions, truth through faults, and that calm traffic never uses it. The runs that need many machines, or 4,000 switches, were not repeated.
+`LastResortTest` checks contributors, the reason, revisions, truth through faults, and that calm traffic never uses it. The fault runs that need many machines, or 4,000 switches, were not repeated.
 
 ## Cost
 
 A merge that would have been read between about 2.7 and 3 s is now overtaken by an answer with fewer switches. A share can then be `degraded` in a large fleet. An `ok` answer may now have a `reason`.
 A merge that lasts beyond 2.2 s costs each coordinator up to about 120 ms of its workers' time.
+With 4,000 cold switches on one machine, two of three runs kept the deadline but lost most switches for their whole length. This fix may be part of the cause: see [R-10](R-10-cold-switches-starve-coordinators.md).
+It also caused [R-11](R-11-overtaken-merge-ends-revisions.md) and [R-12](R-12-last-resort-just-after-an-outage.md), which are fixed.

@@ -11,10 +11,11 @@ All five coordinators were killed and restarted, and the log came back 310 ms af
 ## Fix
 
 A coordinator whose log has not been current since its start, or for over an epoch, owes only the epochs that close after it is back.
+The first form of the fix kept that moment in the cluster's time. A second reader showed that a fast clock at a restart then switched that coordinator's last resort off, so it is now monotonic.
 
 ## Test
 
-`LastResortTest.anEpochThatClosedJustBeforeTheEndOfAnOutageWaitsForAWholeMerge` failed before the fix. The first case depends on the moment of a restart, and was not run again.
+`LastResortTest.anEpochThatClosedJustBeforeTheEndOfAnOutageWaitsForAWholeMerge` failed before the fix, and `aCoordinatorThatStartedWithAFastClockStillHasIt` failed with its first form. The first case depends on the moment of a restart, and was not run again.
 
 ## Cost
 

@@ -58,7 +58,7 @@ public final class LastResort {
   private long outOfTouchMs;
   private long inTouchMs = Long.MIN_VALUE / 2;
 
-  /** The cluster's time when the log was first current after a start, or a gap of over an epoch. */
+  /** When the log was first current after a start, or after a gap of over an epoch. Monotonic. */
   private long backAtMs;
 
   /**
@@ -139,11 +139,11 @@ public final class LastResort {
     }
     long nearest = Epochs.at(clusterMs + Epochs.LENGTH_MS / 2) - 1;
     if (inTouch) {
-      backAtMs = now - inTouchMs > Epochs.LENGTH_MS ? clusterMs : backAtMs;
+      backAtMs = now - inTouchMs > Epochs.LENGTH_MS ? now : backAtMs;
       inTouchMs = now;
       // An election may span the close, but an outage may not.
-      long closeMs = Epochs.closeMs(nearest);
-      if (backAtMs <= closeMs && Math.abs(clusterMs - closeMs) <= TimeBudget.SILENCE_MS) {
+      long sinceCloseMs = clusterMs - Epochs.closeMs(nearest);
+      if (now - backAtMs >= sinceCloseMs && Math.abs(sinceCloseMs) <= TimeBudget.SILENCE_MS) {
         owedEpoch = nearest;
       }
     }

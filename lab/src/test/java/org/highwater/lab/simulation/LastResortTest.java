@@ -3,6 +3,7 @@ package org.highwater.lab.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -98,6 +99,25 @@ class LastResortTest {
       }
     }
     assertThat(runs).isGreaterThan(2);
+  }
+
+  @Test
+  void aCoordinatorThatStartedWithAFastClockStillHasIt() {
+    start(4, Scenario.STANDARD);
+    Host restarted = cluster.coordinatorHosts().get(0);
+    cluster.network.crash(restarted, false);
+    timeline.runUntil(timeline.nowMs() + 8_000);
+    restarted.stepClock(3_600_000);
+    restarted.start();
+    timeline.runUntil(timeline.nowMs() + 5_000);
+    restarted.stepClock(-3_600_000);
+    timeline.runUntil(Epochs.startMs(FIRST + 6) - 1_000);
+    cluster.coordinators.forEach(each -> each.mergeDelayMs += 30_000);
+    timeline.runUntil(Epochs.startMs(FIRST + 10) + 1_000);
+
+    MeterRegistry latest = cluster.seen.metrics.get(cluster.seen.metrics.size() - 1);
+    assertThat(latest.find("highwater.answers.last.resort").counters())
+        .anyMatch(counter -> counter.count() > 0);
   }
 
   private boolean hadNoLeader(long fromMs, long untilMs) {
