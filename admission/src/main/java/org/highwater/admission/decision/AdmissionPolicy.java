@@ -14,6 +14,7 @@ import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.Shortage;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
+import org.highwater.admission.traffic.ExportLag;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.Answer;
@@ -38,6 +39,7 @@ public final class AdmissionPolicy {
   private final AdmissionSettings settings;
   private final CostModel model = new CostModel();
   private final EnvelopeGrowth growth;
+  private final ExportLag lag = new ExportLag();
   private Reservations reservations;
 
   public AdmissionPolicy(AdmissionSettings settings) {
@@ -50,7 +52,8 @@ public final class AdmissionPolicy {
 
   /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
   public void refresh(List<TrafficStats> recent, Catalog catalog) {
-    TrafficSnapshot snapshot = new TrafficSnapshot(recent, catalog.enrolled(), settings);
+    TrafficSnapshot snapshot =
+        new TrafficSnapshot(lag.upToDate(recent), catalog.enrolled(), settings);
     Reservations refreshed = Reservations.of(model, snapshot, catalog.plan());
     // Most of what changed during the refresh is caught up with before anyone has to wait for it.
     Plan latest = standing(catalog).plan;

@@ -1,6 +1,7 @@
 package org.highwater.admission.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.highwater.core.budget.Budget;
 import org.highwater.core.flow.TrafficStats;
@@ -26,7 +27,6 @@ class HeadroomTest {
 
   /** Traffic has tripled everywhere, but most switches still describe the epochs before that. */
   @Test
-  @ExpectedToFail("PF-6: the statistics of switches that wait for exports are taken as current")
   void anEnvelopeCoversAStormThatOnlyThePromptSwitchesHaveReported() {
     TestNetwork network = new TestNetwork();
     for (long records : new long[] {CALM, CALM, CALM, 3 * CALM}) {
@@ -36,6 +36,51 @@ class HeadroomTest {
 
     assertThat(network.assess(PACKETS).envelope().total())
         .isGreaterThanOrEqualTo(3.0 * CALM * TestNetwork.SWITCHES);
+  }
+
+  @Test
+  void aStormIsCountedOnceAsTheExportsCatchUpAndNoLongerAfterIt() {
+    double calm = envelopeAfter(2, 1, 1, 1, 1, 1, 1);
+
+    assertThat(calm).isEqualTo(envelopeAfter(TestNetwork.SWITCHES, 1, 1, 1, 1, 1, 1));
+    assertThat(envelopeAfter(2, 1, 1, 1, 1, 3, 3, 3)).isCloseTo(3 * calm, withinPercentage(5));
+    assertThat(envelopeAfter(2, 1, 1, 1, 1, 3, 3, 3, 3)).isCloseTo(3 * calm, withinPercentage(5));
+    assertThat(envelopeAfter(2, 1, 1, 3, 3, 1, 1, 1, 1, 1, 1, 1)).isEqualTo(calm);
+  }
+
+  @Test
+  void oneSwitchsWordDoesNotRaiseTheOthersTraffic() {
+    TestNetwork network = new TestNetwork();
+    for (long claim : new long[] {CALM, CALM, CALM, CALM, 3 * CALM}) {
+      network.carry(
+          id ->
+              id < 2
+                  ? network.stats(id, id == 0 ? claim : CALM, 0, 1)
+                  : delayed(network.stats(id, CALM, 0, 1)));
+    }
+
+    assertThat(network.assess(PACKETS).envelope().total())
+        .isCloseTo(2.0 * CALM * (TestNetwork.SWITCHES + 2), withinPercentage(5));
+  }
+
+  @Test
+  @ExpectedToFail("PF-6: where every switch waits for exports, nobody knows of a storm yet")
+  void anEnvelopeCoversAStormThatNoSwitchHasReported() {
+    assertThat(envelopeAfter(0, 1, 1, 1, 1, 3))
+        .isGreaterThanOrEqualTo(3.0 * CALM * TestNetwork.SWITCHES);
+  }
+
+  /** Each epoch's traffic is so many times the calm. All but the prompt switches tell it late. */
+  private static double envelopeAfter(int prompt, int... times) {
+    TestNetwork network = new TestNetwork();
+    for (int epoch = 0; epoch < times.length; epoch++) {
+      long now = CALM * times[epoch];
+      long then = CALM * times[Math.max(0, epoch - 3)];
+      network.carry(
+          id ->
+              id < prompt ? network.stats(id, now, 0, 1) : delayed(network.stats(id, then, 0, 1)));
+    }
+    return network.assess(PACKETS).envelope().total();
   }
 
   @Test
