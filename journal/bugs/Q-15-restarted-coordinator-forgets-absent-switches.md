@@ -1,7 +1,5 @@
 # Q-15. A restarted coordinator admits queries as if absent switches did not exist
 
-**Open.** If a switch is away while a coordinator restarts, that coordinator admits queries without regard to the switch's traffic or sampling. It can give an envelope that is too low, or accept a query that the others refuse.
-
 ## How it showed
 
 `lab chaos --live --attack` broke `SAMPLES` in 1 of 10 tries (seed 8302). A query that a sampled switch could not serve was said to fit, 1.4 s after a coordinator had rejoined and just after that switch had fallen silent.
@@ -16,13 +14,13 @@ A coordinator that has restarted asks only for the statistics of switches that h
 
 ## Fix
 
-None has been tried yet. A coordinator should ask for every enrolled switch of which it knows nothing, and any peer should send what it has, even if that is no longer fresh.
+A coordinator now also names every enrolled switch of which it has nothing from the last five minutes. Any peer sends what it has of such a switch, unless another coordinator is its home.
+It asks as soon as it hears a peer or learns of the fleet, so the reply comes within the second for which admission waits.
 
 ## Test
 
-`OutagesTest.aRestartedCoordinatorLearnsTheTrafficOfASwitchThatIsAway` is marked as expected to fail. Its control, with the switch connected, passes.
-`lab/promises/check DIR restarted-admission` shows it on real processes.
+`OutagesTest.aRestartedCoordinatorLearnsTheTrafficOfASwitchThatIsAway` failed before the fix. Its control has the switch connected.
 
 ## Cost
 
-None, since nothing has been changed.
+One more bit set in a heartbeat, about once a second.

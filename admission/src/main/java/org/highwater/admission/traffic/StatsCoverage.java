@@ -27,9 +27,6 @@ public final class StatsCoverage {
    */
   public static final int STATS_TIMEOUT_MS = 6_500;
 
-  /** Five minutes, which is long enough for a switch to be restarted. */
-  private static final int SILENT_EPOCHS = 60;
-
   /** A few switches that join or lag do not hold up admission for all the others. */
   private static final double NEGLIGIBLE_PART = 0.1;
 
@@ -86,7 +83,7 @@ public final class StatsCoverage {
         .removeIf(
             wait ->
                 known.get(wait.getKey())
-                    && nowMs - wait.getValue() > SILENT_EPOCHS * Epochs.LENGTH_MS);
+                    && nowMs - wait.getValue() > TrafficStats.SILENT_EPOCHS * Epochs.LENGTH_MS);
     int connected = 0;
     int awaited = 0;
     boolean anyAbsent = false;
@@ -112,7 +109,7 @@ public final class StatsCoverage {
         .filter(
             one ->
                 one.isFreshIn(epoch)
-                    || (!idle && !fresh.get(one.device()) && one.epoch() >= epoch - SILENT_EPOCHS))
+                    || (!idle && !fresh.get(one.device()) && one.isRecentIn(epoch)))
         .toList();
   }
 }

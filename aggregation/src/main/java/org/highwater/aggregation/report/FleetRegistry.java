@@ -49,6 +49,10 @@ final class FleetRegistry implements Fleet {
   void hear(String coordinator, PeerHeartbeat heartbeat) {
     long now = clock.monotonicMs();
     if (heartbeat.getHasSwitches()) {
+      Homes before = homes.get(coordinator);
+      if (before == null || now - before.heardMs() > TimeBudget.EXPIRY_MS) {
+        askAtMs = Long.MIN_VALUE;
+      }
       homes.put(coordinator, new Homes(bits(heartbeat.getSwitches()), now));
       named.add(new Named(bits(heartbeat.getKeepingUp()), now));
       while (now - named.peek().heardMs() > TimeBudget.EXPIRY_MS) {
@@ -59,8 +63,8 @@ final class FleetRegistry implements Fleet {
   }
 
   /**
-   * Names the connected switches whose statistics message this node has missed, as it does when it
-   * is down.
+   * Names the switches whose statistics message this node has missed, as it does when it is down.
+   * Admission counts a switch that is away, too.
    */
   void askForStats(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
@@ -75,14 +79,30 @@ final class FleetRegistry implements Fleet {
     for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
       wanted.set(id, !recentStats.of(id).isFreshIn(epoch));
     }
-    heartbeat.setStatsWanted(ByteString.copyFrom(wanted.toByteArray()));
+    BitSet unknown = new BitSet();
+    enrolled.stream().filter(id -> !recentStats.of(id).isRecentIn(epoch)).forEach(unknown::set);
+    heartbeat
+        .setStatsWanted(ByteString.copyFrom(wanted.toByteArray()))
+        .setStatsUnknown(ByteString.copyFrom(unknown.toByteArray()));
   }
 
-  /** Passes on what a peer asks for, of the switches whose home is {@code self}. */
+  /** Passes on what a peer asks for, of the switches that have no home other than {@code self}. */
   void resend(String self, PeerHeartbeat asking, Consumer<StatsMessage> to) {
+    long epoch = Epochs.at(clusterTimeMs());
     BitSet wanted = bits(asking.getStatsWanted());
     wanted.and(switchesAt(self));
-    wanted.stream().forEach(id -> recentStats.resend(id, Epochs.at(clusterTimeMs()), to));
+    wanted.stream()
+        .mapToObj(recentStats::of)
+        .filter(heard -> heard.isFreshIn(epoch))
+        .forEach(heard -> to.accept(heard.newest()));
+    BitSet unknown = bits(asking.getStatsUnknown());
+    homes.keySet().stream()
+        .filter(name -> !name.equals(self))
+        .forEach(name -> unknown.andNot(switchesAt(name)));
+    unknown.stream()
+        .mapToObj(recentStats::of)
+        .filter(heard -> heard.isRecentIn(epoch))
+        .forEach(heard -> to.accept(heard.newest()));
   }
 
   private static BitSet bits(ByteString bytes) {
@@ -102,6 +122,7 @@ final class FleetRegistry implements Fleet {
   }
 
   void refresh(Catalog catalog) {
+    askAtMs = enrolled.equals(catalog.enrolled()) ? askAtMs : Long.MIN_VALUE;
     enrolled = catalog.enrolled();
     recentStats.keepOnly(enrolled, catalog.revokedSerials());
     peers =

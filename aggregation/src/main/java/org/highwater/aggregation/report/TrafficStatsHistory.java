@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
@@ -61,6 +60,14 @@ final class TrafficStatsHistory {
 
     boolean isFreshIn(long epoch) {
       return all.stream().anyMatch(stats -> stats.isFreshIn(epoch));
+    }
+
+    boolean isRecentIn(long epoch) {
+      return all.stream().anyMatch(stats -> stats.isRecentIn(epoch));
+    }
+
+    StatsMessage newest() {
+      return forecast == null ? last : forecast;
     }
   }
 
@@ -121,14 +128,6 @@ final class TrafficStatsHistory {
 
   Heard of(int device) {
     return bySwitch.getOrDefault(device, Heard.NOTHING);
-  }
-
-  /** Passes on the newest that is fresh, for a coordinator that has missed it. */
-  void resend(int device, long epoch, Consumer<StatsMessage> to) {
-    Heard heard = of(device);
-    if (heard.isFreshIn(epoch)) {
-      to.accept(heard.forecast == null ? heard.last : heard.forecast);
-    }
   }
 
   /** Forgets what switches have said that are retired, or whose certificates are revoked. */

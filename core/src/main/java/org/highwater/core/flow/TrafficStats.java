@@ -67,6 +67,14 @@ public record TrafficStats(
   /** Statistics this old are still used, so a few may be lost or late. Chosen by judgement. */
   private static final int FRESH_EPOCHS = 4;
 
+  /** Five minutes, which is long enough for a switch to be restarted. */
+  public static final int SILENT_EPOCHS = 60;
+
+  /** Whether it still stands for a switch that has gone silent, whose traffic may well return. */
+  public boolean isRecentIn(long currentEpoch) {
+    return epoch >= currentEpoch - SILENT_EPOCHS;
+  }
+
   /** Whether it still describes the switch. */
   public boolean isFreshIn(long currentEpoch) {
     return epoch

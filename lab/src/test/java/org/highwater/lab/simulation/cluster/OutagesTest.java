@@ -128,7 +128,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("Q-15: only a switch's home passes its statistics on, and it has none")
   void aRestartedCoordinatorLearnsTheTrafficOfASwitchThatIsAway() {
     assertThat(whoKnowsASwitchAfterARestart(true)).containsExactly(true, true, true);
   }
