@@ -153,10 +153,11 @@ public final class MitigateCommand implements Callable<Integer> {
         Objects.requireNonNullElse(communities, usual));
   }
 
-  /** An earlier run may have been killed, and nothing else would end its routes. */
+  /** GoBGP keeps a route until it is withdrawn, so none may outlast a run, however that ends. */
   private static void withdrawAll(GoBgp speaker, RoutePolicy policy) throws IOException {
     for (String family : policy.families()) {
       speaker.withdrawAll(family);
+      speaker.withdrawAllAtExit(family);
     }
   }
 

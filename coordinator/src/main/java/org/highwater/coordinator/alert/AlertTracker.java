@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
@@ -37,6 +39,7 @@ final class AlertTracker {
   private final AlertRule rule;
   private final Query query;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
+  private DeviceSet suspects;
   private long nextEpoch;
   private double finalThreshold;
   private boolean finished;
@@ -46,6 +49,7 @@ final class AlertTracker {
     this.query = query;
     nextEpoch = from.getNextEpoch();
     finalThreshold = from.getThreshold();
+    suspects = DeviceSet.parse(from.getSuspects());
     from.getTracksList().forEach(track -> tracks.put(Condition.of(track), track));
   }
 
@@ -59,22 +63,35 @@ final class AlertTracker {
         .setNextEpoch(nextEpoch)
         .addAllTracks(tracks.values())
         .setThreshold(finalThreshold)
+        .setSuspects(suspects.toString())
         .setFinished(finished)
         .build();
   }
 
-  /** Returns the alerts that fire or are resolved with this final answer. */
-  List<Alert> accept(Answer answer) {
+  /**
+   * Returns the alerts that fire or are resolved with this final answer.
+   *
+   * @param lost the switches that it lacks, and that the answers just before it had
+   */
+  List<Alert> accept(Answer answer, DeviceSet lost) {
     List<Alert> news = new ArrayList<>();
     Map<Condition, AlertTrack.Builder> holding = conditionsIn(answer);
+    DeviceSet stillAway = suspects.intersect(answer.missing());
+    suspects = DeviceSet.EMPTY;
     for (AlertTrack track : List.copyOf(tracks.values())) {
-      // An answer without contributors is no evidence that a key has gone.
-      boolean unknown =
-          track.getFiring()
-              && track.getKind() != Kind.DEGRADED
-              && answer.status() == Answer.Status.NO_DATA;
       boolean raisedByLaterEpoch = track.getSinceEpoch() > answer.epoch();
-      if (!unknown && !raisedByLaterEpoch && !holding.containsKey(Condition.of(track))) {
+      if (raisedByLaterEpoch || holding.containsKey(Condition.of(track))) {
+        continue;
+      }
+      boolean isOfKeys = track.getFiring() && track.getKind() != Kind.DEGRADED;
+      DeviceSet away = track.getUnknownEpochs() == 0 ? lost : stillAway;
+      if (isOfKeys && mayEnterAt(away, track)) {
+        suspects = suspects.plus(away);
+        tracks.put(
+            Condition.of(track),
+            track.toBuilder().setUnknownEpochs(track.getUnknownEpochs() + 1).build());
+      } else if (!isOfKeys || answer.status() != Answer.Status.NO_DATA) {
+        // An answer without contributors is no evidence that a key has gone.
         absent(track, answer.epoch(), news);
       }
     }
@@ -82,6 +99,17 @@ final class AlertTracker {
     nextEpoch = answer.epoch() + 1;
     finalThreshold = answer.status() == Answer.Status.NO_DATA ? finalThreshold : answer.threshold();
     return news;
+  }
+
+  /**
+   * A key that goes together with some switches probably enters there, so only an answer that has
+   * them can show that it has gone. A switch that stays away is in the end taken to carry nothing,
+   * as admission takes it, or a dead switch would keep an alert and its route for ever.
+   */
+  private static boolean mayEnterAt(DeviceSet away, AlertTrack track) {
+    return !away.isEmpty()
+        && track.getAbsentEpochs() == 0
+        && track.getUnknownEpochs() < TrafficStats.SILENT_EPOCHS;
   }
 
   /**

@@ -149,7 +149,8 @@ final class RevisionFollower {
     List<Alert> news = new ArrayList<>();
     for (Answer next;
         nextEpoch() <= lastEpoch && (next = open(nextEpoch())) != null && isFinal.test(next); ) {
-      news.addAll(tracker.accept(next));
+      DeviceSet lost = awaited == null ? DeviceSet.EMPTY : awaited.intersect(next.missing());
+      news.addAll(tracker.accept(next, lost));
       awaited = next.contributors();
       noteFinal(next.epoch(), next.revision());
       openRevisions.remove(next.epoch());

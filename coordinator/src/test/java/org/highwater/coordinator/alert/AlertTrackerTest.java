@@ -54,7 +54,8 @@ class AlertTrackerTest {
       char seen = epochs.charAt(epoch);
       IntStream ports = seen == 'x' ? IntStream.of(53) : IntStream.empty();
       for (Alert alert :
-          tracker.accept(answer(epoch, seen == '?' ? Status.NO_DATA : Status.OK, ports))) {
+          tracker.accept(
+              answer(epoch, seen == '?' ? Status.NO_DATA : Status.OK, ports), DeviceSet.EMPTY)) {
         news.add(alert.epoch() + " " + alert.kind() + " " + alert.state());
       }
     }
@@ -88,7 +89,8 @@ class AlertTrackerTest {
       news =
           tracker.accept(
               new Answer(
-                  1, epoch, 0, Status.DEGRADED, "", 0, false, none, none, null, 1, 1, 1e-6, keys));
+                  1, epoch, 0, Status.DEGRADED, "", 0, false, none, none, null, 1, 1, 1e-6, keys),
+              DeviceSet.EMPTY);
     }
     assertThat(news)
         .filteredOn(Alert::isAboutKey)
@@ -99,8 +101,9 @@ class AlertTrackerTest {
   @Test
   void keysBeyondTheLimitShareOneAlert() {
     AlertTracker tracker = tracker();
-    tracker.accept(answer(0, Status.OK, IntStream.range(0, 5000)));
-    List<Alert> news = tracker.accept(answer(1, Status.OK, IntStream.range(0, 5000)));
+    tracker.accept(answer(0, Status.OK, IntStream.range(0, 5000)), DeviceSet.EMPTY);
+    List<Alert> news =
+        tracker.accept(answer(1, Status.OK, IntStream.range(0, 5000)), DeviceSet.EMPTY);
     assertThat(news).hasSize(AlertTracker.MAX_KEYS + 1);
     assertThat(news.get(AlertTracker.MAX_KEYS).summary(Map.of()))
         .contains("5000 keys, 4900 without");
@@ -118,8 +121,8 @@ class AlertTrackerTest {
       IntStream ports = IntStream.range(0, 3).filter(port -> (bits >> port & 1) != 0);
       Answer answer = answer(epoch, Status.values()[bits / 8], ports);
       rebuilt = new AlertTracker(RULE, QUERY, rebuilt.progress());
-      List<Alert> news = lasting.accept(answer);
-      assertThat(rebuilt.accept(answer)).isEqualTo(news);
+      List<Alert> news = lasting.accept(answer, DeviceSet.EMPTY);
+      assertThat(rebuilt.accept(answer, DeviceSet.EMPTY)).isEqualTo(news);
       news.forEach(alert -> ids.add(alert.id()));
     }
     assertThat(ids).doesNotHaveDuplicates();
