@@ -1,23 +1,26 @@
-# R-3. A spread flood on one victim is merged on one core
-
-**Open.** A flood with forged sources that enters at thousands of switches, all for one address, can take 3 to 8 s to merge, however many cores there are.
+# R-3. A spread flood on one victim was merged on one core
 
 ## How it showed
 
-With real meters for 3,000 switches at 20,000 packets a second each, every coordinator had one task of 1.6 to 2.3 s, and then one reducer had one of 1.2 to 1.6 s. The answer's value was right.
+A flood with forged sources entered at 3,000 switches, at 20,000 packets a second each, all for one address. With real meters, every coordinator had one task of 1.6 to 2.3 s, and then one reducer had one of 1.2 to 1.6 s.
+The answer's value was right, but no number of cores could have made it timely. Each of those tasks also took 20 bytes for every coupon of the key.
 
 ## Cause
 
-Rows are partitioned by key, so one key is one task in `RowScan` and one in `Reducer`. `CouponSets` repeats a coupon for each switch, so combining saves nothing. The time budget assumes that work divides evenly.
+Rows are partitioned by key, so one key was one task in `RowScan` and one in `Reducer`. `CouponSets` repeated a coupon for each switch, so combining saved nothing. The time budget assumes that work divides evenly.
 
 ## Fix
 
-None has been tried yet. Count senders for each key and coupon while scanning, and divide a heavy key among tasks by the range of its coupons.
+Each step divides a large partition into pieces that any worker can take (`DividedTask`). The sketch is divided by batches of rows. The counting is divided by switch, since all of one switch's repeats must meet to be dropped.
+Each piece sends a coupon once, with the number of switches that had it. The reducer divides a large key by the range of its coupons, and adds up the ranges' counts.
+No piece sorts much more than half a million coupons, or one switch's if that has more, so a worker needs about 20 MB. Nothing is approximated, and the answer is the one that a single task gave.
 
 ## Test
 
-`SpreadFloodTest` is marked as expected to fail. On a fast processor its longest task took 1,308 ms against a limit of 1,230, so it could have passed by chance. It now also asks that no task has over an eighth of the work.
+`SpreadFloodTest` was marked as expected to fail, and now passes. Its 60 million reports took 2,413 ms of processor time in all, and the longest task took 31 ms. 19 MB of counts crossed, where 60 MB had.
+It now also checks that the answer is `ok`, and that its interval holds the number of sources. `CouponSetsTest` compares a key that is counted in pieces with a plain count, for each kind of coupon.
+The flood was not run on real processes.
 
 ## Cost
 
-None, since nothing has been changed.
+The sets of coupons between coordinators have a new format. One key's counts still go to one coordinator, and are divided among its cores only. The last resort does the same pieces on one worker.

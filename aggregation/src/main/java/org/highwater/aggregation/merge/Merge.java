@@ -4,16 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.work.DividedTask;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ListingCutoff;
@@ -26,6 +30,7 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -205,14 +210,72 @@ final class Merge {
     return Part.newBuilder().setScan(scan).setData(data).build();
   }
 
-  /** Does one scan's share of a task. If that throws, only the scan's own queries suffer. */
-  List<Part> partsOf(int scan, Supplier<List<ByteString>> work) {
+  /**
+   * Does one scan's share of a task, unless that is in several pieces, which it leaves for {@link
+   * #runScans}. If any of it throws, only the scan's own queries suffer.
+   */
+  DividedTask<List<Part>> partsOf(int scan, Supplier<DividedTask<List<ByteString>>> work) {
+    AtomicBoolean failed = new AtomicBoolean();
+    DividedTask<List<ByteString>> task = attempt(work, failed);
+    if (task == null) {
+      return DividedTask.done(List.of(failedPart(scan)));
+    }
+    List<Runnable> pieces = new ArrayList<>();
+    for (Runnable piece : task.pieces()) {
+      pieces.add(() -> attempt(() -> ran(piece), failed));
+    }
+    DividedTask<List<Part>> parts =
+        new DividedTask<>(
+            pieces,
+            () -> {
+              List<ByteString> made = failed.get() ? null : attempt(task.join(), failed);
+              return made == null
+                  ? List.of(failedPart(scan))
+                  : made.stream().map(data -> part(scan, data)).toList();
+            });
+    return pieces.size() > 1 ? parts : DividedTask.done(parts.runHere());
+  }
+
+  private static boolean ran(Runnable piece) {
+    piece.run();
+    return true;
+  }
+
+  private <T> @Nullable T attempt(Supplier<T> work, AtomicBoolean failed) {
     try {
-      return work.get().stream().map(data -> part(scan, data)).toList();
+      return work.get();
     } catch (RuntimeException e) {
       LOG.error("A scan of epoch {} failed", request.getEpoch(), e);
-      return List.of(failedPart(scan));
+      failed.set(true);
+      return null;
     }
+  }
+
+  /** Runs a task that calls {@link #partsOf}, and then each piece that is left as another task. */
+  void runScans(
+      int weight, Supplier<List<DividedTask<List<Part>>>> task, Consumer<List<Part>> onDone) {
+    run(
+        weight,
+        task,
+        scans -> {
+          Supplier<List<Part>> join =
+              () -> scans.stream().flatMap(scan -> scan.join().get().stream()).toList();
+          List<Runnable> pieces = scans.stream().flatMap(scan -> scan.pieces().stream()).toList();
+          if (pieces.isEmpty()) {
+            onDone.accept(join.get());
+          }
+          AtomicInteger left = new AtomicInteger(pieces.size());
+          for (Runnable piece : pieces) {
+            run(
+                weight,
+                () -> ran(piece),
+                unused -> {
+                  if (left.decrementAndGet() == 0) {
+                    run(join, onDone);
+                  }
+                });
+          }
+        });
   }
 
   static Part failedPart(int scan) {

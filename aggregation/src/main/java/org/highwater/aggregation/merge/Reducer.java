@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
@@ -62,15 +63,20 @@ final class Reducer {
     finishedSenders = 0;
     // These tasks are short and every participant waits for them, so they go ahead of the scans.
     if (pruned) {
-      merge.run(
+      merge.runScans(
+          Integer.MAX_VALUE,
           () -> forEachScan(received, this::totals),
           totals ->
               merge.sendParts(
                   merge.assemblerOf(group), totals, merge.message(group, shard)::setTotals));
     } else {
       pruned = true;
-      merge.run(
-          () -> forEachScan(received, (scan, data) -> Sketch.candidates(data, scan.getBuckets())),
+      merge.runScans(
+          Integer.MAX_VALUE,
+          () ->
+              forEachScan(
+                  received,
+                  (scan, data) -> DividedTask.done(Sketch.candidates(data, scan.getBuckets()))),
           candidates ->
               merge.sendToAll(
                   merge
@@ -79,35 +85,39 @@ final class Reducer {
     }
   }
 
-  private List<Part> forEachScan(
-      List<Part> received, BiFunction<Scan, List<byte[]>, ByteString> reduce) {
+  private List<DividedTask<List<Part>>> forEachScan(
+      List<Part> received, BiFunction<Scan, List<byte[]>, DividedTask<ByteString>> reduce) {
     Map<Integer, List<Part>> byScan = new TreeMap<>();
     for (Part part : received) {
       byScan.computeIfAbsent(part.getScan(), scan -> new ArrayList<>()).add(part);
     }
-    List<Part> reduced = new ArrayList<>();
+    List<DividedTask<List<Part>>> reduced = new ArrayList<>();
     byScan.forEach(
         (index, ofScan) -> {
           Scan scan = requireNonNull(request).getScans(index);
           List<byte[]> data = ofScan.stream().map(part -> part.getData().toByteArray()).toList();
-          reduced.addAll(
+          reduced.add(
               ofScan.stream().anyMatch(Part::getFailed)
-                  ? List.of(Merge.failedPart(index))
-                  : merge.partsOf(index, () -> List.of(reduce.apply(scan, data))));
+                  ? DividedTask.done(List.of(Merge.failedPart(index)))
+                  : merge.partsOf(index, () -> reduce.apply(scan, data).then(List::of)));
         });
     return reduced;
   }
 
   /** The keys that reach the cutoff, from all participants' counts of one partition. */
-  ByteString totals(Scan scan, List<byte[]> counts) {
+  DividedTask<ByteString> totals(Scan scan, List<byte[]> counts) {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     KeyTable keys = merge.newTable(scan.getQuery());
     if (measurement.measure().isDistinct()) {
-      CouponSets.ofThread()
-          .count(counts, keys, PairSampling.of(measurement), scan, merge.request.getSeed());
-    } else {
-      counts.forEach(keys::addSums);
+      return CouponSets.count(
+              counts, keys, PairSampling.of(measurement), scan, merge.request.getSeed())
+          .then(counted -> heaviest(scan, counted));
     }
+    counts.forEach(keys::addSums);
+    return DividedTask.done(heaviest(scan, keys));
+  }
+
+  private static ByteString heaviest(Scan scan, KeyTable keys) {
     // One more than an answer may list, which is what tells the assembler where to cut.
     ByteSink totals = new ByteSink();
     for (int key : keys.largest(scan.getCutoff(), ListingCutoff.MAX_KEYS + 1)) {

@@ -2,15 +2,21 @@ package org.highwater.aggregation.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.rows.Runs;
 import org.highwater.aggregation.rows.Schema;
+import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
+import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Scan;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +25,29 @@ import org.jspecify.annotations.Nullable;
  * The three readings of one measurement's rows, over one set of contributors: their declarations,
  * the sketch, and the counts of the candidate keys. Immutable, so several threads may each read a
  * partition. The cost does not depend on which switches are left out.
+ *
+ * <p>All of one key's rows are in one partition, and a flood can give one key most of an epoch's.
+ * So a large partition is read in pieces: by batches for its sketch, and by switches for its
+ * counts.
  */
 final class RowScan {
   /** Stands in {@link #devices} for a contribution that is left out. */
   static final int LEFT_OUT = -1;
+
+  /** One task sketches about so many words at most, which takes some 10 ms. */
+  private static final int TASK_WORDS = 1 << 22;
+
+  /**
+   * A partition's sketch, and how its rows are best divided for counting.
+   *
+   * @param slices the contribution with which each task begins, and that at which the last ends
+   */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  record Sketched(Sketch sketch, int[] slices) {}
+
+  /** The sketch of some batches, and their rows by contribution. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Piece(Sketch sketch, int[] rows) {}
 
   private final Schema schema;
   private final int index;
@@ -91,8 +116,27 @@ final class RowScan {
   }
 
   /** Adds each sum's amount, or 1 for each coupon below the cut, to its key's bucket. */
-  Sketch sketch(List<RowBatch> batches, Scan scan, int partition) {
+  DividedTask<Sketched> sketch(List<RowBatch> batches, Scan scan, int partition) {
+    List<Supplier<Piece>> pieces = new ArrayList<>();
+    Runs runs = new Runs(schema, index, partition, scan.getPartitions());
+    int first = 0;
+    do {
+      int end = first;
+      for (long words = 0; end < batches.size() && words < TASK_WORDS; end++) {
+        runs.openRows(batches.get(end));
+        words += runs.wordsLeft();
+      }
+      List<RowBatch> some = batches.subList(first, end);
+      pieces.add(() -> sketchPiece(some, scan, partition));
+      first = end;
+    } while (first < batches.size());
+    return DividedTask.of(pieces, RowScan::join);
+  }
+
+  private Piece sketchPiece(List<RowBatch> batches, Scan scan, int partition) {
     Sketch sketch = new Sketch(scan.getBuckets(), scan.getCutoff());
+    // A switch has few rows for one key of a sum, so those need no dividing.
+    int[] rows = new int[sampling == null ? 0 : devices.length];
     Runs runs = new Runs(schema, index, partition, scan.getPartitions());
     for (RowBatch batch : batches) {
       for (runs.openRows(batch); runs.next(); ) {
@@ -100,10 +144,30 @@ final class RowScan {
           sketchSums(runs, sketch);
         } else if (deviceOf(runs) != LEFT_OUT) {
           sketchCoupons(runs, sketch, requireNonNull(sampling).cut(scan.getLevel()));
+          rows[runs.contribution()] += (runs.to - runs.from) / (runs.keyWords() + 1);
         }
       }
     }
-    return sketch;
+    return new Piece(sketch, rows);
+  }
+
+  private static Sketched join(List<Piece> pieces) {
+    Piece all = pieces.get(0);
+    for (Piece more : pieces.subList(1, pieces.size())) {
+      all.sketch().add(more.sketch());
+      Arrays.setAll(all.rows(), at -> all.rows()[at] + more.rows()[at]);
+    }
+    IntArrayList slices = IntArrayList.of(0);
+    long inSlice = 0;
+    for (int contribution = 0; contribution < all.rows().length; contribution++) {
+      if (inSlice > 0 && inSlice + all.rows()[contribution] > CouponSets.TASK_COUPONS) {
+        slices.add(contribution);
+        inSlice = 0;
+      }
+      inSlice += all.rows()[contribution];
+    }
+    slices.add(Integer.MAX_VALUE);
+    return new Sketched(all.sketch(), slices.toIntArray());
   }
 
   private void sketchSums(Runs runs, Sketch sketch) {
@@ -129,20 +193,33 @@ final class RowScan {
   /**
    * Writes what a partition holds for the keys of the candidate buckets: each key's sum, or for a
    * distinct count its {@link CouponSets set of coupons}.
+   *
+   * @param slices from the partition's {@link #sketch}
    */
-  MessageSplitter count(List<RowBatch> batches, Scan scan, int partition, long[] candidates) {
-    Counter counter = new Counter(scan, candidates);
-    if (Arrays.stream(candidates).anyMatch(word -> word != 0)) {
-      Runs runs = new Runs(schema, index, partition, scan.getPartitions());
-      for (RowBatch batch : batches) {
-        for (runs.openRows(batch); runs.next(); ) {
-          if (deviceOf(runs) != LEFT_OUT) {
-            counter.add(runs);
-          }
+  DividedTask<List<ByteString>> count(
+      List<RowBatch> batches, Scan scan, int partition, long[] candidates, int[] slices) {
+    if (Arrays.stream(candidates).allMatch(word -> word == 0)) {
+      return DividedTask.done(List.of());
+    }
+    List<Supplier<List<ByteString>>> pieces = new ArrayList<>();
+    for (int slice = 1; slice < slices.length; slice++) {
+      Runs runs =
+          new Runs(schema, index, partition, scan.getPartitions())
+              .ofContributions(slices[slice - 1], slices[slice]);
+      pieces.add(() -> countPiece(batches, runs, new Counter(scan, candidates)));
+    }
+    return DividedTask.of(pieces, counts -> counts.stream().flatMap(List::stream).toList());
+  }
+
+  private List<ByteString> countPiece(List<RowBatch> batches, Runs runs, Counter counter) {
+    for (RowBatch batch : batches) {
+      for (runs.openRows(batch); runs.next(); ) {
+        if (deviceOf(runs) != LEFT_OUT) {
+          counter.add(runs);
         }
       }
     }
-    return counter.write();
+    return counter.write().sinks.stream().map(ByteSink::toByteString).toList();
   }
 
   /** The candidate keys of one partition, and what has been counted for them. */

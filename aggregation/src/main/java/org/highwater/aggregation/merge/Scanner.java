@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.store.Contribution;
+import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.ByteSink;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * answer wholly or not at all.
  */
 final class Scanner {
+  private record Place(long query, int partition) {}
+
   private final Merge merge;
   private final long scanByMs;
   private final List<Contribution> given = new ArrayList<>();
@@ -41,6 +44,9 @@ final class Scanner {
 
   /** By group. */
   private final Map<Integer, Scans> requests = new HashMap<>();
+
+  /** By query and partition, how its sketch found that the rows are best divided for counting. */
+  private final Map<Place, int[]> slices = new ConcurrentHashMap<>();
 
   private int waitingFor;
 
@@ -185,7 +191,7 @@ final class Scanner {
     requests.put(group, request);
     for (int each = 0; each < request.getShards(); each++) {
       int shard = each;
-      merge.run(
+      merge.runScans(
           request.getShards(),
           () -> sketch(request, shard),
           parts ->
@@ -194,27 +200,32 @@ final class Scanner {
     }
   }
 
-  private List<Part> sketch(Scans request, int shard) {
-    List<Part> parts = new ArrayList<>();
+  private List<DividedTask<List<Part>>> sketch(Scans request, int shard) {
+    List<DividedTask<List<Part>>> parts = new ArrayList<>();
     for (int index = 0; index < request.getScansCount(); index++) {
       Scan scan = request.getScans(index);
       int partition = partitionIn(request, scan, shard);
       if (partition < scan.getPartitions()) {
-        parts.addAll(
-            merge.partsOf(
-                index,
-                () ->
-                    List.of(
-                        rowsOf(scan).sketch(requireNonNull(batches), scan, partition).toBytes())));
+        parts.add(merge.partsOf(index, () -> sketch(scan, partition)));
       }
     }
     return parts;
   }
 
+  private DividedTask<List<ByteString>> sketch(Scan scan, int partition) {
+    return rowsOf(scan)
+        .sketch(requireNonNull(batches), scan, partition)
+        .then(
+            sketched -> {
+              slices.put(new Place(scan.getQuery(), partition), sketched.slices());
+              return List.of(sketched.sketch().toBytes());
+            });
+  }
+
   /** Counts one shard's candidate keys for its reducer. */
   void onCandidates(int group, int shard, Parts candidates) {
     Scans request = requests.get(group);
-    merge.run(
+    merge.runScans(
         requireNonNull(request).getShards(),
         () -> count(request, shard, candidates),
         parts ->
@@ -222,23 +233,23 @@ final class Scanner {
                 merge.reducerOf(group, shard), parts, merge.message(group, shard)::setCounts));
   }
 
-  private List<Part> count(Scans request, int shard, Parts candidates) {
-    List<Part> parts = new ArrayList<>();
+  private List<DividedTask<List<Part>>> count(Scans request, int shard, Parts candidates) {
+    List<DividedTask<List<Part>>> parts = new ArrayList<>();
     for (Part each : candidates.getPartsList()) {
       Scan scan = request.getScans(each.getScan());
       int partition = partitionIn(request, scan, shard);
-      parts.addAll(
+      parts.add(
           each.getFailed()
-              ? List.of(each)
+              ? DividedTask.done(List.of(each))
               : merge.partsOf(each.getScan(), () -> count(scan, partition, each.getData())));
     }
     return parts;
   }
 
-  private List<ByteString> count(Scan scan, int partition, ByteString candidates) {
-    MessageSplitter counts =
-        rowsOf(scan).count(requireNonNull(batches), scan, partition, Sketch.bitsOf(candidates));
-    return counts.sinks.stream().map(ByteSink::toByteString).toList();
+  private DividedTask<List<ByteString>> count(Scan scan, int partition, ByteString candidates) {
+    int[] divided = requireNonNull(slices.get(new Place(scan.getQuery(), partition)));
+    return rowsOf(scan)
+        .count(requireNonNull(batches), scan, partition, Sketch.bitsOf(candidates), divided);
   }
 
   /** Which of the scan's partitions the shard has; beyond the last if it has none. */

@@ -78,6 +78,13 @@ final class Sketch {
     buckets[bucket] = (char) Math.min(FULL, buckets[bucket] + fraction);
   }
 
+  /** Adds one of the same size and cutoff. */
+  void add(Sketch other) {
+    for (int i = 0; i < buckets.length; i++) {
+      buckets[i] = (char) Math.min(FULL, buckets[i] + other.buckets[i]);
+    }
+  }
+
   /** A byte for each bucket, in which 255 is the cutoff. */
   ByteString toBytes() {
     byte[] bytes = new byte[buckets.length];

@@ -2,6 +2,7 @@ package org.highwater.aggregation.merge;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -235,13 +236,14 @@ public final class SoloMerge {
               .setPartitions(1)
               .setBuckets(Sketch.sizeFor((double) declared.mass(), cutoff, words))
               .build();
-      byte[] sketch = rows.sketch(batches, scan, 0).toBytes().toByteArray();
+      RowScan.Sketched sketched = rows.sketch(batches, scan, 0).runHere();
+      byte[] sketch = sketched.sketch().toBytes().toByteArray();
       long[] candidates = Sketch.bitsOf(Sketch.candidates(List.of(sketch), scan.getBuckets()));
       List<byte[]> counts =
-          rows.count(batches, scan, 0, candidates).sinks.stream()
-              .map(piece -> piece.toByteString().toByteArray())
+          rows.count(batches, scan, 0, candidates, sketched.slices()).runHere().stream()
+              .map(ByteString::toByteArray)
               .toList();
-      keys.addSums(new Reducer(merge, 0, 0).totals(scan, counts).toByteArray());
+      keys.addSums(new Reducer(merge, 0, 0).totals(scan, counts).runHere().toByteArray());
     }
     return keys;
   }

@@ -48,6 +48,8 @@ public final class Runs {
 
   private int position;
   private int end;
+  private int firstContribution;
+  private int endContribution = Integer.MAX_VALUE;
 
   private final Schema schema;
   private final int measurement;
@@ -130,6 +132,18 @@ public final class Runs {
     end = batch.starts[section + sections];
   }
 
+  /** The words that are left of what was opened, with headers and any rows of other partitions. */
+  public int wordsLeft() {
+    return end - position;
+  }
+
+  /** Passes over the runs of all contributions but those from {@code first} to before the other. */
+  public Runs ofContributions(int first, int toContribution) {
+    firstContribution = first;
+    endContribution = toContribution;
+    return this;
+  }
+
   /** Moves to the next run; false at the end. */
   public boolean next() {
     while (position < end) {
@@ -138,7 +152,9 @@ public final class Runs {
       header = words[from - 1];
       to = from + wordsAfter(header);
       position += 1 + wordsAfter(header);
-      if (shape() != PADDING) {
+      if (shape() != PADDING
+          && contribution() >= firstContribution
+          && contribution() < endContribution) {
         if (mixed) {
           selectOwnRows();
         }

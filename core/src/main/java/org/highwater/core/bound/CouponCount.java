@@ -29,20 +29,37 @@ public final class CouponCount {
 
   /**
    * Of one key's {@link #tagged} coupons, in rising order, drops what a switch sent more than once,
-   * and takes the tags off. All that one switch sent for the key must be in the same call.
+   * and leaves one {@link #tally} for each different coupon. All that one switch sent for the key
+   * must be in the same call.
    *
-   * @return how many coupons are left, at the start of the array
+   * @return how many tallies there are, at the start of the array
    */
   public static int oncePerSwitch(PairSampling sampling, long[] tagged, int size) {
     int left = 0;
-    long last = -1;
-    for (int i = 0; i < size; i++) {
-      if (tagged[i] != last) {
-        last = tagged[i];
-        tagged[left++] = last >>> tagBits(sampling);
+    for (int first = 0, end; first < size; first = end) {
+      long coupon = couponOf(sampling, tagged[first]);
+      int switches = 1;
+      for (end = first + 1; end < size && couponOf(sampling, tagged[end]) == coupon; end++) {
+        switches += tagged[end] != tagged[end - 1] ? 1 : 0;
       }
+      tagged[left++] = tally(sampling, coupon, switches);
     }
     return left;
+  }
+
+  /** A coupon with the number of switches that sent it, as far as that matters. */
+  public static long tally(PairSampling sampling, long coupon, int switches) {
+    return tagged(sampling, coupon, Math.min(switches, CHANCES.length - 1));
+  }
+
+  /** Of a tally, or of a tagged coupon. */
+  public static long couponOf(PairSampling sampling, long tally) {
+    return tally >>> tagBits(sampling);
+  }
+
+  /** Of a tally. */
+  public static int switchesOf(PairSampling sampling, long tally) {
+    return sampling == PairSampling.LOSSY ? (int) tally : 1;
   }
 
   private static int tagBits(PairSampling sampling) {
@@ -52,17 +69,18 @@ public final class CouponCount {
   /**
    * The key's observation, which is at most the number of its coupons below the cut.
    *
-   * @param coupons rising, each as often as there are switches that sent it
+   * @param tallies by rising coupon. Those of one coupon are of different switches
    * @param seed secret, and independent of what switches draw
    */
-  public static long count(PairSampling sampling, long[] coupons, int size, long cut, long seed) {
+  public static long count(PairSampling sampling, long[] tallies, int size, long cut, long seed) {
     long count = 0;
-    for (int first = 0, end; first < size && coupons[first] < cut; first = end) {
-      end = first + 1;
-      while (end < size && coupons[end] == coupons[first]) {
-        end++;
+    for (int at = 0; at < size && couponOf(sampling, tallies[at]) < cut; ) {
+      long coupon = couponOf(sampling, tallies[at]);
+      int switches = 0;
+      for (; at < size && couponOf(sampling, tallies[at]) == coupon; at++) {
+        switches += switchesOf(sampling, tallies[at]);
       }
-      count += counts(sampling, coupons[first], end - first, seed) ? 1 : 0;
+      count += counts(sampling, coupon, switches, seed) ? 1 : 0;
     }
     return count;
   }
