@@ -7,10 +7,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.highwater.agent.sample.BatchSampler;
 import org.highwater.agent.sample.SampledBatch;
@@ -27,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * is: mostly counting early in an epoch, and selecting once the sampling thresholds have risen.
  * Batches stay in order, and nothing is counted before the switch has measured it, which is never
  * before its time.
+ *
+ * <p>The batches are a fixed input buffer. What is selected from them depends on the traffic, so
+ * the selections that wait for the switch must fit the counters that it has set aside. A thread
+ * whose selection does not fit keeps it in hand, and reads no more until it does.
  *
  * <p>Whoever holds the lock may use the source. Everything else is for the switch's thread.
  */
@@ -55,6 +62,11 @@ final class HelperThreads {
     private @Nullable Throwable failure;
     private volatile boolean ready;
 
+    /** The thread that has its selection in hand; null once that is charged, or taken. */
+    private final AtomicReference<@Nullable Filler> holder = new AtomicReference<>();
+
+    private int counters;
+
     private Slot(@Nullable SampledBatch selection) {
       this.selection = selection;
     }
@@ -70,13 +82,18 @@ final class HelperThreads {
 
     private final BatchSampler sampler;
 
+    /** The slot whose selection it may still have in hand. */
+    private @Nullable Slot last;
+
+    private int lastCounters;
+
     Filler(SplittableRandom random) {
       sampler = new BatchSampler(random);
     }
 
     /** False if there is no room or nothing to read, or another thread is reading. */
     boolean fill() {
-      Slot slot = tryToRead(batch);
+      Slot slot = putDown() ? tryToRead(batch) : null;
       if (slot == null) {
         return false;
       }
@@ -86,7 +103,28 @@ final class HelperThreads {
         slot.failure = e;
       }
       slot.batch.copyFrom(batch);
+      last = slot;
+      lastCounters = requireNonNull(slot.selection).counters();
+      slot.counters = lastCounters;
+      slot.holder.set(this);
+      putDown();
       slot.ready = true;
+      return true;
+    }
+
+    /** Charges the selection in hand, unless the switch has taken it. False if it does not fit. */
+    private boolean putDown() {
+      if (last != null && last.holder.get() == this) {
+        int before = waitingCounters.get();
+        if (before + lastCounters > allowedCounters.getAsInt()
+            || !waitingCounters.compareAndSet(before, before + lastCounters)) {
+          return false;
+        }
+        if (!last.holder.compareAndSet(this, null)) {
+          waitingCounters.addAndGet(-lastCounters);
+        }
+      }
+      last = null;
       return true;
     }
   }
@@ -97,6 +135,10 @@ final class HelperThreads {
   private final Slot[] ring = new Slot[SLOTS];
 
   private final Slot own = new Slot(null);
+  private final AtomicInteger waitingCounters = new AtomicInteger();
+
+  @SuppressWarnings("NullAway.Init")
+  private IntSupplier allowedCounters;
 
   @SuppressWarnings("NullAway.Init")
   private Supplier<SamplingRules> rules;
@@ -133,11 +175,17 @@ final class HelperThreads {
     return own;
   }
 
+  /** Of the selections that wait for the switch. */
+  int waitingCounters() {
+    return waitingCounters.get();
+  }
+
   boolean isHelped() {
     return !helpers.isEmpty();
   }
 
   /**
+   * @param counters how many are set aside for selections that wait
    * @param count has the helper with this number count, and says whether it found anything to
    * @param finish returns when helpers no longer count from a batch
    * @param random secret
@@ -145,10 +193,12 @@ final class HelperThreads {
   void startHelpers(
       int threads,
       Supplier<SamplingRules> latestRules,
+      IntSupplier counters,
       IntPredicate count,
       Consumer<RecordBatch> finish,
       SplittableRandom random) {
     rules = latestRules;
+    allowedCounters = counters;
     finishCounting = finish;
     ownFiller = new Filler(random.split());
     Arrays.setAll(ring, unused -> new Slot(new SampledBatch()));
@@ -225,6 +275,9 @@ final class HelperThreads {
       }
     }
     taken++;
+    if (slot.holder.getAndSet(null) == null) {
+      waitingCounters.addAndGet(-slot.counters);
+    }
     if (slot.failure instanceof Error error) {
       throw error;
     } else if (slot.failure instanceof RuntimeException exception) {

@@ -261,7 +261,13 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         && !source.isHelped()
         && meter.records() * Epochs.forecastFactor(elapsedMs()) > TrafficStats.HELPED_RECORDS) {
       ParallelCounting counting = meter.shareCounting(helpers);
-      source.startHelpers(helpers, meter::rules, counting::help, counting::finish, random.split());
+      source.startHelpers(
+          helpers,
+          meter::rules,
+          meter::helperCounters,
+          counting::help,
+          counting::finish,
+          random.split());
     }
     meter.observe(
         elapsedMs(),

@@ -1,9 +1,10 @@
 package org.highwater.agent;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -18,6 +19,7 @@ import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.TraceException;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.TlsConnection;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,7 +45,7 @@ public final class SwitchHost implements AutoCloseable {
   private final AtomicInteger running;
 
   private SwitchHost(int switches, int threadCount, Clock clock) {
-    threads = new MultiThreadIoEventLoopGroup(threadCount, NioIoHandler.newFactory());
+    threads = new MultiThreadIoEventLoopGroup(threadCount, KernelSockets.handlers());
     running = new AtomicInteger(switches);
     this.clock = clock;
   }
@@ -79,10 +81,12 @@ public final class SwitchHost implements AutoCloseable {
   private Switch create(SwitchSettings settings, SslContext tls, EventLoop thread, long seed) {
     SocketCounter counter = new SocketCounter();
     Connection.Dialer dialer =
-        (address, listener) ->
-            new TlsConnection(listener, thread)
-                .dial(address, tls, thread, pipeline -> pipeline.addLast(counter))
-                .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
+        (address, listener) -> {
+          TlsConnection connection = new TlsConnection(listener, thread);
+          return connection
+              .dial(address, tls, thread, pipeline -> count(pipeline, connection, counter))
+              .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
+        };
     return new Switch(
         settings.id(),
         settings.coordinators(),
@@ -92,6 +96,13 @@ public final class SwitchHost implements AutoCloseable {
         compiler,
         clock,
         new SplittableRandom(seed));
+  }
+
+  private static void count(ChannelPipeline pipeline, Connection of, SocketCounter counter) {
+    Channel socket = pipeline.addLast(counter).channel();
+    socket
+        .closeFuture()
+        .addListener(done -> counter.discard(socket, of.transmission().waitingBytes()));
   }
 
   private void schedule(Switch node, int id, EventLoop thread, long pauseMs) {

@@ -1,10 +1,26 @@
 package org.highwater.agent;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.sum.ParallelCounting;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +55,8 @@ class HelperThreadsTest {
   @Test
   void deliversInOrderAndHoldsNothingBackWhenItSaysThereIsNoMore() {
     HelperThreads lookahead = new HelperThreads(new Stuttering());
-    lookahead.startHelpers(2, () -> null, helper -> false, batch -> {}, new SplittableRandom(2));
+    lookahead.startHelpers(
+        2, () -> null, () -> 0, helper -> false, batch -> {}, new SplittableRandom(2));
     try {
       for (long expected = 0; expected < BATCHES; ) {
         RecordBatch batch = lookahead.next().batch;
@@ -51,5 +68,77 @@ class HelperThreadsTest {
     } finally {
       lookahead.close();
     }
+  }
+
+  @Test
+  void whatHelpersSelectAheadIsWithinTheCountersSetAsideForIt() throws InterruptedException {
+    Meter meter = new Meter((epoch, frame, last) -> {}, new SplittableRandom(1), false);
+    Plan plan = planOfDistinctCounts(8);
+    meter.open(1, plan, new PlanCompiler().compile(plan, 1, 0));
+    meter.seal(InputQuality.EXACT);
+    int alone = meter.stats().getCountersNeeded();
+    meter.open(2, plan, new PlanCompiler().compile(plan, 2, 0));
+    ParallelCounting counting = meter.shareCounting(2);
+    Endless source = new Endless();
+    HelperThreads lookahead = new HelperThreads(source);
+    lookahead.startHelpers(
+        2,
+        meter::rules,
+        meter::helperCounters,
+        counting::help,
+        batch -> {},
+        new SplittableRandom(2));
+    try {
+      lookahead.next();
+      for (int taken = 1; taken < 200; taken++) {
+        // Each such list is larger than all that is set aside, so it stays in its thread's hand.
+        assertThat(lookahead.next().selection.counters()).isGreaterThan(Budgets.HELPER_COUNTERS);
+        Thread.sleep(1);
+        assertThat(lookahead.waitingCounters()).isZero();
+        assertThat(source.batches.get() - 1 - taken).as("read ahead").isLessThanOrEqualTo(3);
+      }
+    } finally {
+      lookahead.close();
+    }
+    meter.seal(InputQuality.EXACT);
+    assertThat(meter.stats().getCountersNeeded())
+        .isGreaterThanOrEqualTo(alone + Budgets.HELPER_COUNTERS);
+  }
+
+  private static Plan planOfDistinctCounts(int counts) {
+    String form =
+        """
+        {"key": ["src_ip/%d"], "measure": {"distinct": ["dst_ip"]}, "threshold": {"absolute": 20},
+         "epsilon": 0.02}""";
+    List<PlannedQuery> queries = new ArrayList<>();
+    for (long number = 1; number <= counts; number++) {
+      Query query = QueryJson.parse(form.formatted(16 + number).getBytes(UTF_8));
+      queries.add(
+          new PlannedQuery(
+              number,
+              query,
+              Planner.measurementFor(query, number, Plan.NONE),
+              new Envelope(2e3, 1e3),
+              0,
+              PlannedQuery.STANDING,
+              1,
+              1));
+    }
+    return new Plan(1, 1, 0, 1, 50, queries);
+  }
+
+  private static final class Endless implements RecordSource {
+    final AtomicInteger batches = new AtomicInteger();
+
+    @Override
+    public void read(RecordBatch batch) {
+      int number = batches.incrementAndGet();
+      for (batch.size = 0; !batch.isFull(); ) {
+        batch.add(0, 0, number, 0, batch.size, Header.of(false, 1, 2, 17, 0), 1, 60);
+      }
+    }
+
+    @Override
+    public void close() {}
   }
 }

@@ -15,6 +15,7 @@ import org.highwater.admission.traffic.FilteredTrafficCache;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
@@ -274,7 +275,8 @@ public final class Reservations {
       // A table fills whatever counters are free, so only a switch that had to degrade proves a
       // need.
       double counters = stats.countersNeeded() - expected.at(Budget.COUNTERS, at);
-      error.counters[at] = stats.throttled() > 0 ? Math.max(0, counters) : 0;
+      int ofHelpers = snapshot.helpers[at] > 0 ? Budgets.HELPER_COUNTERS : 0;
+      error.counters[at] = Math.max(ofHelpers, stats.throttled() > 0 ? counters : 0);
       double uplink = stats.reportBytes() - expected.uplinkBytes[at];
       boolean typical =
           stats.throttled() == 0 && stats.records() > TYPICAL_PART * snapshot.records[at];

@@ -84,7 +84,12 @@ public final class Meter {
   private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
-  /** The only field that other threads read. Null before the first epoch. */
+  /** Other threads read this and the rules, and no other field. */
+  private volatile int helperCounters;
+
+  private boolean helped;
+
+  /** Null before the first epoch. */
   @SuppressWarnings("NullAway.Init")
   private volatile SamplingRules rules;
 
@@ -161,6 +166,8 @@ public final class Meter {
     outOfRange = false;
     frames.open(epoch);
     budget.open(next, sampleCounters(next));
+    helperCounters = countersForHelpers();
+    budget.setAside(helperCounters);
     network.open(epoch, next, previousSums, plan.switches());
     SamplingThresholds thresholds = new SamplingThresholds(next);
     preAggregation.open(thresholds, next.sumsReadInterface);
@@ -207,7 +214,22 @@ public final class Meter {
 
   /** Lets so many other threads count from now on. Once only, in an open epoch. */
   public ParallelCounting shareCounting(int helpers) {
+    helped = true;
+    int counters = countersForHelpers();
+    shrinkSumsTo(budget.pool() - budget.filters() - counters);
+    budget.setAside(counters);
+    helperCounters = counters;
     return sums.share(helpers);
+  }
+
+  /** A plan that leaves few counters keeps nearly all of them. */
+  private int countersForHelpers() {
+    return helped ? Math.min(Budgets.HELPER_COUNTERS, budget.pool() / 16) : 0;
+  }
+
+  /** What other threads' selections may hold while they wait to be measured. */
+  public int helperCounters() {
+    return helperCounters;
   }
 
   /**

@@ -30,6 +30,11 @@ public final class SampledBatch {
   public long[] hashes = {};
   public int pairCount;
 
+  /** What the lists hold, at 64 bits each. */
+  public int counters() {
+    return (hitCount + sumCount + 3 * pairCount + 1) / 2;
+  }
+
   void clear(SamplingRules next) {
     rules = next;
     hitCount = 0;

@@ -1,7 +1,10 @@
 package org.highwater.agent.uplink;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.link.Connection;
 
 /**
  * The one owner of a switch's uplink: nothing is sent unless it fits the sliding second.
@@ -9,6 +12,11 @@ import org.highwater.core.time.TimeBudget;
  * <p>It is a window and not a token bucket, so that the close can use at once whatever the last
  * second left. The window is longer and the limit lower than the budget's, which leaves room for
  * jitter between here and the wire, and for the empty packets that acknowledge what comes down.
+ *
+ * <p>TCP decides when bytes really leave, and how often. So the pacer follows each socket's {@link
+ * Connection.Transmission}. Bytes that wait in a socket keep their room until they have left, and
+ * what is sent again is charged again. Reports also leave room for all that is unacknowledged to be
+ * sent once more, since nothing can hold a retransmission back but ending the connection.
  */
 public final class Pacer {
   /** A mutual TLS handshake with short certificate chains, and then some. */
@@ -33,10 +41,36 @@ public final class Pacer {
   private static final int SEGMENT = 1_448;
   private static final int SEGMENT_OVERHEAD = 52;
 
+  /**
+   * The budget is of what sockets send, and the pacer counts the headers of TCP and IP too. So this
+   * much in the window is still within it. Only retransmissions may use what is above the limit.
+   */
+  private static final int CEILING =
+      (int) ((long) Budgets.UPLINK_BYTES_PER_SECOND * (SEGMENT + SEGMENT_OVERHEAD) / SEGMENT);
+
+  /** Room for what a stalled socket may send between two polls: a few segments. */
+  private static final int LAST_ROOM = 3 * (SEGMENT + SEGMENT_OVERHEAD);
+
+  /** What was last seen of one socket. */
+  private static final class Followed {
+    final Connection connection;
+    Connection.Transmission seen = Connection.Transmission.NONE;
+
+    Followed(Connection connection) {
+      this.connection = connection;
+    }
+
+    int outstandingBytes() {
+      return seen.waitingBytes() + seen.unacknowledgedBytes();
+    }
+  }
+
+  private final List<Followed> sockets = new ArrayList<>();
   private final int[] slices = new int[SLICES];
   private long slice = Long.MIN_VALUE / 2;
   private int inWindow;
   private int lastTaken;
+  private long resentMs = Long.MIN_VALUE / 2;
   private int withheld;
   private long withheldUntilMs;
 
@@ -46,23 +80,100 @@ public final class Pacer {
     return encrypted + SEGMENT_OVERHEAD * (1 + encrypted / SEGMENT);
   }
 
+  private static int withHeaders(long socketBytes) {
+    return (int) ((socketBytes * (SEGMENT + SEGMENT_OVERHEAD) + SEGMENT - 1) / SEGMENT);
+  }
+
+  /** A switch must be able to reach a standby while its home's socket is sending again in vain. */
   boolean takeForControl(int wireBytes, long nowMs) {
-    return take(wireBytes, LIMIT, nowMs);
+    observe(nowMs);
+    int limit = nowMs - resentMs < TimeBudget.UPLINK_WINDOW_MS ? LIMIT + CONTROL_RESERVE : LIMIT;
+    return take(wireBytes, limit - waiting(), nowMs);
   }
 
   boolean takeForReports(int wireBytes, long nowMs) {
-    return take(wireBytes, reportLimit(nowMs), nowMs);
+    observe(nowMs);
+    int resend = Math.min(wireBytes, Budgets.UNACKNOWLEDGED_BYTES);
+    return take(wireBytes, Math.min(reportLimit(nowMs), limitWithResends() - resend), nowMs);
   }
 
   /** The longest message of reports that could be taken now. */
   int roomForReports(long nowMs) {
-    slide(nowMs);
-    int room = Math.max(0, reportLimit(nowMs) - inWindow);
+    observe(nowMs);
+    int room =
+        Math.max(0, Math.min(reportLimit(nowMs) - inWindow, (limitWithResends() - inWindow) / 2));
     return room - (wireBytes(room) - room);
   }
 
   private int reportLimit(long nowMs) {
-    return LIMIT - CONTROL_RESERVE - withheld(nowMs);
+    return LIMIT - CONTROL_RESERVE - withheld(nowMs) - waiting();
+  }
+
+  /** What may be in the window, with a new message's own resend, if all is to fit once more. */
+  private int limitWithResends() {
+    return CEILING - CONTROL_RESERVE - waiting() - outstanding();
+  }
+
+  private int waiting() {
+    int bytes = 0;
+    for (Followed socket : sockets) {
+      bytes += withHeaders(socket.seen.waitingBytes());
+    }
+    return bytes;
+  }
+
+  private int outstanding() {
+    int bytes = 0;
+    for (Followed socket : sockets) {
+      bytes += withHeaders(socket.outstandingBytes());
+    }
+    return bytes;
+  }
+
+  /** Whether sockets hold so much that they should be observed again soon. */
+  boolean isWatchful() {
+    return waiting() > 0 || outstanding() > LAST_ROOM;
+  }
+
+  /**
+   * Whether retransmissions have used up even the room that was left for them, and this connection
+   * has more to send. It must then be ended.
+   */
+  boolean mustEnd(Connection connection, long nowMs) {
+    slide(nowMs);
+    return inWindow > CEILING - LAST_ROOM
+        && sockets.stream()
+            .anyMatch(each -> each.connection == connection && each.outstandingBytes() > SEGMENT);
+  }
+
+  /** Charges what has left the sockets since they were last observed, as if it left now. */
+  void observe(long nowMs) {
+    slide(nowMs);
+    for (Followed socket : sockets) {
+      if (socket.outstandingBytes() > 0) {
+        observe(socket, 0, nowMs);
+      }
+    }
+  }
+
+  private void observe(Followed socket, int writtenBytes, long nowMs) {
+    Connection.Transmission before = socket.seen;
+    socket.seen = socket.connection.transmission();
+    int left =
+        writtenBytes + withHeaders(before.waitingBytes()) - withHeaders(socket.seen.waitingBytes());
+    int resent = withHeaders(socket.seen.resentBytes() - before.resentBytes());
+    resentMs = resent > 0 ? nowMs : resentMs;
+    takeAnyway(Math.max(0, left) + resent, nowMs);
+  }
+
+  /** For a connection that has been closed, from which nothing more can leave. */
+  void forget(Connection connection, long nowMs) {
+    for (Followed socket : sockets) {
+      if (socket.connection == connection) {
+        observe(socket, 0, nowMs);
+      }
+    }
+    sockets.removeIf(socket -> socket.connection == connection);
   }
 
   /** Keeps room for bytes that are stuck in a socket, and may leave at any time until then. */
@@ -75,11 +186,24 @@ public final class Pacer {
     return nowMs < withheldUntilMs ? withheld : 0;
   }
 
-  /** Dates the bytes last taken by when they were written, as the thread may have been held up. */
-  void written(long nowMs) {
+  /**
+   * Dates the bytes last taken by when they were written, as the thread may have been held up.
+   * Those that the socket holds back are charged when they leave.
+   */
+  void written(Connection connection, long nowMs) {
     slices[Math.floorMod(slice, SLICES)] -= lastTaken;
     inWindow -= lastTaken;
-    takeAnyway(lastTaken, nowMs);
+    observe(followed(connection), lastTaken, nowMs);
+  }
+
+  private Followed followed(Connection connection) {
+    for (Followed socket : sockets) {
+      if (socket.connection == connection) {
+        return socket;
+      }
+    }
+    sockets.add(new Followed(connection));
+    return sockets.get(sockets.size() - 1);
   }
 
   /** For bytes that have left already. */

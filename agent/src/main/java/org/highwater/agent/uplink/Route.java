@@ -71,7 +71,12 @@ final class Route {
    */
   void abandon(int stuckBytes, Pacer pacer, long nowMs) {
     if (stuckBytes > Pacer.HANDSHAKE_BYTES) {
+      Connection ended = connection;
       disconnect();
+      // The resends to the new home need its room at once.
+      if (ended != null) {
+        pacer.forget(ended, nowMs);
+      }
       // Or the next dial would pass for a standby, and no other would be sought.
       failures++;
     } else if (stuckBytes > 0) {

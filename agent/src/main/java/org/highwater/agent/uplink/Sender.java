@@ -295,7 +295,7 @@ final class Sender {
   /** The caller has had the pacer's leave. */
   void write(Route route, byte[] message) {
     requireNonNull(route.connection).sendAtOnce(message);
-    pacer.written(clock.monotonicMs());
+    pacer.written(route.connection, clock.monotonicMs());
   }
 
   void hear(Route home, Downstream downstream, long now) {

@@ -35,6 +35,9 @@ public final class Uplink implements Connection.Listener {
   /** A connection is kept this long after it was last needed, as a handshake is expensive. */
   private static final int KEEP_SPARE_MS = 30_000;
 
+  /** A handshake is charged when it is dialled, and again if it took a retransmission's time. */
+  private static final int SLOW_HANDSHAKE_MS = 200;
+
   /** What the uplink needs from the rest of the switch. */
   public interface Owner {
     SwitchStatus.Builder status();
@@ -113,8 +116,9 @@ public final class Uplink implements Connection.Listener {
       routes.forEach(route -> route.heardMs = now);
     }
     polledMs = now;
+    pacer.observe(now);
     keepConnections(now);
-    if (sendFrames(now)) {
+    if (sendFrames(now) || pacer.isWatchful()) {
       return 0;
     }
     return now > homeDueMs() ? budget.suspicionMs() / 2 : homeDueMs() - now + 1;
@@ -144,6 +148,9 @@ public final class Uplink implements Connection.Listener {
         continue;
       }
       if (route.hasTimedOut(now)) {
+        lose(route, now);
+      } else if (route.connection != null && pacer.mustEnd(route.connection, now)) {
+        events.count("connections_reset_at_budget");
         lose(route, now);
       }
       if (route.connection == null
@@ -251,6 +258,9 @@ public final class Uplink implements Connection.Listener {
       lose(route, clock.monotonicMs());
     } else if (route != null) {
       route.open = true;
+      if (clock.monotonicMs() - route.dialedMs > SLOW_HANDSHAKE_MS) {
+        pacer.takeAnyway(Pacer.HANDSHAKE_BYTES, clock.monotonicMs());
+      }
       sendStatus(route, true, clock.monotonicMs());
     }
   }
@@ -286,6 +296,7 @@ public final class Uplink implements Connection.Listener {
 
   @Override
   public void closed(Connection connection) {
+    pacer.forget(connection, clock.monotonicMs());
     Route route = routes.of(connection);
     if (route != null) {
       long now = clock.monotonicMs();

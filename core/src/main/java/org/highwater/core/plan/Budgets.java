@@ -14,6 +14,12 @@ public final class Budgets {
   public static final int COUNTERS_PER_MEASUREMENT = 11;
 
   /**
+   * What a switch with helper threads sets aside for the lists that they have made ahead of it.
+   * That is several batches' with the standard mix.
+   */
+  public static final int HELPER_COUNTERS = 2_048;
+
+  /**
    * The most measurements that may stand. Their own state and their filters' then takes about half
    * of the counters, and nothing that a switch can do frees any of that.
    */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -51,6 +52,7 @@ public final class Clients implements AutoCloseable {
   private final List<Future<?>> loops = new ArrayList<>();
   private final List<StreamReader> readers = new ArrayList<>();
   private final List<AnswerName> seen = Collections.synchronizedList(new ArrayList<>());
+  private final List<InterfaceCapture> captures = new CopyOnWriteArrayList<>();
   private volatile boolean finishing;
 
   /** Null if there is none. */
@@ -72,7 +74,10 @@ public final class Clients implements AutoCloseable {
   }
 
   /** Returns when the mix has been submitted. */
-  public void start() throws InterruptedException {
+  public void start() throws IOException, InterruptedException {
+    for (Target.Interface each : target.interfaces()) {
+      captures.add(new InterfaceCapture(each));
+    }
     for (String coordinator : target.coordinators()) {
       StreamReader reader = reader(coordinator);
       repeat(0, () -> reader.follow(coordinator, () -> true));
@@ -131,6 +136,7 @@ public final class Clients implements AutoCloseable {
     for (Future<?> loop : loops) {
       rethrowIfEnded(loop);
     }
+    captures.forEach(capture -> recording.add(capture.finish()));
     files.write(
         new Run(
             workload.toString(),
@@ -144,6 +150,7 @@ public final class Clients implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    captures.forEach(InterfaceCapture::close);
     threads.shutdownNow();
     try {
       operators.stop();

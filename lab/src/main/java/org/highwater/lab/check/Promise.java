@@ -40,7 +40,7 @@ public enum Promise {
   REFUSAL(5, "a refused query is never saved"),
   SAMPLES(5, "a sum that a sampled switch cannot serve is refused, with an offer"),
   FALSE_CLAIMS(5, "a switch's false traffic or sampling rate has no cheap query refused"),
-  BUDGETS(5, "no switch reports over 64,000 counters or 2 Mbps"),
+  BUDGETS(5, "no switch reports over 64,000 counters or 2 Mbps, or sends more on its interface"),
   RECOVERY(0, "no process ends by itself, and a coordinator is ready within 60 s of a repair"),
   HEARTBEAT(0, "without faults, a stream never goes a second without a comment"),
   TOKEN_FIRST(0, "a request with no token gets its 401 before its body is read"),

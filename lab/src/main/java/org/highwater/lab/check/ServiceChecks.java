@@ -7,6 +7,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Crash;
+import org.highwater.lab.history.Entry.Uplink;
 import org.highwater.lab.history.Fault;
 import org.highwater.lab.history.History;
 
@@ -42,6 +43,7 @@ final class ServiceChecks {
     }
     history.calls(Ask.SUBMIT).forEach(this::checkExplained);
     history.calls(Ask.DEVICES).stream().filter(c -> c.status() == 200).forEach(this::checkBudgets);
+    history.uplinks.forEach(this::checkUplink);
     for (Crash crash : history.crashes) {
       findings.check(Promise.RECOVERY, false, "%s had ended at %d", crash.process(), crash.atMs());
     }
@@ -97,6 +99,18 @@ final class ServiceChecks {
         call.coordinator(),
         call.reply(),
         call.sentMs());
+  }
+
+  /** Switches that share a process share its interface, so only their sum can be checked. */
+  private void checkUplink(Uplink seen) {
+    findings.check(
+        Promise.BUDGETS,
+        seen.whole() && seen.bytes() * Byte.SIZE <= BITS_PER_SECOND * seen.switches(),
+        "%s sent %d bytes in the second up to %d%s",
+        seen.process(),
+        seen.bytes(),
+        seen.untilMs(),
+        seen.whole() ? "" : ", or more, since the capture missed packets");
   }
 
   /** The time counts from the last repair of any coordinator, since it may need the others. */

@@ -1,5 +1,6 @@
 package org.highwater.lab.check;
 
+import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,19 @@ record VerdictText(
   private static final String ROW = "%-26s %6s %6s %9s %9s %9s %7s %7s %8s\n";
 
   String text(int mostExamples) {
-    StringBuilder out = new StringBuilder(heading()).append('\n');
+    StringBuilder out = new StringBuilder(heading());
+    history.uplinks.stream()
+        .max(Comparator.comparingLong(seen -> seen.bytes() / seen.switches()))
+        .ifPresentOrElse(
+            seen ->
+                out.append(
+                    format(
+                        "the fullest second on an interface had %d bytes, at %s\n",
+                        seen.bytes(), seen.process())),
+            () ->
+                out.append(
+                    "no switch had an interface of its own, so only their meters were read\n"));
+    out.append('\n');
     for (Promise promise : Promise.values()) {
       int broken = findings.broken().getOrDefault(promise, List.of()).size();
       long checked = findings.checked(promise);

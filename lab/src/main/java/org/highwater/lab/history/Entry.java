@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Body.class),
   @JsonSubTypes.Type(Entry.Crash.class),
   @JsonSubTypes.Type(Entry.Attack.class),
+  @JsonSubTypes.Type(Entry.Uplink.class),
   @JsonSubTypes.Type(Entry.Load.class)
 })
 public sealed interface Entry {
@@ -104,6 +105,14 @@ public sealed interface Entry {
       QUERY_BEYOND_SAMPLES
     }
   }
+
+  /**
+   * The fullest sliding second at the interface of a process of switches, in TCP payload.
+   *
+   * @param whole whether the capture saw every packet
+   */
+  record Uplink(String process, int switches, long bytes, long untilMs, boolean whole)
+      implements Entry {}
 
   /** The load average of the clients' machine. It excuses nothing, but helps to explain. */
   record Load(long atMs, double average) implements Entry {}

@@ -31,6 +31,7 @@ import org.highwater.lab.history.Entry.Crash;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.Entry.Sighting;
+import org.highwater.lab.history.Entry.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /** A record, sorted for the checks. It passes no judgement itself. */
@@ -45,6 +46,7 @@ public final class History {
   public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
   public final List<Crash> crashes = new ArrayList<>();
   public final List<Attack> attacks = new ArrayList<>();
+  public final List<Uplink> uplinks = new ArrayList<>();
   public final List<Load> loads = new ArrayList<>();
   public final List<String> unreadable = new ArrayList<>();
 
@@ -151,6 +153,8 @@ public final class History {
       crashes.add(crash);
     } else if (entry instanceof Attack attack) {
       attacks.add(attack);
+    } else if (entry instanceof Uplink uplink) {
+      uplinks.add(uplink);
     } else if (entry instanceof Load load) {
       loads.add(load);
     }

@@ -127,6 +127,24 @@ class CheckerTest {
   }
 
   @Test
+  void aSwitchWhoseInterfaceSaysMoreThanItsMeter() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.DEVICES, "a", "", CLOSE_MS, 200, "{'upstream_bits_per_second_peak': 1900000}");
+    entries.add(new Entry.Uplink("switch-0", 1, 250_000, CLOSE_MS, true));
+    assertThat(check().passed()).isTrue();
+
+    entries.add(new Entry.Uplink("switch-1", 1, 250_001, CLOSE_MS, true));
+    assertThat(check().broken()).containsOnlyKeys(Promise.BUDGETS);
+  }
+
+  @Test
+  void aCaptureThatMissedPacketsProvesNothing() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    entries.add(new Entry.Uplink("switch-0", 1, 1_000, CLOSE_MS, false));
+    assertThat(check().broken()).containsOnlyKeys(Promise.BUDGETS);
+  }
+
+  @Test
   void aChangedAnswer() throws IOException {
     publish(1, ANSWER, 100, 100, 100);
     publish(2, ANSWER.replace("5005100", "5005101"), 200, 200, 200);

@@ -1,19 +1,21 @@
 package org.highwater.system.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.nio.file.Path;
 import java.util.List;
 import org.highwater.lab.chaos.Chaos;
 import org.highwater.lab.chaos.FaultKind;
 import org.highwater.lab.check.Checker;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.check.Verdict;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A short chaos run of the faults that need no root, small enough for two cores. */
+/** A short chaos run, small enough for two cores. */
 class ChaosIT {
   @TempDir Path directory;
 
@@ -28,6 +30,23 @@ class ChaosIT {
     Verdict verdict = Checker.check(chaos.run(line -> {}), Integer.MAX_VALUE);
 
     assertThat(verdict.passed()).as(verdict.report()).isTrue();
+  }
+
+  @Test
+  void anIsolatedSwitchIsMeasuredAtItsInterface() throws Exception {
+    String needs = "[ $(id -u) = 0 ] && command -v ip && command -v nft && command -v tcpdump";
+    assumeTrue(
+        new ProcessBuilder("sh", "-c", needs).start().waitFor() == 0
+            || "true".equals(System.getenv("CI")),
+        "needs root, iproute2, nftables and tcpdump");
+    Workload traffic = Workload.of(Profile.DEMO, 1).withSwitches(2).withLoad(0.25);
+    Chaos chaos = new Chaos(directory, 1, 3, traffic, 1, 25, List.of(), 0, true, false, false);
+
+    Verdict verdict = Checker.check(chaos.run(line -> {}), Integer.MAX_VALUE);
+
+    assertThat(verdict.broken()).as(verdict.report()).doesNotContainKey(Promise.BUDGETS);
+    assertThat(verdict.report())
+        .containsPattern("fullest second on an interface had [1-9][0-9]{3,} bytes");
   }
 
   @Test

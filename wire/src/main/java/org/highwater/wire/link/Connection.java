@@ -23,6 +23,17 @@ public interface Connection {
     Connection dial(String address, Listener listener);
   }
 
+  /**
+   * What TCP has done with the encrypted bytes that its socket has taken.
+   *
+   * @param waitingBytes have not left yet
+   * @param unacknowledgedBytes have left, and may have to leave again
+   * @param resentBytes all that have left again so far
+   */
+  record Transmission(int waitingBytes, int unacknowledgedBytes, long resentBytes) {
+    public static final Transmission NONE = new Transmission(0, 0, 0);
+  }
+
   /** Never blocks. Does nothing once closed. */
   void send(byte[] message);
 
@@ -34,6 +45,11 @@ public interface Connection {
   /** Whether the socket has yet to take some of what was sent at once. */
   default boolean isBackedUp() {
     return false;
+  }
+
+  /** As it is now, or as it was when the connection closed. Nothing where the socket cannot say. */
+  default Transmission transmission() {
+    return Transmission.NONE;
   }
 
   /** Drops whatever has not been sent yet. */

@@ -11,7 +11,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -78,6 +77,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   @SuppressWarnings("NullAway.Init")
   private volatile ChannelFuture lastWrite;
 
+  private volatile Transmission transmission = Transmission.NONE;
   private volatile boolean closed;
   private volatile boolean finOnExit;
   private volatile LongConsumer waitingBytes = bytes -> {};
@@ -107,7 +107,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     ChannelFuture connecting =
         new Bootstrap()
             .group(threads)
-            .channel(NioSocketChannel.class)
+            .channel(KernelSockets.typeFor(threads))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, options.connectTimeoutMs())
             .handler(
                 new ChannelInitializer<>() {
@@ -228,6 +228,24 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     return write != null && !write.isDone();
   }
 
+  @Override
+  public Transmission transmission() {
+    Transmission now = KernelSockets.transmissionOf(channel);
+    if (now != null) {
+      transmission = now;
+    }
+    return transmission;
+  }
+
+  /** The other end may have hung up, and a closed socket can no longer be asked. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (transmission.waitingBytes() + transmission.unacknowledgedBytes() > 0) {
+      transmission();
+    }
+    context.fireChannelReadComplete();
+  }
+
   /**
    * Counts bytes that the listener has received and is still working on; a negative number gives
    * them back. A {@link TlsPort} stops reading the socket while they are over its limit.
@@ -280,6 +298,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (!channel.isOpen()) {
       return;
     }
+    transmission();
     if (finOnExit) {
       reset();
     } else if (isBackedUp()

@@ -45,7 +45,7 @@ public final class CounterBudget {
         + Budgets.COUNTERS_PER_MEASUREMENT * (compiled.sums.length + compiled.pairs.length);
   }
 
-  /** Sets more aside, before anything is held. */
+  /** Sets more aside, of what is not held. */
   public void setAside(int more) {
     setAside += more;
     check();

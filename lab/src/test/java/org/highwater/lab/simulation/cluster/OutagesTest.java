@@ -102,7 +102,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-7: bytes are charged when they are written, and leave the socket later")
   void whatWaitedInASocketKeepsWithinTheBudgetOnTheWire() {
     assertThat(fullestSecondWithCutsOf(300)).isLessThanOrEqualTo(Budgets.UPLINK_BYTES_PER_SECOND);
   }
