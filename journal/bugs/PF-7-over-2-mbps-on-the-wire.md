@@ -1,24 +1,38 @@
-# PF-7. A switch can pass 2 Mbps on the wire
-
-**Open.** After packet loss or a short cut, a switch's retransmissions and what waited in its socket leave together with new reports. One second had 364,347 bytes, where 250,000 are allowed.
+# PF-7. A switch could pass 2 Mbps on the wire
 
 ## How it showed
 
-The figure is of TCP payload at the switch's own interface, in `lab chaos --seed 7310 --isolate --workload wide,switches=6,load=0.25 --faults 18 --kinds switch-loss`. The switches' own meters stayed within the budget.
-A switch with helper threads also holds 32 batches that are not charged as counters.
+After packet loss, a switch's retransmissions and what had waited in its socket left together with new reports. One second had 364,347 bytes of TCP payload at the switch's own interface, where 250,000 are allowed.
+That was in `lab chaos --seed 7310 --isolate --switches-per-process 1 --workload wide,switches=6,load=0.25 --faults 18 --kinds switch-loss`. The switches' own meters stayed within the budget, so `lab check` passed.
+A switch with helper threads also held the lists of up to 16 batches, which depend on the traffic and were not charged as counters.
 
 ## Cause
 
-`Pacer` charges bytes when they are handed to a socket, and never charges retransmissions.
+`Pacer` charged bytes when they were handed to a socket, and never charged retransmissions. The JDK's sockets cannot say when bytes leave, or how often.
 
 ## Fix
 
-None has been tried yet. Keep bytes charged until they are acknowledged, with a margin for sending them again. Charge the batches, or make them smaller.
+A switch now uses Netty's native transport, and reads `TCP_INFO` (`KernelSockets`). Bytes that wait in a socket keep their room until they have left, and retransmissions are charged when they are seen.
+Nothing can hold a retransmission back, so reports also leave room for all unacknowledged bytes to be sent once more. If even that room is used up, the switch resets the connection.
+
+In an isolated lab the clients' record has the fullest second at each switch's interface, by tcpdump, and `BUDGETS` checks it. A capture that missed packets fails the check.
+
+A switch that starts helpers sets 2,048 counters aside for the lists that wait for it, and admission holds as many there. A helper whose list does not fit keeps it in hand, and reads no further.
+The 20 batches of raw records have a fixed size of 350 kB, and remain part of the input buffer.
 
 ## Test
 
-`OutagesTest.whatWaitedInASocketKeepsWithinTheBudgetOnTheWire` is marked as expected to fail, and its control has no cut. The simulation has no retransmissions.
+`OutagesTest.whatWaitedInASocketKeepsWithinTheBudgetOnTheWire` was marked as expected to fail, and now passes. `PacerTest` has a socket that stalls and loses up to 30% of its segments.
+`KernelSocketsTest`, `HelperThreadsTest`, `CheckerTest` and `ChaosIT` cover the other parts.
+
+The run above was repeated on three cores, with a load average of 73. Its fullest second had 244,121 bytes, of which 61,375 were retransmissions. The record's figures equalled those of `wire_meter.py` for all six switches.
+That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counted bytes that a reset had discarded unsent. It now takes those back (`SocketCounterTest`).
 
 ## Cost
 
-None, since nothing has been changed.
+A switch needs a native library, which is shipped for Linux on x86-64 and ARM64, and a kernel of 4.19 or newer. Without the library it counts only what it writes, and its log says so.
+
+The last of a full window waits for acknowledgements. With the real sender on a modelled link, up to 192 kB left in the same millisecond as before. The 225 kB that a switch may plan for a close left one or two round trips later:
+1 to 2 ms at a round trip of 1 ms, and 40 to 80 ms at one of 40 ms. Under loss, retransmissions now take the place of new reports.
+
+A switch with over 3 million records an epoch has 3% fewer counters for queries. Its helpers may also read less far ahead, and what that costs in speed was not measured.
