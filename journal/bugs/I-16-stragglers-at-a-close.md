@@ -1,6 +1,6 @@
 # I-16. A pipe dropped packets that were slightly out of order across a close
 
-**Open.** A packet that reaches a pipe over 100 ms out of order across a close comes after the seal. It is dropped and counted as `records_late`, and its epoch's `ok` answers lack it.
+**Open.** A packet that reaches a pipe over 500 ms after its epoch's close, and later than any recent disorder, comes after the seal. It is dropped and counted as `records_late`, and its epoch's `ok` answers lack it. *No fix is possible.*
 
 ## How it showed
 
@@ -13,14 +13,19 @@ The switch seals an epoch as soon as it is given a record of the next. The pipe 
 ## Fix
 
 `PipeSource` holds an epoch's first records back, and passes the stragglers on before them. The wait ends with a record or frame that is 100 ms into the epoch, after 100 ms if the pipe is empty, or when 8,192 records wait.
-A straggler that comes after that spoils its epoch, however little it is out of order. One that comes after the seal is dropped and counted. The contract allows that for a trace, but not for live input.
-No wait covers every disorder. The next step would be to wait as long as the worst that has been seen.
+A straggler that comes after that spoils its epoch, however little it is out of order.
+
+At first the seal left with that wait's end, which on a fast link came after a few milliseconds, and a later straggler was only counted. Now the switch keeps the epoch's last frame until 500 ms after the close, or for `export_delay_ms`, and measures on meanwhile ([I-9](I-9-unreadable-frames-in-a-pipe.md)).
+Both waits also grow to a quarter more than the worst disorder that was seen anywhere in the last 7.5 to 15 s, so a writer that is always far out of order is late and whole.
+
+No wait covers every disorder. Until its first such straggler, a pipe is byte for byte a sound one, which must be in the first answer within 3 s. That answer never changes, and a revision must have more contributors, so it cannot put the same ones right.
+A longer wait would only move the limit, and by under a second if the switch is to stay in the first answer. An operator who knows of worse disorder can state it as `export_delay_ms`.
 
 ## Test
 
 `PipeGapsTest.aRecordThatIsSlightlyOutOfOrderAcrossACloseComesFirst` and `oneThatComesAfterAllThatCanWaitSpoilsItsEpoch` fail without the fix. With it, the first case had 10,200 packets in revision 0 of all five answers.
-`oneThatComesAfterTheSealDoesNotLeaveItsEpochShort` is marked as expected to fail.
+`oneThatComesAfterTheSealDoesNotLeaveItsEpochShort` and `disorderThatHasBeenSeenIsWaitedFor` cover the second fix. `norDoesTheFirstOneThatIsASecondLate` is marked as expected to fail.
 
 ## Cost
 
-A pipe's switch seals up to 100 ms later, and its input buffer can take up to three times the queue's 8,192 records.
+A pipe's switch seals 500 ms after the close, so first answers that wait for it are up to that much later. With an `export_delay_ms` of over about a second it is only in a revision. Its input buffer can take up to three times the queue's 8,192 records.

@@ -1,7 +1,5 @@
 # I-8. A router's slow clock hid the start of an attack
 
-**Open.** With `trust_silence`, a router's clock that is under 2 s behind can go unnoticed, and shortens the wait for long flows by as much. An `ok` answer can then lack the start of such a flow.
-
 ## How it showed
 
 A router's clock was 8 s behind, as every header showed. A long flow's first epoch was `ok` with 500 of 5,000,500 packets. A step of the switch's own clock put 8 s of sFlow samples into one complete epoch.
@@ -19,10 +17,10 @@ The listener compares the wall clock with the monotonic one, and a step of over 
 
 `ExportGapsTest.aClockThatEveryHeaderShowsToBeBehindDoesNotHideALongFlow`, `aWrongClockIsNamedAndCostsNothingOnceItIsSet` and `aStepOfTheSwitchsClockDoesNotPutEightSecondsOfSamplesInOneEpoch` failed before the fix.
 At first only a second was allowed either way, which kept out a sound router whose datagrams took 2 s to arrive (`datagramsThatTakeTwoSecondsToArriveAreInEveryEpoch`).
-Allowing more brought the bug back under `trust_silence`, where no epoch waits for the headers: with a clock 3 s behind, a complete epoch had 500 of 800,500 bytes. So there the first limit still holds (`aSlowClockDoesNotHideALongFlowWhereSilenceIsTrusted`).
+Allowing more brought the bug back under `trust_silence`, where no epoch waits for the headers: with a clock 3 s behind, a complete epoch had 500 of 800,500 bytes. A stricter limit there still let a clock that was 1.9 s behind pass.
 On real processes the switch was `missing`, and counted `exporter_clock_wrong`.
-`norDoesAClockThatIsOnlyALittleSlow` has 500 of 800,500 bytes in a complete epoch, with a clock 1.9 s behind and a record that waits a second for a scan. It is marked as expected to fail. The next step would be to wait longer by the lag that headers may have.
+Now every epoch waits for the headers, with that setting too ([I-3](I-3-stalled-writer-read-as-idle.md)). `aSlowClockDoesNotHideALongFlowWhereSilenceIsTrusted` and `norDoesAClockThatIsOnlyALittleSlow` cover the two cases, and the second failed until then.
 
 ## Cost
 
-A router whose clock is ahead by one or two seconds, or behind by about three, is `missing` until the clock is set, or `stamp_by_arrival` is. With `trust_silence`, so is one whose clock or datagrams are behind by over a second.
+A router whose clock is ahead by one or two seconds, or behind by about three, is `missing` until the clock is set, or `stamp_by_arrival` is.

@@ -1,6 +1,6 @@
 # I-9. A pipe's switch counted frames that it could not read, and still contributed
 
-**Open.** The sequence numbers of IPFIX in a pipe are not read, so `ok` answers lack records that were lost before the pipe. Drops that pcapng declares only after an epoch's seal do not take that epoch back.
+**Open.** Drops that a pcapng capture declares only at its end, as dumpcap does, or before it has shown that it writes statistics regularly, come after the seal, and `ok` answers lack those packets. *No fix is possible.*
 
 ## How it showed
 
@@ -16,11 +16,19 @@ Each step of a decoder now says whether it left out what may have been traffic. 
 Drops in a packet block or a statistics block spoil every epoch that is not yet sealed. A frame that was malformed on the wire spoils nothing, or any sender could take the switch out (`CapturedFrame`).
 Nor does a short frame whose ports or flags were captured and are really 0. The fix at first took those for cut, and was `missing` from every epoch of such traffic (`aWholeTcpHeaderWithoutFlagsSpoilsNothing`).
 
+At first the sequence numbers of IPFIX were not read in a pipe, and drops that were declared after a seal were too late. `PipeSequences` now checks the numbers as a listener does, unless they are all 0.
+The switch measures on into the next epoch, but keeps the last frame of the one before until the pipe says that it is *settled*. If a loss shows meanwhile, that frame leaves the switch out.
+An epoch is settled only once each IPFIX domain with flows, and each pcapng interface that has written two statistics blocks within 25 s, has spoken after its close (`LossCounts`).
+
+No fix exists for drops that are declared later. Until that block, the stream is byte for byte that of a link with less traffic, whose switch must be in the answer. The block may come hours later, and an answer never changes or loses a contributor.
+
 ## Test
 
 Five cases of `PipeGapsTest` fail without the fix, and `aFrameThatWasMalformedOnTheWireSpoilsNothing` is their control. A real switch behind `tcpdump -s 30` was `missing` from both epochs that were judged.
-`ipfixRecordsThatWereLostBeforeThePipeSpoilTheirEpoch` is marked as expected to fail. Nothing was tried. The next step would be to check a live pipe's numbers as a listener does.
+`ipfixRecordsThatWereLostBeforeThePipeSpoilTheirEpoch`, `anEpochWaitsForTheNextNumberOfEveryDomain`, `aDomainThatFallsSilentInAPipeIsNotTakenToBeIdle`, `anEpochWaitsForTheDropsOfACaptureThatCountsThemRegularly` and `ClockStepTest.aSealWaitsUntilItsEpochIsSettled` cover the second fix.
+`dropsThatAreDeclaredOnlyAtTheEndSpoilTheirEpoch` is marked as expected to fail.
 
 ## Cost
 
 A sender on the link itself can take the switch out with more VLAN or MPLS tags than the captured 160 bytes hold.
+A pipe with a quiet IPFIX domain, or with statistics every few seconds, is only in a revision. One whose domain is gone for good is `missing` until the switch restarts.

@@ -358,6 +358,10 @@ final class HelperThreads {
     return locked(() -> source.quality(epoch));
   }
 
+  boolean isSettled(long epoch) {
+    return locked(() -> source.isSettled(epoch));
+  }
+
   String problem() {
     return locked(source::problem);
   }

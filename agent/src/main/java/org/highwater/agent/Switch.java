@@ -5,7 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.sum.ParallelCounting;
@@ -24,6 +27,7 @@ import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.frame.Frame;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Progress;
@@ -94,6 +98,13 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final ClockSteps clockSteps;
   private final ClusterClock clusterClock;
 
+  /**
+   * By epoch, the last frames that wait for their source to settle. The switch is in no answer
+   * without that frame, so it can measure on, and still stay out if news of a loss comes late.
+   */
+  private final NavigableMap<Long, byte[]> heldSeals = new TreeMap<>();
+
+  private boolean holdsSeal;
   private long incarnation;
   private @Nullable Tuning tuning;
   private int helpers;
@@ -135,7 +146,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     pollSchedule = new PollSchedule(random.nextInt(200), source.isLive());
     revocations = new RevocationCheckingDialer(dialer);
     uplink = new Uplink(id, coordinators, revocations, clock, random.split(), this, events);
-    meter = new Meter(id, uplink::enqueue, random.split(), source.maySample());
+    meter = new Meter(id, this::send, random.split(), source.maySample());
     long startedMs = clock.unixMs();
     stats =
         new TrafficStatsReporter(
@@ -160,8 +171,31 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       rewind();
     }
     long pause = measure(clock.unixMs());
+    sendSettledSeals();
+    pause = heldSeals.isEmpty() ? pause : Math.min(pause, WAITING_POLL_MS);
     stats.sendDue(clock.unixMs(), this::addCounters);
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
+  }
+
+  private void send(long frameEpoch, byte[] frame, boolean sealed) {
+    if (sealed && holdsSeal) {
+      heldSeals.put(frameEpoch, frame);
+    } else {
+      uplink.enqueue(frameEpoch, frame, sealed);
+    }
+  }
+
+  private void sendSettledSeals() {
+    while (!heldSeals.isEmpty() && source.isSettled(heldSeals.firstKey())) {
+      Map.Entry<Long, byte[]> held = heldSeals.pollFirstEntry();
+      byte[] frame = held.getValue();
+      if (!source.quality(held.getKey()).complete()) {
+        frame = Frame.sealedAsPartial(frame);
+        events.count("epochs_incomplete");
+        stats.withdrawn(held.getKey(), source.problem());
+      }
+      uplink.enqueue(held.getKey(), frame, true);
+    }
   }
 
   private void watchClock() {
@@ -184,6 +218,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (open) {
       meter.seal(new InputQuality(false, InputSampling.NONE));
     }
+    heldSeals.clear();
     uplink.restart();
     incarnation = random.nextLong();
     open = false;
@@ -341,6 +376,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void seal() {
+    boolean settled = source.isSettled(epoch);
     InputQuality quality = source.quality(epoch);
     String problem = quality.complete() ? "" : source.problem();
     // Only now, since the source's own thread may have seen a step that came during this poll.
@@ -353,7 +389,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       quality = new InputQuality(false, quality.sampling());
       problem = "epochs_by_wrong_clock: its clock is over 500 ms from the coordinators'; set it";
     }
+    holdsSeal = quality.complete() && !settled;
     meter.seal(quality);
+    holdsSeal = false;
     events.count("epochs_incomplete", quality.complete() ? 0 : 1);
     events.count("epochs_over_limits", meter.problem().isEmpty() ? 0 : 1);
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;

@@ -87,6 +87,13 @@ final class TrafficStatsReporter {
     dueForecast = null;
   }
 
+  /** The epoch has turned out to be incomplete since it was sealed. */
+  void withdrawn(long epoch, String problem) {
+    if (dueStats != null && dueStats.getEpoch() == epoch) {
+      dueStats.setProblem(problem);
+    }
+  }
+
   /**
    * @param addCounters adds the switch's running counts, as they are when the statistics message
    *     leaves

@@ -18,9 +18,12 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
+import org.highwater.traffic.export.PipeSequences;
+import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.live.Collector;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.PipeInput;
+import org.highwater.traffic.live.RecentMaximum;
 import org.highwater.traffic.live.RecordQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,9 +34,12 @@ import org.slf4j.LoggerFactory;
  * time order, so only an epoch's first are held back, and a full queue makes the writer wait.
  *
  * <p>An epoch is whole only on evidence that the writer has passed its end: a later record or
- * frame, or a {@link LocalCapture} that is waiting for packets. An empty pipe is none, unless the
- * operator trusts silence, since a stalled writer leaves it empty too. The writer must also have
- * lost nothing, as far as its stream and the {@link CaptureBacklog} show.
+ * frame, or a {@link LocalCapture} that is waiting for packets. An empty pipe is none, since a
+ * stalled writer leaves it empty too. The writer must also have lost nothing, as far as its stream
+ * and the {@link CaptureBacklog} show.
+ *
+ * <p>Some evidence of a loss comes after the next epoch's first records: a straggler, or one of the
+ * writer's own {@link LossCounts}. An epoch is <i>settled</i> only once that has had its time.
  *
  * <p>Unless its times are shifted, as for a replay, it is live: a record from the future is
  * dropped, because the switch would take it as proof that every epoch before it was idle.
@@ -47,15 +53,17 @@ final class PipeSource implements RecordSource {
    */
   private static final int DISORDER_MS = 100;
 
+  /**
+   * An epoch is never settled sooner after its close. Chosen by judgement: the first answer stays
+   * well in reach, even by a clock that is as slow as is allowed.
+   */
+  private static final int SETTLE_MS = 500;
+
+  /** Disorder is remembered for one or two of these, which is at most three epochs. */
+  private static final int DISORDER_WINDOW_MS = 7_500;
+
   /** So long after its close an epoch is given up, just before no revision would take it. */
   private static final int GIVE_UP_MS = Epochs.LATE_REPORT_MS - 2_000;
-
-  /**
-   * A writer that was behind may have more to come, so its silence is trusted only once it has
-   * lasted so long. Chosen by judgement: a busy host runs a process within it, and the first answer
-   * is still in reach.
-   */
-  private static final int CATCH_UP_MS = 1_000;
 
   /** Opening a named pipe waits for its writer, so the reading thread does it. */
   interface Opener {
@@ -86,6 +94,11 @@ final class PipeSource implements RecordSource {
   private final RecordQueue held;
 
   private final IncompleteEpochs losses = new IncompleteEpochs();
+  private final LossCounts lossCounts = new LossCounts();
+
+  /** How far records have lately been behind those before them. */
+  private final RecentMaximum disorderMs = new RecentMaximum(DISORDER_WINDOW_MS);
+
   private final LossLog log = new LossLog();
 
   private @Nullable PipeInput input;
@@ -148,8 +161,9 @@ final class PipeSource implements RecordSource {
 
   @Override
   public synchronized void read(RecordBatch batch) {
+    disorderMs.add(0, clock.monotonicMs());
     if (!held.isEmpty()
-        && clock.monotonicMs() - heldSinceMs >= DISORDER_MS
+        && clock.monotonicMs() - heldSinceMs >= holdMs()
         && requireNonNull(input).isDrainedFor(0)) {
       release();
     }
@@ -185,8 +199,7 @@ final class PipeSource implements RecordSource {
       // This seals nothing, and keeps the switch of a quiet link from seeming to be behind.
       return Math.max(passedMs, quietMs);
     }
-    if ((options.exports().trustSilence() && pipe.isDrainedFor(behind ? CATCH_UP_MS : 0))
-        || pipe.isDrainedWhile(writerIsIdle)) {
+    if (pipe.isDrainedWhile(writerIsIdle)) {
       checkBacklog(nowMs);
       backlog.drained();
       passTo(quietMs);
@@ -197,6 +210,35 @@ final class PipeSource implements RecordSource {
       return lostUntilMs;
     }
     return Math.max(passedMs, closeMs - 1);
+  }
+
+  /** How far into an epoch its first records wait for stragglers. */
+  private long holdMs() {
+    return Math.max(DISORDER_MS, disorderMs.get() + disorderMs.get() / 4);
+  }
+
+  @Override
+  public synchronized boolean isSettled(long epoch) {
+    long nowMs = clock.unixMs();
+    long closeMs = Epochs.closeMs(epoch);
+    boolean ended = input == null || lastEpoch != Long.MAX_VALUE;
+    if (!ended && nowMs < closeMs + GIVE_UP_MS) {
+      return losses.gap(epoch) != null
+          || (stragglersAreIn(closeMs, nowMs) && lossCounts.havePassed(closeMs));
+    }
+    if (!lossCounts.havePassed(closeMs)) {
+      counters.add(Counter.PIPE_SILENCES);
+      lose(Counter.PIPE_SILENCES, closeMs - 1, closeMs - 1);
+      lossCounts.giveUp(closeMs);
+    }
+    return true;
+  }
+
+  private boolean stragglersAreIn(long closeMs, long nowMs) {
+    long waitMs = Math.max(Math.max(SETTLE_MS, delayMs), holdMs() + DISORDER_MS);
+    return nowMs >= closeMs + waitMs
+        && (reachedMs() >= closeMs + waitMs
+            || requireNonNull(input).isDrainedFor(behind ? waitMs : 0));
   }
 
   private long reachedMs() {
@@ -220,6 +262,7 @@ final class PipeSource implements RecordSource {
     queue.clear();
     held.clear();
     losses.clear();
+    lossCounts.rewind();
     backlog = new CaptureBacklog(delayMs);
     latestMs = 0;
     queuedMs = 0;
@@ -234,7 +277,7 @@ final class PipeSource implements RecordSource {
   @Override
   public synchronized InputQuality quality(long epoch) {
     sealedEpoch = epoch;
-    losses.forgetBefore(epoch);
+    losses.forgetBefore(epoch - Epochs.LATE_REPORT_MS / Epochs.LENGTH_MS);
     boolean complete = epoch > firstEpoch && epoch < lastEpoch && losses.gap(epoch) == null;
     return new InputQuality(complete, InputSampling.NONE);
   }
@@ -281,6 +324,9 @@ final class PipeSource implements RecordSource {
     if (decoder == null) {
       return;
     }
+    if (decoder instanceof IpfixDecoder ipfix) {
+      ipfix.checkSequences(new PipeSequences());
+    }
     begin(pipe, findWriter.get());
     RecordBatch batch = decoded.batch;
     for (int before = 0; decoder.step(batch); before = batch.size) {
@@ -294,11 +340,16 @@ final class PipeSource implements RecordSource {
         }
       }
       boolean full = batch.isFull() || decoded.frames == decoded.frameMs.length;
-      if ((full || gap != null || !decoder.isStepBuffered()) && !pass(decoded, pipe.readMs())) {
+      long counted = decoder.countedStream();
+      boolean news = gap != null || counted != StreamDecoder.NO_STREAM;
+      if ((full || news || !decoder.isStepBuffered()) && !pass(decoded, pipe.readMs())) {
         return;
       }
       if (gap != null && frameMs == StreamDecoder.NO_FRAME) {
-        openGap(gap);
+        openGap(gap, counted);
+      }
+      if (counted != StreamDecoder.NO_STREAM) {
+        count(counted, decoder instanceof IpfixDecoder);
       }
     }
   }
@@ -314,9 +365,20 @@ final class PipeSource implements RecordSource {
     lose(why, why == Counter.CAPTURE_DROPS ? 0 : untilMs, untilMs);
   }
 
-  private synchronized void openGap(Counter why) {
-    lose(why, why == Counter.CAPTURE_DROPS ? 0 : reachedMs(), reachedMs());
+  private synchronized void openGap(Counter why, long stream) {
+    long fromMs =
+        switch (why) {
+          case CAPTURE_DROPS -> 0;
+          case SEQUENCE_GAPS -> lossCounts.passedMs(stream) - holdMs();
+          default -> reachedMs();
+        };
+    lose(why, Math.max(0, fromMs), reachedMs());
     openGap = why;
+  }
+
+  /** A replay is read ahead of its time, and waits for no count. */
+  private synchronized void count(long stream, boolean domain) {
+    lossCounts.heard(stream, reachedMs(), clock.monotonicMs(), domain, options.shiftMs() == 0);
   }
 
   private void closeGap(long timeMs) {
@@ -337,18 +399,23 @@ final class PipeSource implements RecordSource {
       }
     }
     RecordBatch batch = decoded.batch;
+    long monotonicMs = clock.monotonicMs();
     for (int row = 0; row < batch.size && !closed; row++) {
       if (queue.isFull()) {
         awaitRoom();
         nowMs = clock.unixMs();
       }
       batch.timeMs[row] += options.shiftMs();
+      long behindMs = Math.min(Math.max(latestMs, passedMs), nowMs) - batch.timeMs[row];
+      if (behindMs > 0 && behindMs <= SourceOptions.MAX_EXPORT_DELAY_MS) {
+        disorderMs.add(behindMs, monotonicMs);
+      }
       if (!closed && admit(batch.timeMs[row], nowMs)) {
         enqueue(batch, row, nowMs);
       }
     }
     if (decoded.skippedMs > 0 && !isEarly(decoded.skippedMs, nowMs)) {
-      passTo(decoded.skippedMs - DISORDER_MS);
+      passTo(decoded.skippedMs - holdMs());
     }
     behind = nowMs - Math.max(latestMs, passedMs) > delayMs;
     batch.size = 0;
@@ -368,7 +435,7 @@ final class PipeSource implements RecordSource {
     latestMs = Math.max(latestMs, timeMs);
     boolean waits =
         epoch > Epochs.at(Math.max(queuedMs, Math.max(passedMs, promisedMs)))
-            && timeMs < Epochs.startMs(epoch) + DISORDER_MS
+            && timeMs < Epochs.startMs(epoch) + holdMs()
             && (options.shiftMs() != 0 || timeMs <= nowMs + TimeBudget.CLOCK_ERROR_MS);
     if (latest && waits && !held.isFull()) {
       heldSinceMs = held.isEmpty() ? clock.monotonicMs() : heldSinceMs;
@@ -432,7 +499,9 @@ final class PipeSource implements RecordSource {
       case RECORDS_LATE ->
           "records are out of order across an epoch's close, or the writer holds them back; raise export_delay_ms";
       case PIPE_SILENCES ->
-          "nothing shows that the writer has passed the epoch's end. It has stalled, or the link is quiet; see trust_silence";
+          "nothing shows that the writer, or one of its observation domains, has passed the epoch's end. It has stalled, or the link is quiet; give it a frame a second";
+      case SEQUENCE_GAPS ->
+          "the sequence numbers of IPFIX show that records were lost or repeated before the pipe";
       case CAPTURE_BACKLOGS ->
           "the capture was held up for so long that its buffer may have overflowed; if its writer holds frames back, raise export_delay_ms";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";

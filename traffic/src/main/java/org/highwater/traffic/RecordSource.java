@@ -48,7 +48,18 @@ public interface RecordSource extends AutoCloseable {
     return false;
   }
 
-  /** How faithful the records of an epoch were. Asked once, when all of them have been read. */
+  /**
+   * Whether an epoch whose records have all been read has also had time for any news of a loss. It
+   * becomes so within the time that a revision can wait.
+   */
+  default boolean isSettled(long epoch) {
+    return true;
+  }
+
+  /**
+   * How faithful the records of an epoch were. Asked when all of them have been read, and again
+   * when the epoch is settled, if it was not then. By then it may have become incomplete.
+   */
   default InputQuality quality(long epoch) {
     return InputQuality.EXACT;
   }

@@ -34,12 +34,14 @@ public record SourceOptions(
       new SourceOptions(0, List.of(), null, DEFAULT_QUEUE_RECORDS, Exports.DEFAULTS);
 
   /**
-   * The options that only a UDP listener has, except that a pipe may trust silence too.
+   * The options that only a UDP listener has, except that a pipe accepts {@code trustSilence}: it
+   * always waits so long.
    *
    * @param exporters the addresses or prefixes that it accepts datagrams from; none means this host
    *     alone
    * @param stampByArrival takes a flow to have ended when its export arrives
-   * @param trustSilence takes a silent exporter or pipe to be idle, rather than lost
+   * @param trustSilence waits as long as a revision can for a silent exporter to show that it was
+   *     idle
    * @param samplingRate n, for flows sampled 1 in n whose exporter does not say so; 1 promises that
    *     none is sampled; 0 if it is not known
    * @param activeTimeoutMs the exporters' active timeout; 0 if they must state or show it

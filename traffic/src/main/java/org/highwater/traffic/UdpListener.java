@@ -29,9 +29,6 @@ final class UdpListener {
   /** Less than the kernel charges to the socket's buffer for any datagram. */
   private static final int DATAGRAM_OVERHEAD = 256;
 
-  /** More than it charges beyond twice a datagram's length: a driver may use a page for each. */
-  private static final int LARGEST_OVERHEAD = 4_096;
-
   /** The error that clocks are allowed. */
   private static final int LARGEST_STEP_MS = 250;
 
@@ -129,7 +126,6 @@ final class UdpListener {
   /** Reads all that was in the socket at the call, even if it never runs empty. */
   @SuppressWarnings("ByteBufferBackingArray") // The buffer covers the whole of its array.
   private boolean receive(ByteBuffer datagram, long socketBytes) throws IOException {
-    long mostCharged = 0;
     for (long read = 0; read < socketBytes && !closed; ) {
       InetSocketAddress from = (InetSocketAddress) channel.receive(datagram.clear());
       Collector collector = from == null ? null : collectorOf(from.getAddress());
@@ -138,11 +134,6 @@ final class UdpListener {
       }
       collector.accept(from, datagram.array(), datagram.position(), clock.unixMs());
       read += datagram.position() + DATAGRAM_OVERHEAD;
-      mostCharged += 2L * datagram.position() + LARGEST_OVERHEAD;
-      if (mostCharged >= socketBytes) {
-        mostCharged = 0;
-        collectors.forEach(each -> each.mayHaveOverflowed(clock.unixMs()));
-      }
     }
     return false;
   }

@@ -101,7 +101,7 @@ class CollectorTest extends DrivenCollector {
   }
 
   @Test
-  void silenceIsNotTakenForIdlenessUnlessAsked() {
+  void silenceIsNotTakenForIdlenessUntilTheNextDatagramShowsIt() {
     startWithExporter();
     runUntil(15_000);
     assertThat(collector.completeUntilMs()).isEqualTo(10_000);
@@ -109,8 +109,16 @@ class CollectorTest extends DrivenCollector {
 
     trustSilence = true;
     startWithExporter();
-    runUntil(12_000);
+    runUntil(29_000);
+    assertThat(collector.completeUntilMs()).isLessThan(10_000);
+    flow(30_000, 1, 29_000);
+    runUntil(31_000);
     assertThat(collector.isComplete(1)).isTrue();
+
+    startWithExporter();
+    runUntil(39_000);
+    assertThat(collector.completeUntilMs()).as("a dead exporter").isEqualTo(10_000);
+    assertThat(collector.isComplete(1)).isFalse();
   }
 
   @Test

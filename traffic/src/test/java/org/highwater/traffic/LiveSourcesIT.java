@@ -9,6 +9,7 @@ import static org.highwater.traffic.Frames.pcapPacket;
 import static org.highwater.traffic.Frames.tcpV4Row;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -58,7 +59,17 @@ class LiveSourcesIT {
 
   @Test
   void aPipeIsCompleteOnlyWhileItsCaptureRuns() throws Exception {
-    try (RecordSource source = openPipe(PipeGapsTest.TRUSTING)) {
+    Programs.run("mkfifo", dir.resolve("pipe"));
+    PipeSource.Opener opener = () -> new FileInputStream(dir.resolve("pipe").toFile());
+    BooleanSupplier writerIsIdle = () -> true;
+    try (RecordSource source =
+        new PipeSource(
+            "pipe",
+            opener,
+            () -> writerIsIdle,
+            SourceOptions.DEFAULTS,
+            250,
+            Clock.of(() -> nowMs))) {
       assertThat(Row.drain(source)).as("with no writer yet").isEmpty();
       try (OutputStream pipe = pipeWriter()) {
         pipe.write(pcapPacket(true, 1, 0, TCP_V4));
@@ -231,7 +242,7 @@ class LiveSourcesIT {
       arguments.addAll(List.of(("-v " + version).split(" ")));
       Programs.run("softflowd", arguments.toArray());
       long exportedMs = clock.unixMs();
-      nowMs = 40_000;
+      nowMs = 25_000;
       readUntil(source, () -> source.completeUntilMs(0) >= Epochs.closeMs(Epochs.at(exportedMs)));
 
       assertThat(source.counters()).containsOnlyKeys("exporter_arrivals");

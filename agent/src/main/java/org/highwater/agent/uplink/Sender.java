@@ -79,8 +79,8 @@ final class Sender {
 
   void enqueue(long epoch, byte[] frame, boolean sealed) {
     buffer.add(epoch, frame, sealed);
-    sealedEpoch = sealed ? epoch : sealedEpoch;
-    if (epoch != newestEpoch) {
+    sealedEpoch = sealed ? Math.max(epoch, sealedEpoch) : sealedEpoch;
+    if (epoch > newestEpoch) {
       newestEpoch = epoch;
       formerTrafficBytes = newestTrafficBytes;
       newestTrafficBytes = trafficBytes;

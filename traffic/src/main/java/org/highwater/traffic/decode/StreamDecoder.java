@@ -11,6 +11,8 @@ public interface StreamDecoder {
 
   long NO_FRAME = -1;
 
+  long NO_STREAM = -1;
+
   /**
    * Appends the records, if any, of the next small piece of the stream to a batch that has room. It
    * waits for input only before it has appended anything, so a quiet pipe holds no record back.
@@ -39,6 +41,11 @@ public interface StreamDecoder {
   /** The time of the captured frame that the last step read, whether or not it gave a record. */
   default long frameMs() {
     return NO_FRAME;
+  }
+
+  /** The observation domain or interface that, with the last step, has told of all it has lost. */
+  default long countedStream() {
+    return NO_STREAM;
   }
 
   /** Whether the next step can be taken without waiting for input. */

@@ -27,7 +27,7 @@ public final class IpfixDecoder implements StreamDecoder {
   public static final int OPTIONS_TEMPLATE_SET = 3;
 
   /** Chosen, not measured: room for thousands of templates, where a file has a handful. */
-  private static final int MAX_TEMPLATE_BYTES = 4 << 20;
+  public static final int MAX_TEMPLATE_BYTES = 4 << 20;
 
   /** A record with none of these is not of IP traffic. */
   private static final List<Element> OF_IP =
@@ -38,6 +38,15 @@ public final class IpfixDecoder implements StreamDecoder {
           Element.DST_V6,
           Element.FRAME_SECTION,
           Element.IP_SECTION);
+
+  /** Is shown each message before it is decoded. */
+  public interface SequenceCheck {
+    /** Whether no record of its observation domain is missing before this message. */
+    boolean follows(byte[] bytes, int start, int end);
+
+    /** Whether the domain has flows, and numbers them. */
+    boolean countsFlows(int domain);
+  }
 
   private final ReadBuffer window;
   private final byte[] bytes;
@@ -53,6 +62,8 @@ public final class IpfixDecoder implements StreamDecoder {
   /** Of the set being read, or null between sets. */
   private @Nullable Template template;
 
+  private @Nullable SequenceCheck sequences;
+  private int domain;
   private long skipBeforeMs;
   private @Nullable Counter gap;
   private boolean skippedIpFlows;
@@ -67,6 +78,19 @@ public final class IpfixDecoder implements StreamDecoder {
     this.bytes = window.bytes;
     this.counters = counters;
     this.edges = edges;
+  }
+
+  /** From now on, a message that does not follow the last begins with a step that is only a gap. */
+  public void checkSequences(SequenceCheck check) {
+    sequences = check;
+  }
+
+  @Override
+  public long countedStream() {
+    boolean counted = at == messageEnd || gap == Counter.SEQUENCE_GAPS;
+    return counted && sequences != null && sequences.countsFlows(domain)
+        ? Integer.toUnsignedLong(domain)
+        : NO_STREAM;
   }
 
   @Override
@@ -139,9 +163,14 @@ public final class IpfixDecoder implements StreamDecoder {
       throw new MalformedInputException(
           window.offset(), "a message of " + length + " bytes is cut short");
     }
-    templates.enter(i32(bytes, window.position() + 12));
+    domain = i32(bytes, window.position() + 12);
+    templates.enter(domain);
     at = window.position() + MESSAGE_HEADER;
     messageEnd = window.position() + length;
+    if (sequences != null && !sequences.follows(bytes, window.position(), messageEnd)) {
+      counters.add(Counter.SEQUENCE_GAPS);
+      gap = Counter.SEQUENCE_GAPS;
+    }
     window.skip(length);
     return true;
   }

@@ -109,7 +109,6 @@ public final class Collector {
   private long delayMs;
   private long raisedUntilMs;
   private long lastHeardMs;
-  private long overflowedMs = Long.MIN_VALUE;
   private long parts;
   private boolean keptAny;
 
@@ -128,9 +127,7 @@ public final class Collector {
     this.counters = counters;
     RecordBatch scratch = new RecordBatch();
     exporters =
-        new Exporters(
-            id -> settings.protocol().newStream(id, settings.edges(), counters, scratch),
-            settings.trustSilence());
+        new Exporters(id -> settings.protocol().newStream(id, settings.edges(), counters, scratch));
     buffer = new RecordBuffer(settings.bufferBytes());
     losses = new EpochLossTracker(Epochs.at(startMs));
     repeatedStarts =
@@ -206,14 +203,6 @@ public final class Collector {
     }
   }
 
-  /**
-   * Says that the socket may have been full until this time. The kernel drops the newest datagrams,
-   * so the silence after those that it kept cannot be trusted.
-   */
-  public synchronized void mayHaveOverflowed(long untilMs) {
-    overflowedMs = untilMs;
-  }
-
   /** Says that this host's clock has been stepped, so that arrivals were stamped wrongly. */
   public synchronized void clockStepped(long fromMs, long toMs) {
     counters.add(Counter.LISTENER_CLOCK_STEPS);
@@ -265,9 +254,6 @@ public final class Collector {
   }
 
   private boolean hasPassedOpenEpoch(Exporter stream) {
-    if (settings.trustSilence()) {
-      return overflowedMs < Epochs.startMs(openEpoch) || stream.heardMs >= overflowedMs;
-    }
     long lastMomentMs = Epochs.closeMs(openEpoch) + patienceMs(stream);
     return stream.passedMs >= dueMs()
         && drainedMs >= stream.stalls.settledMs()
@@ -280,7 +266,9 @@ public final class Collector {
   }
 
   private long patienceMs() {
-    return delayIsFixed() ? settings.delayMs() + SILENCE_GRACE_MS : LONGEST_WAIT_MS;
+    return delayIsFixed() && !settings.trustSilence()
+        ? settings.delayMs() + SILENCE_GRACE_MS
+        : LONGEST_WAIT_MS;
   }
 
   /** A stream of flows that has been heard in time may still be on its way. */
@@ -383,9 +371,7 @@ public final class Collector {
       stream.clockLagMs = nowMs - exportMs - HEADER_ERROR_MS / 2;
     } else if (byArrival && stream.stalls.endsInterruption()) {
       lose(Counter.EXPORTER_STALLS);
-    } else if (!stream.carriesFlows
-        && !settings.trustSilence()
-        && stream.stalls.endsSamplerSilence()) {
+    } else if (!stream.carriesFlows && stream.stalls.endsSamplerSilence()) {
       lose(Counter.EXPORTER_STALLS);
     }
     if (byArrival) {
@@ -397,9 +383,8 @@ public final class Collector {
     stream.passedMs = Math.min(sentMs, oldestStartMs + delayMs);
   }
 
-  /** Where silence is trusted no epoch waits for the headers, so they may not be late. */
   private boolean clockIsSound() {
-    return headerAgrees(0, settings.trustSilence() ? MAX_SKEW_MS : LONGEST_TRANSIT_MS);
+    return headerAgrees(0, LONGEST_TRANSIT_MS);
   }
 
   /** Whether the datagram can have arrived this long after its header's time, if it has one. */
@@ -500,7 +485,7 @@ public final class Collector {
   /** Takes what the record shows of how long its exporter holds traffic. */
   private void checkAge(Exporter stream, RecordBatch one, long startMs, long endMs) {
     long ageMs = earliestArrivalMs() - startMs;
-    boolean heldUp = !settings.trustSilence() && stream.stalls.heldUp(startMs, ageMs, delayMs);
+    boolean heldUp = stream.stalls.heldUp(startMs, ageMs, delayMs);
     boolean showsTimeout =
         (!stream.showedTimeout || ageMs + MAX_SKEW_MS > settings.delayMs())
             && ageMs <= Math.max(delayMs, settings.longestDelayMs() - MAX_SKEW_MS)

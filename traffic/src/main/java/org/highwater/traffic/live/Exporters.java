@@ -76,10 +76,7 @@ final class Exporters {
   private final Map<StreamId, Exporter> byId = new HashMap<>();
   private final Function<StreamId, ExportStream> newStream;
 
-  private final boolean trustSilence;
-
-  Exporters(Function<StreamId, ExportStream> newStream, boolean trustSilence) {
-    this.trustSilence = trustSilence;
+  Exporters(Function<StreamId, ExportStream> newStream) {
     this.newStream = newStream;
   }
 
@@ -125,7 +122,7 @@ final class Exporters {
 
   private boolean evictGone(long nowMs) {
     return byId.values().stream()
-        .filter(each -> trustSilence || !each.isAwaited())
+        .filter(each -> !each.isAwaited())
         .filter(each -> each.heardMs <= nowMs - GONE_AFTER_MS)
         .min(Comparator.comparingLong(each -> each.heardMs))
         .map(quietest -> byId.remove(quietest.id))

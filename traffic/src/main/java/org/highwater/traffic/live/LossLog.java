@@ -71,7 +71,7 @@ public final class LossLog {
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES ->
-          "not heard after an epoch's end; see trust_silence, or restart the switch if this stream"
+          "not heard after an epoch's end; have it speak more often, or restart the switch if this stream"
               + " is gone for good";
       case EXPORTER_STALLS -> "the exporter was held up, so it may have lost or delayed traffic";
       case EXPORTER_CLOCK_WRONG ->

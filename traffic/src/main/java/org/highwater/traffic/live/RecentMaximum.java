@@ -2,12 +2,12 @@ package org.highwater.traffic.live;
 
 /**
  * The largest of a stream's recent values, and how fast they came. Recent means the present window
- * and the one before, each of which lasts for an epoch and for 16 values, whichever is longer.
+ * and the one before, each of which lasts for its time and for 16 values, whichever is longer.
  */
-final class RecentMaximum {
-  private static final int WINDOW_MS = 5_000;
+public final class RecentMaximum {
   private static final int WINDOW_VALUES = 16;
 
+  private final int windowMs;
   private long present;
   private long earlier;
   private long presentCount;
@@ -16,11 +16,15 @@ final class RecentMaximum {
   private long earlierFromMs;
   private long lastMs;
 
-  void add(long value, long nowMs) {
+  public RecentMaximum(int windowMs) {
+    this.windowMs = windowMs;
+  }
+
+  public void add(long value, long nowMs) {
     if (count() == 0) {
       presentFromMs = nowMs;
       earlierFromMs = nowMs;
-    } else if (presentCount >= WINDOW_VALUES && Math.abs(nowMs - presentFromMs) >= WINDOW_MS) {
+    } else if (presentCount >= WINDOW_VALUES && Math.abs(nowMs - presentFromMs) >= windowMs) {
       earlier = present;
       earlierCount = presentCount;
       earlierFromMs = presentFromMs;
@@ -33,7 +37,7 @@ final class RecentMaximum {
     lastMs = nowMs;
   }
 
-  long get() {
+  public long get() {
     return Math.max(present, earlier);
   }
 

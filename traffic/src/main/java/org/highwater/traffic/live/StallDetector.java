@@ -49,8 +49,8 @@ final class StallDetector {
   /** Random gaps are about as long as the longest so many times in a row once in 30,000. */
   private static final int FEWEST_BEATS = 3;
 
-  private final RecentMaximum gapsMs = new RecentMaximum();
-  private final RecentMaximum agesMs = new RecentMaximum();
+  private final RecentMaximum gapsMs = new RecentMaximum(Epochs.LENGTH_MS);
+  private final RecentMaximum agesMs = new RecentMaximum(Epochs.LENGTH_MS);
   private long lastMs = Long.MIN_VALUE;
   private long audibleSinceMs;
   private int samplesInLast;

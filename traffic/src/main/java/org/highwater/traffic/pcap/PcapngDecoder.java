@@ -54,6 +54,7 @@ public final class PcapngDecoder implements StreamDecoder {
   private boolean swapped;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
+  private long countedStream = NO_STREAM;
   private @Nullable Counter gap;
 
   public static boolean recognises(int magic) {
@@ -69,6 +70,7 @@ public final class PcapngDecoder implements StreamDecoder {
   @Override
   public boolean step(RecordBatch batch) throws IOException {
     frameMs = NO_FRAME;
+    countedStream = NO_STREAM;
     gap = null;
     long offset = window.offset();
     if (!window.fill(SHORTEST_BLOCK)) {
@@ -126,6 +128,11 @@ public final class PcapngDecoder implements StreamDecoder {
   @Override
   public long frameMs() {
     return frameMs;
+  }
+
+  @Override
+  public long countedStream() {
+    return countedStream;
   }
 
   @Override
@@ -222,6 +229,7 @@ public final class PcapngDecoder implements StreamDecoder {
             + count(20, (int) length, KERNEL_DROPS_OPTION);
     dropped(u32(8), drops - dropsSoFar.getOrDefault(u32(8), 0L));
     dropsSoFar.merge(u32(8), drops, Math::max);
+    countedStream = edges.isAll() || interfaces.get((int) u32(8)).edge() ? u32(8) : NO_STREAM;
   }
 
   private void dropped(long interfaceId, long frames) {

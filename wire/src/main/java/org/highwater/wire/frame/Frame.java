@@ -93,6 +93,15 @@ public final class Frame {
         : new InputSampling(rate, 0, 0, 0);
   }
 
+  /** The same frame, with a seal that leaves its switch out of the epoch. */
+  public static byte[] sealedAsPartial(byte[] message) {
+    ByteSource source = new ByteSource(message);
+    FrameHead head = FrameHead.read(source);
+    ByteSink sink = new ByteSink();
+    writeHead(sink, head.epoch(), head.sequence(), EpochTrailer.PARTIAL);
+    return sink.append(message, source.position(), source.remaining()).toArray();
+  }
+
   static void writeHead(ByteSink sink, long epoch, int sequence, @Nullable EpochTrailer seal) {
     sink.oneByte(Messages.FRAME).varint(epoch).varint(2L * sequence + (seal == null ? 0 : 1));
     if (seal != null) {
