@@ -1,7 +1,5 @@
 # I-7. An exporter that stalled gave short `ok` answers
 
-**Open.** A pause of about 2 s of an sFlow agent that sends few samples in full datagrams, such as 15 a second, can pass for chance. Its samples are then counted in the next epoch, and `ok` answers can be off by half.
-
 ## How it showed
 
 An IPFIX exporter was silent for 15 s and then sent its backlog: revisions said `ok` with 49,000 and 30,000 of 50,000 packets. pmacct was paused for 2.5 s over a close: the first answer was `ok` with [26,012, 34,391] for a true 50,000.
@@ -27,6 +25,9 @@ A second reader found more stalls that left a complete epoch wrong by 20 to 60%:
 - **An agent with few but full datagrams** could pause for 2 s by what seemed chance. A gap is now weighed in samples too.
 - **A queue in front of an sFlow listener that emptied** put 7 s of samples into an epoch. `UptimeLag` spoils the open epoch when the lag behind the agent's uptime changes by over 1.5 s.
 
+A pause of 2 s still passed for chance at an agent with 15 samples a second, and a stricter limit would have taken healthy agents out. So the samples that end a gap over a close are now counted in neither epoch, and declared as lost in both, which puts them in the bound.
+That holds for a gap that is unusual or over 1.25 s, and that began over 250 ms before the close. A shorter wait is one that sFlow allows any agent ([I-19](I-19-samples-have-no-time.md)).
+
 ## Test
 
 In `ExportGapsTest`, `theFirstDatagramOfABacklogDoesNotFinalizeAnEpoch`, `aBacklogWithFreshHeadersCostsOnlyTheEpochsThatWereOpen`, `anExporterThatSpeaksEveryTwelveSecondsIsInEveryEpochAndBackSoonAfterAPause`,
@@ -36,9 +37,10 @@ So did `aHarmlessPauseOfAnAgentDoesNotHideTheNext`, `aLongPauseOfAnAgentThatSend
 On real processes, both cases were `missing` in the epochs of the stall. So was pmacct in pauses of 1, 2 and 8 s, and softflowd in a pause of 20 s. Each was back in the first or second whole epoch after it.
 A pause of 7 s that ended about 2 s after an export was due is at the limit of what shows. With softflowd's default buffer it was caught in one of two runs, and the other gave two wrong answers. With the documented buffer such pauses lost nothing.
 `lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
-`aPauseOfAnAgentWithFifteenSamplesASecondSpoilsItsEpochs` is marked as expected to fail. In 12 of its 20 runs the epoch is complete, with 49 to 72% of its samples. With so few samples the stated bound is wide, but it does not allow for this.
-A stricter limit would take healthy agents out, whose random gaps can be as long. The next step would be to put the samples of a long gap over a close into the bound of both epochs.
+With 15 samples a second, the epoch was complete in 12 of 20 runs, with 49 to 72% of its samples. `aPauseOfAnAgentWithFifteenSamplesASecondSpoilsItsEpochsOrIsInTheirBounds` now holds both epochs to their bounds in all 20.
+`suchAnAgentIsInEveryEpochAndLosesNothingWhileItIsHealthy` is its control.
 
 ## Cost
 
 A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener: in a model of traffic that is on or off for 2 s on average, that cost 6 of 440 epochs. An epoch of flows is now given up after 29 s, and not 28.
+An agent that speaks less often than every 1.25 s has a wider bound and lower estimates, and is `missing` if it sends over about 75 samples at a time.

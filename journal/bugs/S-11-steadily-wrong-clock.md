@@ -1,6 +1,6 @@
 # S-11. A live switch with a steadily wrong clock put traffic in the wrong epochs
 
-**Open.** A live switch whose clock is 250 to 500 ms off can still contribute. If its input is stamped by that clock, up to a tenth of an epoch's traffic is in the `ok` answers of the epoch beside it.
+**Open.** A live switch's clock is measured to within half of the difference between the ways to and from its coordinator, and 5 ms. A clock that is beyond the allowed 250 ms by less than that can still contribute, and moves that much more traffic into the epoch beside it. *No fix is possible.*
 
 ## How it showed
 
@@ -12,15 +12,19 @@ sFlow's samples are stamped by the switch's clock, as a local capture's frames a
 
 ## Fix
 
-A switch's home sends cluster time with each tuning. `ClusterClock` goes by the promptest message of the last 15 to 30 s, so that a pause or a queue does not pass for a wrong clock.
-A switch on live input seals an epoch as partial, and says `epochs_by_wrong_clock`, while the two clocks are over 500 ms apart. That is the 250 ms that are allowed, and as much for the message's way. A replayed file is not affected.
+A switch's home sends cluster time with each tuning, and says when the switch's own last status arrived. `ClusterClock` takes the middle between the promptest of each in the last 15 to 30 s, as NTP does, so that a pause or a queue does not pass for a wrong clock.
+A switch on live input seals an epoch as partial, and says `epochs_by_wrong_clock`, while the two clocks are over 255 ms apart. That is the 250 ms that are allowed, and 5 ms for the readings. A replayed file is not affected.
+The first fix measured one way only, allowed 250 ms for it, and so let a clock that was 500 ms off pass.
+
+No fix exists for uneven ways. A clock that is 280 ms ahead, with 60 ms up and none down, gives every message the same times as one that is 250 ms ahead with 30 ms each way, whose switch is healthy and must contribute.
+On a local network the difference is about a millisecond.
 
 ## Test
 
 `ClockStepTest.aLiveSourceContributesOnlyWhileItsClockAgreesWithTheCluster` fails without the fix. `aTraceHasItsOwnTimesAndContributesWhateverTheClock` and `oldNewsAfterAPauseIsNoWrongClock` are its controls.
 In the first case the real switch is now `missing` from every epoch.
-`norDoesItWithAClockThatIsOnlyALittleWorseThanAllowed` is marked as expected to fail. The next step would be to measure the message's way by a round trip.
+`norDoesItWithAClockThatIsOnlyALittleWorseThanAllowed` failed until the round trip was measured, and the first test now also has clocks that are 260 ms off. `norWithOneThatUnevenWaysHide` is marked as expected to fail.
 
 ## Cost
 
-A live switch with such a clock is `missing` even where its input has right times of its own. `Downstream` has a new field of 8 bytes.
+A live switch with such a clock is `missing` even where its input has right times of its own. So is one whose clock is just within 250 ms, if its two ways differ by over twice its margin for 30 s. `Downstream` has two new fields, and a live switch's status has one, of about 8 bytes each.

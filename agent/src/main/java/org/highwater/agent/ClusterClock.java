@@ -2,49 +2,78 @@ package org.highwater.agent;
 
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.Downstream;
 
 /**
- * Tells how far a switch's clock is from the cluster's. Delays and pauses only make a message seem
- * older, so it goes by the promptest of the recent ones.
+ * Tells how far a switch's clock is from the cluster's. A message from its home shows the least
+ * that cluster time can be, and the arrival of its own status shows the most. As NTP does (RFC
+ * 5905), it takes the middle between the promptest recent ones, and so errs by half of the
+ * difference between the two ways.
  */
 final class ClusterClock {
-  /** The error that clocks are allowed, and as much again for a message's way. */
-  private static final int MAX_ERROR_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
+  /** The error that clocks are allowed, and 5 ms for the rounding and jitter of the readings. */
+  private static final int MAX_ERROR_MS = TimeBudget.CLOCK_ERROR_MS + 5;
+
+  /** Bounds that cross by so much show that cluster time has stepped. Chosen by judgement. */
+  private static final int STEP_MS = 100;
 
   /** It remembers two of these. Chosen by judgement: a queue empties once in so long. */
   private static final int WINDOW_MS = 15_000;
 
-  private static final long UNKNOWN = Long.MIN_VALUE;
+  /** How far cluster time is ahead of the monotonic clock. */
+  private record Bounds(long leastMs, long mostMs) {
+    static final Bounds NONE = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    Bounds and(Bounds other) {
+      return new Bounds(Math.max(leastMs, other.leastMs), Math.min(mostMs, other.mostMs));
+    }
+  }
 
   private final Clock clock;
   private long windowStartMs;
-
-  // The most that cluster time was ahead of the monotonic clock, in this window and the last.
-  private long aheadMs = UNKNOWN;
-  private long aheadBeforeMs = UNKNOWN;
+  private Bounds present = Bounds.NONE;
+  private Bounds earlier = Bounds.NONE;
 
   ClusterClock(Clock clock) {
     this.clock = clock;
     windowStartMs = clock.monotonicMs();
   }
 
-  void hear(long clusterTimeMs) {
+  void hear(Downstream news) {
+    if (news.getClusterTimeMs() == 0) {
+      return;
+    }
     long nowMs = clock.monotonicMs();
     if (nowMs - windowStartMs >= WINDOW_MS) {
       windowStartMs = nowMs;
-      aheadBeforeMs = aheadMs;
-      aheadMs = UNKNOWN;
+      earlier = present;
+      present = Bounds.NONE;
     }
-    aheadMs = Math.max(aheadMs, clusterTimeMs - nowMs);
+    Bounds latest =
+        new Bounds(
+            news.getClusterTimeMs() - nowMs,
+            news.hasClusterAheadMs() ? news.getClusterAheadMs() : Long.MAX_VALUE);
+    present = present.and(latest);
+    Bounds all = present.and(earlier);
+    if (all.leastMs - STEP_MS > all.mostMs) {
+      earlier = Bounds.NONE;
+      present = latest;
+    }
   }
 
   /** Whether the switch's clock is known to be too far off to put live traffic in its epochs. */
   boolean disagrees() {
-    long promptestMs = Math.max(aheadMs, aheadBeforeMs);
+    Bounds all = present.and(earlier);
+    if (all.equals(Bounds.NONE)) {
+      return false;
+    }
+    // Until a status has been answered, the way here may be up to half the longest round trip.
+    boolean oneWay = all.mostMs == Long.MAX_VALUE;
+    long aheadMs = oneWay ? all.leastMs : all.leastMs + (all.mostMs - all.leastMs) / 2;
+    long wayMs = oneWay ? TimeBudget.MAX_ROUND_TRIP_MS / 2 : 0;
     long beforeMs = clock.monotonicMs();
     long unixMs = clock.unixMs();
-    return promptestMs != UNKNOWN
-        && (unixMs < beforeMs + promptestMs - MAX_ERROR_MS
-            || unixMs > clock.monotonicMs() + promptestMs + MAX_ERROR_MS);
+    return unixMs < beforeMs + aheadMs - MAX_ERROR_MS
+        || unixMs > clock.monotonicMs() + aheadMs + wayMs + MAX_ERROR_MS;
   }
 }

@@ -387,7 +387,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     } else if (live && clusterClock.disagrees()) {
       events.count("epochs_by_wrong_clock");
       quality = new InputQuality(false, quality.sampling());
-      problem = "epochs_by_wrong_clock: its clock is over 500 ms from the coordinators'; set it";
+      problem = "epochs_by_wrong_clock: its clock is over 250 ms from the coordinators'; set it";
     }
     holdsSeal = quality.complete() && !settled;
     meter.seal(quality);
@@ -422,7 +422,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       // However far it has read, it will seal too late, and no first answer should wait for it.
       behindMs = Math.max(behindMs, Math.max(delayMs, Epochs.DEADLINE_MS));
     }
-    return plan.askForLists(SwitchStatus.newBuilder())
+    SwitchStatus.Builder status = SwitchStatus.newBuilder();
+    if (live) {
+      status.setMonotonicMs(clock.monotonicMs());
+    }
+    return plan.askForLists(status)
         .setIncarnation(incarnation)
         .setPlanVersion(plan.get().version())
         .setPlanBaseVersion(plan.get().baseVersion())
@@ -441,9 +445,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       revoke(List.of(new BigInteger(1, serial.toByteArray())));
     }
     plan.hear(news);
-    if (news.getClusterTimeMs() != 0) {
-      clusterClock.hear(news.getClusterTimeMs());
-    }
+    clusterClock.hear(news);
     if (!news.getTuning().isEmpty()) {
       try {
         tuning = Tuning.parseFrom(news.getTuning());

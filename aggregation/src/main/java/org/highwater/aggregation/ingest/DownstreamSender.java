@@ -19,6 +19,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
+import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 
 /**
@@ -141,10 +142,18 @@ final class DownstreamSender {
           || closeIsNear()) {
         session.tunedMs = now;
         news.setTuning(tuningFor(session));
-        news.setClusterTimeMs(mesh.knowsClusterTime() ? mesh.clusterTimeMs() : 0);
+        tellTime(session, news);
       }
     }
     send(session, news);
+  }
+
+  private void tellTime(SwitchSession session, Downstream.Builder news) {
+    SwitchStatus status = requireNonNull(session.status);
+    news.setClusterTimeMs(mesh.knowsClusterTime() ? mesh.clusterTimeMs() : 0);
+    if (status.hasMonotonicMs() && session.clockOffsetKnown) {
+      news.setClusterAheadMs(status.getUnixMs() - session.clockOffsetMs - status.getMonotonicMs());
+    }
   }
 
   /** Acknowledges the session's frames, and tells its credit, out of turn. */

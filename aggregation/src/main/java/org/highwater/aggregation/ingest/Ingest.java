@@ -327,6 +327,7 @@ public final class Ingest implements Connection.Listener {
     lookAtMs.set(session.place, Long.MIN_VALUE);
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
+    session.clockOffsetKnown = mesh.knowsClusterTime();
     if (status.getHome()) {
       tellWrongClock(session);
     }

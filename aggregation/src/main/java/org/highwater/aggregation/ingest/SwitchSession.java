@@ -23,6 +23,9 @@ final class SwitchSession {
   long heardMs;
   long clockOffsetMs;
 
+  /** Whether cluster time was known when its last status arrived. */
+  boolean clockOffsetKnown;
+
   /** The offset that the other coordinators were last told, and when. */
   long toldClockOffsetMs;
 

@@ -3,10 +3,20 @@ package org.highwater.traffic.export;
 /**
  * Finds changes in how long an sFlow agent's datagrams take to arrive, by the uptime that each
  * states. Samples are stamped by arrival, so such a change moves traffic between epochs.
+ *
+ * <p>Any one datagram's lag is known only to within {@link #JITTER_MS}. But however coarse an
+ * uptime is, it took a new value between the first datagram that has that value and the one before.
+ * The promptest of those moments in each second shows a lasting change much more finely.
  */
 final class UptimeLag {
   /** Some agents count whole seconds, and some stamp a datagram a second before they send it. */
   private static final int JITTER_MS = 1_500;
+
+  /** The error that clocks are allowed. */
+  private static final int LASTING_CHANGE_MS = 250;
+
+  /** A lag must last so long, and for two values of the uptime, to be more than a pause. */
+  private static final int LASTING_MS = 900;
 
   /** Chosen, not measured: an uptime that has never kept time for so long is no clock. */
   private static final int PROVEN_AFTER_MS = 4_000;
@@ -22,16 +32,31 @@ final class UptimeLag {
   private long steadySinceMs;
   private double leastMs;
   private double mostMs;
+  private long lastAfterMs;
+
+  // Of the moments at which the uptime took a new value.
+  private double promptestMs;
+  private double lastingMs;
+  private long windowFromMs;
+  private double windowLeastMs;
 
   /** Takes a datagram that arrived between these times, and says whether the lag has changed. */
   boolean changed(int statedMs, long afterMs, long nowMs) {
+    boolean ticked = heard && statedMs != lastUptimeMs;
     uptimeMs += statedMs - lastUptimeMs;
     lastUptimeMs = statedMs;
     double driftMs = DRIFT * Math.abs(nowMs - lastMs);
     lastMs = nowMs;
     leastMs = Math.min(leastMs + driftMs, (double) (nowMs - uptimeMs));
     mostMs = Math.max(mostMs - driftMs, (double) (afterMs - uptimeMs));
-    if (heard && mostMs - leastMs <= JITTER_MS) {
+    promptestMs += driftMs;
+    lastingMs -= driftMs;
+    if (ticked) {
+      tick(lastAfterMs - uptimeMs, nowMs - uptimeMs, nowMs);
+    }
+    lastAfterMs = afterMs;
+    boolean shifted = proven && lastingMs - promptestMs > LASTING_CHANGE_MS;
+    if (heard && mostMs - leastMs <= JITTER_MS && !shifted) {
       proven |= afterMs - steadySinceMs >= PROVEN_AFTER_MS;
       return false;
     }
@@ -39,6 +64,24 @@ final class UptimeLag {
     steadySinceMs = nowMs;
     leastMs = (double) (nowMs - uptimeMs);
     mostMs = (double) (afterMs - uptimeMs);
+    promptestMs = ticked ? leastMs : Double.POSITIVE_INFINITY;
+    lastingMs = Double.NEGATIVE_INFINITY;
+    windowLeastMs = Double.POSITIVE_INFINITY;
+    windowFromMs = nowMs;
     return proven;
+  }
+
+  /** The lag of the uptime's new value lies between these two. */
+  private void tick(long leastLagMs, long mostLagMs, long nowMs) {
+    promptestMs = Math.min(promptestMs, (double) mostLagMs);
+    boolean first = windowLeastMs == Double.POSITIVE_INFINITY;
+    windowLeastMs = Math.min(windowLeastMs, (double) leastLagMs);
+    if (first) {
+      windowFromMs = nowMs;
+    } else if (nowMs - windowFromMs >= LASTING_MS) {
+      lastingMs = Math.max(lastingMs, windowLeastMs);
+      windowLeastMs = (double) leastLagMs;
+      windowFromMs = nowMs;
+    }
   }
 }

@@ -660,8 +660,17 @@ public final class Collector {
 
     @Override
     public void packet(RecordBatch one, int statedRate) {
-      requireNonNull(exporter).stalls.sampled();
-      take(one, arrivalMs(), 0, statedRate);
+      long first = Epochs.at(requireNonNull(exporter).stalls.sampled());
+      long arrivalMs = arrivalMs();
+      long last = Epochs.at(arrivalMs);
+      if (first == last || fault(one, arrivalMs, rateOf(statedRate)) != null) {
+        take(one, arrivalMs, 0, statedRate);
+        return;
+      }
+      // Its epoch is not known, so it is counted in none, and is in the bound of each.
+      counters.add(Counter.SAMPLES_LOST);
+      losses.sampler(openEpoch, rateOf(statedRate));
+      losses.loseSamples(Math.max(openEpoch, first), last, 1, Counter.EXPORTER_STALLS);
     }
 
     @Override

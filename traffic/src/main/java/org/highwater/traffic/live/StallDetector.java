@@ -16,6 +16,9 @@ final class StallDetector {
   /** An agent that holds samples back sends them within a second, as sFlow requires. */
   private static final int SAMPLER_SILENCE_MS = 1_500;
 
+  /** That second, and the error that clocks are allowed. */
+  private static final int LONGEST_HOLD_MS = 1_250;
+
   /** Chosen, not measured: how much later than ever a batch may be. */
   private static final int BATCH_JITTER_MS = 500;
 
@@ -62,6 +65,11 @@ final class StallDetector {
   private long mistimedMs = Long.MIN_VALUE;
   private long firstRecordByMs = Long.MIN_VALUE;
 
+  // Of the last long or unusual gap that began well before a close, and ended after it.
+  private long heldFromMs;
+  private long heldUntilMs = Long.MIN_VALUE;
+  private boolean heldSamples;
+
   // Of the last unusual silence.
   private long silentFromMs = Long.MIN_VALUE;
   private long resumedMs = Long.MIN_VALUE;
@@ -95,6 +103,12 @@ final class StallDetector {
     boolean unusual =
         gapsMs.count() >= FEWEST_GAPS
             && (lateBatch || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
+    if ((unusual || (gapMs > LONGEST_HOLD_MS && gapsMs.count() >= FEWEST_GAPS))
+        && Epochs.startMs(Epochs.at(nowMs)) - lastMs > SHORTEST_SILENCE_MS) {
+      heldFromMs = lastMs;
+      heldUntilMs = nowMs + SHORTEST_SILENCE_MS;
+      heldSamples = false;
+    }
     long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
     backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
@@ -119,9 +133,14 @@ final class StallDetector {
     lastMs = nowMs;
   }
 
-  /** Takes a sampled packet of the last datagram. */
-  void sampled() {
+  /**
+   * Takes a sampled packet of the last datagram, and says since when the agent may have held it.
+   * That is its arrival, unless it ends a gap over a close, or follows straight on one.
+   */
+  long sampled() {
     samplesInLast++;
+    heldSamples |= lastMs < heldUntilMs;
+    return lastMs < heldUntilMs ? heldFromMs : lastMs;
   }
 
   private boolean isBeyondChance(long gapMs) {
@@ -137,7 +156,7 @@ final class StallDetector {
 
   /** Before this, a backlog may still begin, so being heard shows nothing. */
   long settledMs() {
-    return settledMs;
+    return heldSamples ? Math.max(settledMs, heldUntilMs) : settledMs;
   }
 
   /**
