@@ -49,6 +49,7 @@ public record SourceOptions(
    *     span more than the active timeout
    * @param maxPacketBytes promises that no IP packet at a sampled router is longer
    * @param bufferMegabytes the most that records may take while they wait for the export delay
+   * @param streams no epoch is complete until so many have carried traffic; 0 if it is not known
    */
   public record Exports(
       List<String> exporters,
@@ -58,9 +59,10 @@ public record SourceOptions(
       int activeTimeoutMs,
       boolean repeatsFlowStart,
       int maxPacketBytes,
-      int bufferMegabytes) {
+      int bufferMegabytes,
+      int streams) {
     public static final Exports DEFAULTS =
-        new Exports(List.of(), false, false, 0, 0, false, InputSampling.JUMBO_PACKET_BYTES, 512);
+        new Exports(List.of(), false, false, 0, 0, false, InputSampling.JUMBO_PACKET_BYTES, 512, 0);
 
     public Exports {
       exporters = List.copyOf(exporters);
@@ -73,6 +75,7 @@ public record SourceOptions(
       require(
           maxPacketBytes >= InputSampling.STANDARD_PACKET_BYTES && maxPacketBytes <= 65_535,
           "the largest packet must have from 1500 to 65535 bytes");
+      require(streams >= 0, "the number of streams cannot be negative");
       require(bufferMegabytes >= 1, "the buffer must have at least 1 MB");
     }
 
@@ -85,7 +88,8 @@ public record SourceOptions(
           activeTimeoutMs,
           repeatsFlowStart,
           maxPacketBytes,
-          bufferMegabytes);
+          bufferMegabytes,
+          streams);
     }
   }
 

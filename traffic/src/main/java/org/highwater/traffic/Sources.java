@@ -18,6 +18,8 @@ import org.highwater.core.time.Clock;
 import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.live.CollectorSettings;
+import org.highwater.traffic.live.KnownStreams;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Opens any kind of source by its name. Those that it opens on the same address share one socket,
@@ -45,9 +47,9 @@ public final class Sources {
     this.clock = clock;
   }
 
-  /** Opens a source that may be sampled at any rate. */
+  /** Opens a source that may be sampled at any rate, and that keeps nothing across a restart. */
   public RecordSource open(String spec, SourceOptions options) throws IOException {
-    return open(spec, options, Integer.MAX_VALUE);
+    return open(spec, options, Integer.MAX_VALUE, null);
   }
 
   /**
@@ -55,13 +57,17 @@ public final class Sources {
    *     ipfix://}, {@code netflow://} or {@code sflow://} and then the {@code host:port} to listen
    *     on
    * @param maxSamplingRate exports that are sampled more coarsely leave their epochs incomplete
+   * @param streamsFile where a listener keeps its {@link KnownStreams}
    * @throws IllegalArgumentException with a line for the operator, if the options make no sense for
    *     this source
    */
-  public RecordSource open(String spec, SourceOptions options, int maxSamplingRate)
+  public RecordSource open(
+      String spec, SourceOptions options, int maxSamplingRate, @Nullable Path streamsFile)
       throws IOException {
     if (spec.contains("://")) {
-      return listen(spec, options, maxSamplingRate);
+      KnownStreams known =
+          streamsFile == null ? new KnownStreams() : new KnownStreams(streamsFile, spec);
+      return listen(spec, options, maxSamplingRate, known);
     }
     require(
         options.exports().withTrustSilence(false).equals(Exports.DEFAULTS),
@@ -90,7 +96,8 @@ public final class Sources {
     return Traces.open(path, options.shiftMs(), options.edges());
   }
 
-  private RecordSource listen(String spec, SourceOptions options, int maxSamplingRate)
+  private RecordSource listen(
+      String spec, SourceOptions options, int maxSamplingRate, KnownStreams known)
       throws IOException {
     URI uri = URI.create(spec);
     Protocol protocol =
@@ -121,7 +128,7 @@ public final class Sources {
           "two routers on " + spec + " have an exporter's address in common");
     }
     port.exporters().addAll(settings.exporters());
-    return new UdpSource(port.listener(), settings, clock);
+    return new UdpSource(port.listener(), settings, known, clock);
   }
 
   private static CollectorSettings settings(
@@ -147,7 +154,8 @@ public final class Sources {
         exports.samplingRate(),
         maxSamplingRate,
         exports.maxPacketBytes(),
-        exports.bufferMegabytes() * 1_000_000L);
+        exports.bufferMegabytes() * 1_000_000L,
+        exports.streams());
   }
 
   static void require(boolean holds, String problem) {

@@ -8,6 +8,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.live.Collector;
 import org.highwater.traffic.live.CollectorSettings;
+import org.highwater.traffic.live.KnownStreams;
 
 /** One router's exports, from a listener that other routers may share. */
 final class UdpSource implements RecordSource {
@@ -15,16 +16,18 @@ final class UdpSource implements RecordSource {
   private final boolean maySample;
   private final Counters counters = new Counters();
   private final CollectorSettings settings;
+  private final KnownStreams known;
   private final Clock clock;
   private volatile Collector collector;
   private long lastEpoch;
 
-  UdpSource(UdpListener listener, CollectorSettings settings, Clock clock) {
+  UdpSource(UdpListener listener, CollectorSettings settings, KnownStreams known, Clock clock) {
+    this.known = known;
     this.listener = listener;
     this.settings = settings;
     this.clock = clock;
     maySample = settings.samplingRate() != 1 && settings.maxSamplingRate() > 1;
-    collector = new Collector(settings, counters, clock.unixMs());
+    collector = new Collector(settings, known, counters, clock.unixMs());
     listener.add(collector);
   }
 
@@ -53,7 +56,7 @@ final class UdpSource implements RecordSource {
   @Override
   public boolean rewind() {
     Collector old = collector;
-    collector = new Collector(settings, counters, clock.unixMs());
+    collector = new Collector(settings, known, counters, clock.unixMs());
     listener.add(collector);
     listener.remove(old);
     return true;
@@ -94,5 +97,6 @@ final class UdpSource implements RecordSource {
   @Override
   public void close() {
     listener.remove(collector);
+    known.flush();
   }
 }

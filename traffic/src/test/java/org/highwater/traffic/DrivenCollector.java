@@ -11,6 +11,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.live.Collector;
 import org.highwater.traffic.live.CollectorSettings;
+import org.highwater.traffic.live.KnownStreams;
 
 /** A collector on a virtual clock. Times are from 0, so epoch 1 is from 5,000 to 10,000 ms. */
 abstract class DrivenCollector {
@@ -28,6 +29,7 @@ abstract class DrivenCollector {
   boolean timeoutStated = true;
   int longestRecordMs;
   int bufferBytes = 1 << 20;
+  int streams;
 
   Counters counters;
   Collector collector;
@@ -36,6 +38,10 @@ abstract class DrivenCollector {
   long nowMs;
 
   void start() {
+    start(new KnownStreams());
+  }
+
+  void start(KnownStreams known) {
     List<Prefix> allowed = List.of(new Prefix(false, 0, 0xc0000200L, 24));
     counters = new Counters();
     collector =
@@ -53,7 +59,9 @@ abstract class DrivenCollector {
                 samplingRate,
                 maxSamplingRate,
                 9_216,
-                bufferBytes),
+                bufferBytes,
+                streams),
+            known,
             counters,
             0);
     given = new ArrayList<>();

@@ -232,7 +232,11 @@ class LiveSourcesIT {
     Path file = Files.write(dir.resolve("traffic.pcap"), capture.bytes());
     SourceOptions options =
         new SourceOptions(
-            0, List.of(), 20_000, 512, new Exports(List.of(), false, true, 1, 0, false, 1_500, 1));
+            0,
+            List.of(),
+            20_000,
+            512,
+            new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0));
     nowMs = 0;
     Clock clock = Clock.of(() -> System.currentTimeMillis() + nowMs);
 

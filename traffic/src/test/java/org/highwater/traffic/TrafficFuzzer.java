@@ -76,7 +76,8 @@ public final class TrafficFuzzer {
                 settings >> 3 & 3,
                 Integer.MAX_VALUE,
                 9_216,
-                1 << 17),
+                1 << 17,
+                0),
             new Counters(),
             0);
     RecordBatch batch = new RecordBatch();

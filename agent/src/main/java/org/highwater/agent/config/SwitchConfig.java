@@ -42,6 +42,7 @@ public record SwitchConfig(
           "shift_ms",
           "edge_interfaces",
           "exporters",
+          "streams",
           "export_delay_ms",
           "stamp_by_arrival",
           "trust_silence",
@@ -151,7 +152,8 @@ public record SwitchConfig(
             source.apply("active_timeout_ms").integer(0, 0),
             source.apply("repeats_flow_start").or(false, Setting::flag),
             source.apply("max_packet_bytes").integer(usual.maxPacketBytes(), 0),
-            source.apply("buffer_megabytes").integer(usual.bufferMegabytes(), 0)));
+            source.apply("buffer_megabytes").integer(usual.bufferMegabytes(), 0),
+            source.apply("streams").integer(0, 0)));
   }
 
   private static List<String> texts(Setting list) {

@@ -88,6 +88,13 @@ public final class SwitchProcess {
     return SwitchHost.start(switches, Math.min(mostThreads, switches.size()));
   }
 
+  /** In the folder that systemd gives a service for its state, or else beside the configuration. */
+  private static Path streamsFile(SwitchConfig config, Path file) {
+    String name = "switch-" + config.id() + ".streams";
+    String folder = System.getenv("STATE_DIRECTORY");
+    return folder == null ? file.resolveSibling(name) : Path.of(folder, name);
+  }
+
   private static SwitchSettings open(SwitchConfig config, Sources sources, Path file)
       throws IOException {
     try {
@@ -95,7 +102,11 @@ public final class SwitchProcess {
           config.id(),
           config.coordinators(),
           config.tls(),
-          sources.open(config.source(), config.options(), config.maxSamplingRate()),
+          sources.open(
+              config.source(),
+              config.options(),
+              config.maxSamplingRate(),
+              streamsFile(config, file)),
           config.revokedSerials());
     } catch (IllegalArgumentException e) {
       throw new ConfigException(file + ": source: " + e.getMessage());

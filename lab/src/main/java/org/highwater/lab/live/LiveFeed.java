@@ -95,7 +95,15 @@ public final class LiveFeed {
     Exports usual = Exports.DEFAULTS;
     Exports unsampled =
         new Exports(
-            List.of(), false, false, 1, 0, false, usual.maxPacketBytes(), usual.bufferMegabytes());
+            List.of(),
+            false,
+            false,
+            1,
+            0,
+            false,
+            usual.maxPacketBytes(),
+            usual.bufferMegabytes(),
+            0);
     RecordSource source =
         new Sources(Clock.SYSTEM)
             .open(

@@ -17,6 +17,25 @@ public interface ExportSink {
   /** The rate of a record that was sampled, but not simply 1 in n. */
   int UNUSABLE_RATE = -1;
 
+  /** For a datagram whose records have had their turn. */
+  ExportSink NOWHERE =
+      new ExportSink() {
+        @Override
+        public void flow(RecordBatch one, long durationMs, int samplingRate) {}
+
+        @Override
+        public void packet(RecordBatch one, int samplingRate) {}
+
+        @Override
+        public void lose(Counter why) {}
+
+        @Override
+        public void loseSamples(Counter why, long samples) {}
+
+        @Override
+        public void timeout(long timeoutMs, boolean includesActive) {}
+      };
+
   /**
    * @param one a batch of one record, with the flow's end and its counts as exported; the sink may
    *     change it

@@ -4,12 +4,26 @@ import org.highwater.traffic.decode.MalformedInputException;
 
 /** The datagrams that share one sequence: those of an observation domain, or of an sFlow agent. */
 public interface ExportStream {
+  @SuppressWarnings("MutablePublicArray") // It is empty.
+  byte[] NO_PREAMBLE = {};
+
   /**
    * @return whether it described any traffic, at the edge or not
    * @throws MalformedInputException with the offset in the datagram, after giving the sink what
    *     came before
    */
   boolean read(byte[] datagram, int length, ExportSink sink);
+
+  /**
+   * A datagram with templates and options that hold for as long as the exporter's process runs, and
+   * that it may not repeat for minutes. Empty for any other exporter.
+   */
+  default byte[] preamble() {
+    return NO_PREAMBLE;
+  }
+
+  /** Before the first datagram: goes by a saved preamble, if that datagram is of the same run. */
+  default void resume(byte[] preamble, byte[] first) {}
 
   /**
    * Whether records of this time may have been scaled by a rate that has not been stated since.

@@ -5,6 +5,7 @@ import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u32;
 
 import java.net.InetSocketAddress;
+import java.util.Arrays;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -39,6 +40,11 @@ final class FlowStream implements ExportStream {
 
   private boolean carriedFlows;
   private boolean carriedPackets;
+
+  private byte[] preamble = NO_PREAMBLE;
+
+  /** When the process that sent the preamble started. */
+  private long runMs;
 
   // Of the datagram being read.
   private int flows;
@@ -90,6 +96,19 @@ final class FlowStream implements ExportStream {
     }
     timeouts.report(templates, sink);
     return traffic;
+  }
+
+  @Override
+  public byte[] preamble() {
+    return preamble;
+  }
+
+  /** A new run would have a new source port, and so be another stream, and would count from 0. */
+  @Override
+  public void resume(byte[] saved, byte[] first) {
+    if (saved.length >= IpfixDecoder.MESSAGE_HEADER && i32(first, 8) - i32(saved, 8) > 0) {
+      read(saved, saved.length, ExportSink.NOWHERE);
+    }
   }
 
   @Override
@@ -194,6 +213,11 @@ final class FlowStream implements ExportStream {
     timeouts.learn(id, template, bytes, at, sink.latestArrivalMs());
     if (template.describesProbeRun()) {
       sequence.expectOwnRecords();
+      long bootMs = template.value(Element.BOOT_MS, bytes, at);
+      if (bootMs != runMs && u16(bytes, 0) == IpfixDecoder.VERSION) {
+        runMs = bootMs;
+        preamble = Arrays.copyOf(bytes, u16(bytes, 2));
+      }
     }
   }
 

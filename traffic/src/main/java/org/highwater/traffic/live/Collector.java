@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.Locale;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * touches gets its part. One epoch is <i>open</i> at a time. Its records go straight to the switch;
  * those of later epochs wait in the buffer, since the first of them would make the switch seal. The
  * open epoch is <i>finalized</i> once the export delay has passed, and is complete only on evidence
- * from every stream that has carried traffic:
+ * from every stream that has carried traffic, before a restart too ({@link KnownStreams}):
  *
  * <ul>
  *   <li><b>It has passed the epoch.</b> A datagram arrived, and by its header was sent, after the
@@ -99,6 +101,7 @@ public final class Collector {
   private final CollectorSettings settings;
   private final Counters counters;
   private final Exporters exporters;
+  private final KnownStreams known;
   private final RecordBuffer buffer;
   private final EpochLossTracker losses;
   private final @Nullable RepeatedStarts repeatedStarts;
@@ -123,11 +126,20 @@ public final class Collector {
   private @Nullable Exporter exporter;
 
   public Collector(CollectorSettings settings, Counters counters, long startMs) {
+    this(settings, new KnownStreams(), counters, startMs);
+  }
+
+  public Collector(
+      CollectorSettings settings, KnownStreams known, Counters counters, long startMs) {
+    this.known = known;
     this.settings = settings;
     this.counters = counters;
     RecordBatch scratch = new RecordBatch();
     exporters =
         new Exporters(id -> settings.protocol().newStream(id, settings.edges(), counters, scratch));
+    known.get().entrySet().stream()
+        .filter(each -> allows(each.getKey().sender()))
+        .forEach(each -> exporters.remember(each.getKey(), each.getValue()));
     buffer = new RecordBuffer(settings.bufferBytes());
     losses = new EpochLossTracker(Epochs.at(startMs));
     repeatedStarts =
@@ -225,6 +237,9 @@ public final class Collector {
   private @Nullable Doubt doubt() {
     if (exporters.awaited(each -> true) == null) {
       return new Doubt(Counter.EXPORTER_SILENCES, "an exporter", patienceMs());
+    }
+    if (settings.streams() > 1 && exporters.allAwaited().size() < settings.streams()) {
+      return new Doubt(Counter.EXPORTER_SILENCES, "one of the stated streams", patienceMs());
     }
     Exporter lacking = exporters.awaited(each -> !hasPassedOpenEpoch(each));
     if (lacking != null) {
@@ -342,15 +357,27 @@ public final class Collector {
     }
     previousMs = exporter.heardMs;
     exporter.heardMs = earliestArrivalMs();
+    boolean changed = exporter.superseded;
     exporter.superseded = false;
     exporter.stalls.heard(earliestArrivalMs(), nowMs);
     lastHeardMs = nowMs;
     exportMs = 0;
     oldestStartMs = nowMs;
+    if (exporter.remembered) {
+      exporter.remembered = false;
+      exporter.stream.resume(HexFormat.of().parseHex(exporter.preamble), datagram);
+      lose(Counter.EXPORTER_ARRIVALS);
+    }
+    byte[] preamble = exporter.stream.preamble();
     if (exporter.stream.read(datagram, length, sink) && !exporter.carriesTraffic) {
       exporter.carriesTraffic = true;
       exporters.supersedeOthers(id);
       lose(Counter.EXPORTER_ARRIVALS);
+      changed = true;
+    }
+    if (changed || !Arrays.equals(preamble, exporter.stream.preamble())) {
+      exporter.preamble = HexFormat.of().formatHex(exporter.stream.preamble());
+      known.set(exporters.allAwaited());
     }
     if (exporter.carriesTraffic) {
       checkTiming(exporter);

@@ -15,6 +15,7 @@ import org.highwater.traffic.export.Protocol;
  *     believe every record's start
  * @param samplingRate for records whose exporter states none, or 0
  * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
+ * @param streams the fewest that the router has
  */
 public record CollectorSettings(
     Protocol protocol,
@@ -29,4 +30,5 @@ public record CollectorSettings(
     int samplingRate,
     int maxSamplingRate,
     int largestPacketBytes,
-    long bufferBytes) {}
+    long bufferBytes,
+    int streams) {}

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.StreamId;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,12 @@ final class Exporters {
 
     final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
 
+    /** It is known from before the switch started, and has not been heard since. */
+    boolean remembered;
+
+    /** The {@link ExportStream#preamble} in hex, as it was last saved. */
+    String preamble = "";
+
     /** Whether it has been silent since its domain began to export from another port. */
     boolean superseded;
 
@@ -78,6 +85,24 @@ final class Exporters {
 
   Exporters(Function<StreamId, ExportStream> newStream) {
     this.newStream = newStream;
+  }
+
+  /** Waits for a stream that carried traffic before the switch started. */
+  void remember(StreamId id, String preamble) {
+    if (byId.size() < MAX_STREAMS) {
+      Exporter exporter = new Exporter(id, newStream.apply(id));
+      exporter.carriesTraffic = true;
+      exporter.remembered = true;
+      exporter.preamble = preamble;
+      byId.put(id, exporter);
+    }
+  }
+
+  /** The streams that are waited for, with their preambles. */
+  Map<StreamId, String> allAwaited() {
+    return byId.values().stream()
+        .filter(Exporter::isAwaited)
+        .collect(Collectors.toMap(each -> each.id, each -> each.preamble));
   }
 
   /** Null if it is new and there is no room for it. */

@@ -71,8 +71,8 @@ public final class LossLog {
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES ->
-          "not heard after an epoch's end; have it speak more often, or restart the switch if this stream"
-              + " is gone for good";
+          "not heard after an epoch's end; have it speak more often. If this stream is gone for good,"
+              + " delete the switch's .streams file and restart the switch";
       case EXPORTER_STALLS -> "the exporter was held up, so it may have lost or delayed traffic";
       case EXPORTER_CLOCK_WRONG ->
           "its datagrams' times are too far from their arrival; set its clock and this"
