@@ -1,7 +1,6 @@
 # I-17. softflowd keeps its switch `missing` on a quiet link
 
-**Open.** After a switch restarts, softflowd on a link with few flows keeps it `missing` for up to 3 minutes, unless the documented loop of `softflowctl send-template` runs beside it.
-On a link with under about 50 packets a second the switch is `missing` from most or all epochs. No answer is wrong.
+**Open.** On a link with under about 50 packets a second, softflowd exports too late, and its switch is `missing` from most or all epochs. No answer is wrong. *No fix is possible.*
 
 ## How it showed
 
@@ -9,18 +8,21 @@ softflowd 1.1.0, with one flow, sent a datagram every 8 to 12 s, and templates o
 
 ## Cause
 
-It repeats templates in every 16th datagram, and has no option for that. A switch keeps nothing on disk, so it cannot read what comes before them.
+It repeats templates in every 16th datagram, and has no option for that. A switch kept nothing on disk, so after a restart it could not read what comes before them.
 Its exports on a slow link come about 590 packets apart, which fits a capture that hands packets over only in whole blocks.
 
 ## Fix
 
-The documented setup now asks for the templates every 5 s, and sends quiet links to tcpdump. Nothing was changed in the switch. Records that it kept until their template came would be too late for any answer,
-and a guessed template could give wrong ones. The next step would be to save each stream's templates across a restart. Packets that softflowd has not been handed are beyond any switch.
+A listener now saves the datagram with softflowd's IPFIX templates and options beside its [streams](I-5-silent-line-card.md). They hold for the whole run of that process.
+After a restart it uses them for datagrams from the same source port whose sequence numbers have gone on. Other exporters' templates are not saved, since they can change under the same number.
+The documented loop of `softflowctl send-template` is still needed for NetFlow v9, and for a switch that first starts after softflowd.
+
+No switch can fix the slow link. A report is of use for 30 s after the close, and softflowd has then not even been handed the packets. The how-to sends such links to tcpdump.
 
 ## Test
 
-`ExportGapsTest.aRestartedSwitchIsSoonBackThoughTemplatesAreRare` is marked as expected to fail. With the real softflowd and the loop, a switch that was killed and started again was exact from its second whole epoch on.
+`ExportGapsTest.aRestartedSwitchIsSoonBackThoughTemplatesAreRare` fails without the fix, and `savedTemplatesAreNotUsedForAnotherRunOfTheProbe` is its control. `aProbeOnASlowLinkIsInEveryEpoch` is marked as expected to fail.
 
 ## Cost
 
-One more process beside softflowd.
+One more process beside softflowd, and up to 3 kB in the switch's `.streams` file.

@@ -14,7 +14,7 @@ An epoch ends only on one of two kinds of evidence: a later frame or record, or 
 The second keeps the documented set-up in the first answer on a link with no traffic at all. Without evidence the switch waits, and after 28 s gives the epoch up as `pipe_silences`.
 
 pcap does not record drops, but the kernel drops only while a backlog waits. `CaptureBacklog` works out the backlog at each frame's time. It spoils the epoch if over 100,000 frames waited,
-which the documented buffer might not hold, or if a backlog that was held up has a hole of over 50 ms, which a smaller buffer leaves. What it cannot see is under K-2.
+which the documented buffer might not hold, or if a backlog that was held up has a hole of over 50 ms, which a smaller buffer leaves. What it cannot see is [I-20](I-20-drops-before-a-capture.md).
 
 The first form of that rule took out two healthy switches. A writer that was steadily 300 ms late with bursty traffic was `missing` from every epoch, so lateness now counts from the promptest frame, up to a second.
 And a calm switch rested for up to 900 ms, and so held up a burst by itself. A live switch no longer rests.

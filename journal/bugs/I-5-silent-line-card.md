@@ -1,6 +1,6 @@
 # I-5. A line card that stopped exporting was taken to be idle after a minute
 
-**Open.** If a line card's exporter is already silent when its switch starts, `ok` answers lack that card's traffic until it speaks again.
+**Open.** If a line card's exporter has been silent ever since its switch first started, and `streams` does not say how many there are, `ok` answers lack that card's traffic until it speaks. *No fix is possible.*
 
 ## How it showed
 
@@ -12,13 +12,16 @@ One of a router's two observation domains fell silent. After nine `missing` epoc
 
 ## Fix
 
-A stream that has carried traffic is waited for until it speaks again, or the same domain exports from another port. It is not evicted to make room either. The switch's problem names it. Only `trust_silence` does without it.
+A stream that has carried traffic is waited for until it speaks again, or the same domain exports from another port. It is not evicted to make room either. The switch's problem names it.
+
+At first a restart forgot the streams. A listener now keeps them in a file (`KnownStreams`), and waits for them again. The setting `streams` states their number, for a first start or a switch that may write nowhere.
+No fix exists for a stream that was never heard or stated: the router's datagrams are then those of a sound router with one card fewer, whose switch must contribute.
 
 ## Test
 
 `ExportGapsTest.aDomainThatHasFallenSilentIsNotTakenToBeIdle` and `aSilentDomainIsNamedUntilItIsBack` failed before the fix. On real processes the switch stayed `missing` for all 80 s.
-`norIsItAfterTheSwitchHasRestarted` has 5,000 of 50,000 bytes in complete epochs, and is marked as expected to fail. Nothing was tried. The next step would be to have the streams named in the configuration, or saved across a restart.
+`norIsItAfterTheSwitchHasRestarted` had 5,000 of 50,000 bytes in complete epochs, and passes now. `aDomainThatWasNeverHeardIsWaitedForIfTheStreamsAreStated` covers the setting, and `andAlsoIfTheyAreNot` is marked as expected to fail.
 
 ## Cost
 
-When a line card or an exporter is removed for good, or comes back under another domain, the switch is `missing` until it is restarted. A restarted switch does not know of streams that it has never heard.
+When a line card or an exporter is removed for good, or comes back under another domain, the switch is `missing` until its `.streams` file is deleted and it is restarted. That file is new, and so is the state directory in the switch's systemd unit.

@@ -15,7 +15,7 @@ if a sampler was silent for over 1.5 s, or if samples come at their old pace aga
 Records that a stall explains no longer raise the delay, or keep the switch out for twice their age.
 
 A first attempt looked only for a burst after a short silence. The real pmacct, paused for a second, lost most of its packets and sent no such burst, and two answers were still wrong.
-A pause of softflowd between two exports shows in no datagram ([K-2](K-2-input-that-reads-too-low.md)), so its documented command now has a buffer of 64 MB.
+A pause of softflowd between two exports shows in no datagram ([I-18](I-18-losses-inside-an-exporter.md)), so its documented command now has a buffer of 64 MB.
 
 A second reader found more stalls that left a complete epoch wrong by 20 to 60%:
 

@@ -1,7 +1,6 @@
 # K-2. Six kinds of input gave `ok` answers that were too low
 
-**Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. They also lack packets that an exporter loses without any trace in its datagrams, or that the kernel drops before a tcpdump whose buffer is smaller than documented.
-sFlow samples whose time on the way changes slowly are counted in the epoch of their arrival.
+**Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. *No fix is possible.*
 
 ## How it showed
 
@@ -29,24 +28,18 @@ In each, the switch took the absence of records for the absence of traffic.
    that come a whole timeout after its close, if they are due within 29 s.
 3. **Fixed, down to case 2.** A record begins where its flow's last one ended ([I-11](I-11-repeated-flow-start.md)). A longer timeout is then spread truly if it can be waited for, and otherwise keeps the switch out from the first such record.
 4. **Fixed where the agent counts its pool.** `SamplePool` compares the samples that arrive with sFlow's `sample_pool`, and spoils the open epochs once about 100 are lacking beyond a tenth, or 700 beyond a hundredth.
-   A smaller loss, such as of a few jumbo frames alone, cannot be told from chance. Packets that an exporter loses before any of its counters, while it keeps to its timeouts, change no datagram but for its totals, so the argument of case 2 holds for them.
-   The real softflowd did that in a pause of 7 s. Its documented command now has a buffer of 64 MB, with which two such pauses lost nothing.
-   A delay in front of an sFlow listener is seen only when it has changed by 1.5 s, since agents' uptimes can be that coarse. The next step would be to learn each agent's own jitter.
-5. **Fixed for the documented buffer.** The kernel drops only while a backlog waits, and the switch is `missing` where a backlog was too large for that buffer, or has a hole ([I-3](I-3-stalled-writer-read-as-idle.md)). Drops that pcapng declares spoil their epoch ([I-9](I-9-unreadable-frames-in-a-pipe.md)).
-   What remains is a buffer that overflows while tcpdump is under 250 ms behind, or that leaves only holes of under 50 ms, and drops in the network card. pcap then has the same bytes at the same times as for a link with less traffic, so no reader of it can tell.
-   The next step would be a writer that puts the kernel's counts into its stream as it goes, which tcpdump does not.
+   What remains is open as [I-18](I-18-losses-inside-an-exporter.md). Samples that are delayed on their way are [I-19](I-19-samples-have-no-time.md).
+5. **Fixed for the documented buffer, and for a smaller one of a local tcpdump.** What remains is open as [I-20](I-20-drops-before-a-capture.md).
 6. **Fixed.** A set that has no template, or that has IP addresses and lacks another needed element, makes the switch `missing` from the record before it to the record after it. Options, flows without IP addresses and frames that are not IP are skipped as before, and an empty file is an idle switch.
 
 ## Test
 
 In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `aRepeatedStartDoesNotHideATimeoutThatIsTooLong` and `samplesThatOnlyThePoolShowsToBeLostSpoilTheirEpochs` failed before the fixes.
 `aTimeoutThatIsRaisedWithoutAWordDoesNotHideAFlow` shows what remains of case 2, and is marked as expected to fail.
-So are `packetsThatAProbeLosesBetweenTwoExportsSpoilTheirEpochs` and `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, for case 4.
 `aTimeoutThatIsRaisedBetweenTwoOptionsDoesNotHideAFlow` failed before its fix, and so did `aBurstAtAnAgentThatReadsItsPoolFirstIsNoLoss`, in which a sound agent was taken to drop samples. The real pmacct, and a real sFlow capture, raised no false alarm.
 
 `IpfixTraceTest.flowsThatCannotBeReadSpoilTheEpochsBetweenTheRecordsAroundThem` and `aFileOfWhichNothingCanBeReadIsNoIdleSwitch` fail without the fix of case 6.
 `aSetThatWasSkippedLongBeforeARestartSpoilsNothingAfterIt` covers a fault of its first form, which kept a restarted switch out until its next record, or for good.
-`PipeGapsTest.dropsBeforeAWriterThatKeepsUpSpoilTheirEpoch` shows what remains of case 5, and is marked as expected to fail.
 
 ## Cost
 

@@ -7,15 +7,17 @@ import org.highwater.traffic.live.Collector;
 /**
  * Finds the times at which a live capture's buffer may have overflowed, which pcap does not record.
  * The kernel drops a packet only while earlier ones are waiting, and how many waited at a frame's
- * time follows from when they were read. A backlog is believed if it fits the buffer that the
- * how-to asks for, and its times have no hole such as a smaller buffer leaves. Its owner guards it.
+ * time follows from when they were read. A backlog is believed if it fits the writer's buffer, and
+ * its times have no hole such as a smaller buffer leaves. Its owner guards it.
  */
 final class CaptureBacklog {
+  /** About the room that {@code tcpdump -s 160 -B 65536} has. */
+  static final int DOCUMENTED_FRAMES = 270_000;
+
   /**
-   * {@code tcpdump -s 160 -B 65536} has room for about 270,000 frames, which those that enter share
-   * with those that leave.
+   * So many of those are believed to fit, since frames that leave share it with those that enter.
    */
-  static final int MOST_FRAMES = 100_000;
+  private static final int MOST_FRAMES = 100_000;
 
   /** So few fit in the pipe alone, and a hole after them is a quiet link. */
   private static final int FEW_FRAMES = 128;
@@ -32,6 +34,7 @@ final class CaptureBacklog {
   private record Sample(long readMs, long frames) {}
 
   private final int delayMs;
+  private final long mostFrames;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long frames;
   private long framesReadInTime;
@@ -46,7 +49,9 @@ final class CaptureBacklog {
   /**
    * @param delayMs a frame that is read so much later than the promptest has been held up
    */
-  CaptureBacklog(int delayMs) {
+  CaptureBacklog(int delayMs, PipeWriter writer) {
+    mostFrames =
+        MOST_FRAMES * Math.min(writer.bufferFrames(), DOCUMENTED_FRAMES) / DOCUMENTED_FRAMES;
     this.delayMs = delayMs;
   }
 
@@ -90,6 +95,6 @@ final class CaptureBacklog {
   boolean mayHaveDroppedBefore(long nextMs) {
     long waiting = frames - framesReadInTime;
     boolean hole = lastMs < heldUpUntilMs && Math.min(nextMs, lastReadMs) - lastMs > HOLE_MS;
-    return lastMs < lastReadMs && waiting > (hole ? FEW_FRAMES : MOST_FRAMES);
+    return lastMs < lastReadMs && (waiting > mostFrames || (hole && waiting > FEW_FRAMES));
   }
 }

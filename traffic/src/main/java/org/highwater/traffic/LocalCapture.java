@@ -7,7 +7,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -15,29 +16,53 @@ import java.util.stream.Stream;
  * {@code -U --immediate-mode} it sleeps in {@code poll} only when it has written every packet that
  * the kernel had for it. That tells a quiet link from a writer that is stopped, starved or blocked.
  */
-final class LocalCapture implements BooleanSupplier {
+final class LocalCapture implements PipeWriter {
+  /** The ring that a packet socket shares with the kernel. */
+  private static final Pattern RING =
+      Pattern.compile("^(\\p{XDigit}+)-(\\p{XDigit}+) .* socket:", Pattern.MULTILINE);
+
+  private static final Pattern SNAPSHOT =
+      Pattern.compile("\0(?:-s|--snapshot-length=?)\0?([1-9][0-9]{0,5})\0");
+
+  /** libpcap gives each frame a slot of the snapshot length, up to a whole IP packet, and this. */
+  private static final int SLOT_HEADER_BYTES = 80;
+
+  private static final int LONGEST_SNAPSHOT = 65_536;
+
   private final Path process;
 
   private LocalCapture(Path process) {
     this.process = process;
   }
 
-  /** Tells whether the pipe's writer is waiting for packets. Never, if it cannot be seen. */
-  static BooleanSupplier writing(Path pipe) {
+  static PipeWriter writing(Path pipe) {
     try (Stream<Path> processes = Files.list(Path.of("/proc"))) {
       return processes
           .filter(each -> isPromptTcpdump(each) && holds(each, pipe))
-          .<BooleanSupplier>map(LocalCapture::new)
+          .<PipeWriter>map(LocalCapture::new)
           .findFirst()
-          .orElse(() -> false);
+          .orElse(UNSEEN);
     } catch (IOException | UncheckedIOException e) {
-      return () -> false;
+      return UNSEEN;
     }
   }
 
   @Override
-  public boolean getAsBoolean() {
+  public boolean isIdle() {
     return read(process, "wchan").contains("poll") && read(process, "stat").contains(") S ");
+  }
+
+  @Override
+  public long bufferFrames() {
+    Matcher ring = RING.matcher(read(process, "maps"));
+    if (!ring.find()) {
+      return UNSEEN.bufferFrames();
+    }
+    Matcher snapshot = SNAPSHOT.matcher(read(process, "cmdline"));
+    int frameBytes = snapshot.find() ? Integer.parseInt(snapshot.group(1)) : LONGEST_SNAPSHOT;
+    long bytes =
+        Long.parseUnsignedLong(ring.group(2), 16) - Long.parseUnsignedLong(ring.group(1), 16);
+    return bytes / (Math.min(frameBytes, LONGEST_SNAPSHOT) + SLOT_HEADER_BYTES);
   }
 
   private static boolean isPromptTcpdump(Path process) {

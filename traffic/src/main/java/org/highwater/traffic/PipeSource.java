@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
@@ -102,7 +101,7 @@ final class PipeSource implements RecordSource {
   private final LossLog log = new LossLog();
 
   private @Nullable PipeInput input;
-  private BooleanSupplier writerIsIdle = () -> false;
+  private PipeWriter writer = PipeWriter.UNSEEN;
   private CaptureBacklog backlog;
   private @Nullable TraceException failure;
   private boolean closed;
@@ -133,16 +132,16 @@ final class PipeSource implements RecordSource {
 
   /** For a pipe whose writer cannot be seen. */
   PipeSource(String name, Opener opener, SourceOptions options, int delayMs, Clock clock) {
-    this(name, opener, () -> () -> false, options, delayMs, clock);
+    this(name, opener, () -> PipeWriter.UNSEEN, options, delayMs, clock);
   }
 
   /**
-   * @param findWriter asked once the writer has begun, for a check that it has nothing to write
+   * @param findWriter asked once the writer has begun
    */
   PipeSource(
       String name,
       Opener opener,
-      Supplier<BooleanSupplier> findWriter,
+      Supplier<PipeWriter> findWriter,
       SourceOptions options,
       int delayMs,
       Clock clock) {
@@ -152,7 +151,7 @@ final class PipeSource implements RecordSource {
     this.clock = clock;
     this.queue = new RecordQueue(options.queueRecords());
     this.held = new RecordQueue(options.queueRecords());
-    backlog = new CaptureBacklog(delayMs);
+    backlog = new CaptureBacklog(delayMs, writer);
     Thread reader = new Thread(() -> run(opener, findWriter), "traffic-pipe");
     // A read of a pipe cannot be interrupted.
     reader.setDaemon(true);
@@ -199,7 +198,7 @@ final class PipeSource implements RecordSource {
       // This seals nothing, and keeps the switch of a quiet link from seeming to be behind.
       return Math.max(passedMs, quietMs);
     }
-    if (pipe.isDrainedWhile(writerIsIdle)) {
+    if (pipe.isDrainedWhile(writer::isIdle)) {
       checkBacklog(nowMs);
       backlog.drained();
       passTo(quietMs);
@@ -263,7 +262,7 @@ final class PipeSource implements RecordSource {
     held.clear();
     losses.clear();
     lossCounts.rewind();
-    backlog = new CaptureBacklog(delayMs);
+    backlog = new CaptureBacklog(delayMs, writer);
     latestMs = 0;
     queuedMs = 0;
     passedMs = 0;
@@ -299,7 +298,7 @@ final class PipeSource implements RecordSource {
     notifyAll();
   }
 
-  private void run(Opener opener, Supplier<BooleanSupplier> findWriter) {
+  private void run(Opener opener, Supplier<PipeWriter> findWriter) {
     Decoded decoded = new Decoded();
     TraceException problem = null;
     try (PipeInput pipe = new PipeInput(opener.open(), clock)) {
@@ -316,7 +315,7 @@ final class PipeSource implements RecordSource {
     end(problem);
   }
 
-  private void decode(PipeInput pipe, Supplier<BooleanSupplier> findWriter, Decoded decoded)
+  private void decode(PipeInput pipe, Supplier<PipeWriter> findWriter, Decoded decoded)
       throws IOException {
     ReadBuffer window = new ReadBuffer(pipe, Long.MAX_VALUE);
     EdgeInterfaces edges = options.edges();
@@ -354,9 +353,10 @@ final class PipeSource implements RecordSource {
     }
   }
 
-  private synchronized void begin(PipeInput pipe, BooleanSupplier idle) {
+  private synchronized void begin(PipeInput pipe, PipeWriter found) {
     input = pipe;
-    writerIsIdle = idle;
+    writer = found;
+    backlog = new CaptureBacklog(delayMs, writer);
     firstEpoch = Epochs.at(clock.unixMs());
   }
 
@@ -503,7 +503,7 @@ final class PipeSource implements RecordSource {
       case SEQUENCE_GAPS ->
           "the sequence numbers of IPFIX show that records were lost or repeated before the pipe";
       case CAPTURE_BACKLOGS ->
-          "the capture was held up for so long that its buffer may have overflowed; if its writer holds frames back, raise export_delay_ms";
+          "the capture was held up for so long that its buffer may have overflowed; give tcpdump -s 160 -B 65536, and if its writer holds frames back, raise export_delay_ms";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
       case FRAMES_DAMAGED -> "frames are cut short within their headers; capture 160 bytes of each";
       case FRAMES_UNKNOWN_LINK ->

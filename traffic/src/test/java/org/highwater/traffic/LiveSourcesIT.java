@@ -61,15 +61,10 @@ class LiveSourcesIT {
   void aPipeIsCompleteOnlyWhileItsCaptureRuns() throws Exception {
     Programs.run("mkfifo", dir.resolve("pipe"));
     PipeSource.Opener opener = () -> new FileInputStream(dir.resolve("pipe").toFile());
-    BooleanSupplier writerIsIdle = () -> true;
+    PipeWriter idle = () -> true;
     try (RecordSource source =
         new PipeSource(
-            "pipe",
-            opener,
-            () -> writerIsIdle,
-            SourceOptions.DEFAULTS,
-            250,
-            Clock.of(() -> nowMs))) {
+            "pipe", opener, () -> idle, SourceOptions.DEFAULTS, 250, Clock.of(() -> nowMs))) {
       assertThat(Row.drain(source)).as("with no writer yet").isEmpty();
       try (OutputStream pipe = pipeWriter()) {
         pipe.write(pcapPacket(true, 1, 0, TCP_V4));
@@ -109,6 +104,10 @@ class LiveSourcesIT {
               return source.completeUntilMs(nowMs) >= Epochs.closeMs(epoch[0])
                   && source.quality(epoch[0]++).complete();
             });
+
+        assertThat(LocalCapture.writing(dir.resolve("pipe")).bufferFrames())
+            .as("the default buffer, with whole packets")
+            .isBetween(16L, 128L);
 
         Programs.run("sh", "-c", "kill -STOP " + tcpdump.pid());
         nowMs += Epochs.LENGTH_MS;

@@ -1,0 +1,28 @@
+# I-19. Packet samples are counted when they arrive
+
+**Open.** sFlow samples that are steadily late, because their agent keeps them for up to the second that sFlow allows or because their way is long, are counted in the epoch of their arrival. When traffic changes, `ok` answers show that so much later. *No fix is possible.*
+
+## How it showed
+
+This was part of case 4 of [K-2](K-2-input-that-reads-too-low.md). Behind a queue that grew by an eighth of a second each second, complete epochs lacked 11% of their samples.
+
+## Cause
+
+An sFlow sample has no time. Its datagram has only the agent's uptime, which may count whole seconds, so a change of the delay was believed only at 1.5 s.
+
+## Fix
+
+However coarse an uptime is, it took each new value between two datagrams. `UptimeLag` compares the promptest of those moments in each second, and spoils the open epoch whenever the delay has changed by over the 250 ms that clocks are allowed.
+A pause of under a second changes no second's promptest moment, and so costs nothing.
+
+No fix exists for a delay that stays. An agent whose datagrams take 2 s gives the same bytes at the same times as a sound one that started 2 s later, with traffic 2 s later.
+Correcting times by a change that was seen was considered. It would be wrong for good after an agent's uptime had stood still, which looks the same.
+
+## Test
+
+In `ExportGapsTest`, `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, `norDoesItAtAnAgentThatCountsWholeSeconds` and `aQueueThatEmptiesSlowlyDoesNotAddToTheSamplesOfAnEpoch` fail without the fix.
+`aPauseWithinAnEpochIsNoChangeOfTheWay` and `anUptimeThatIsCoarseOrDriftsOrWrapsOrStandsStillCostsNoEpoch` are their controls. `samplesThatAreSteadilyLateAreInTheirOwnEpochs` is marked as expected to fail.
+
+## Cost
+
+An agent whose uptime strays by over 250 ms for more than a second is `missing` from that epoch.
