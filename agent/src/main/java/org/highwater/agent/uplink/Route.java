@@ -21,6 +21,10 @@ final class Route {
   boolean open;
   boolean heard;
   boolean serving;
+
+  /** Whether it takes frames though it does not serve. */
+  boolean storing;
+
   long dialedMs;
   long heardMs;
 
@@ -50,14 +54,9 @@ final class Route {
     this.address = address;
   }
 
-  /** One that does not serve says so as soon as it does again, so it need not be asked. */
-  boolean mayBeProbed() {
-    return serving && !probePending;
-  }
-
   /** Whether it has been probed, and may yet answer in time. */
   boolean isAnswering(long withinMs, long nowMs) {
-    return serving && probePending && nowMs - probedMs < withinMs;
+    return (serving || storing) && probePending && nowMs - probedMs < withinMs;
   }
 
   /** A standby speaks once a second. */
@@ -88,6 +87,7 @@ final class Route {
   void hear(Downstream downstream, long nowMs) {
     healthySinceMs = serving ? healthySinceMs : nowMs;
     serving = downstream.getServing();
+    storing = downstream.getStoring();
     congested = downstream.getCongested();
     credit.hear(downstream);
     heard = true;
@@ -113,6 +113,7 @@ final class Route {
     open = false;
     heard = false;
     serving = false;
+    storing = false;
     probePending = false;
     framesSent = 0;
     credit = new Credit();

@@ -41,6 +41,16 @@ final class Routes implements Iterable<Route> {
     return routes.indexOf(route) < routes.indexOf(other);
   }
 
+  /** Storing needs no majority, so while no coordinator serves, any that has room will do. */
+  boolean takesFrames(Route route) {
+    return route.serving || (route.storing && routes.stream().noneMatch(each -> each.serving));
+  }
+
+  /** One that takes no frames says so when it does again, so it need not be asked. */
+  boolean mayBeProbed(Route route) {
+    return takesFrames(route) && !route.probePending;
+  }
+
   /** Null if the connection has been given up. */
   @Nullable Route of(Connection connection) {
     for (Route route : routes) {

@@ -2,10 +2,12 @@ package org.highwater.agent.uplink;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.message.Downstream;
@@ -13,8 +15,9 @@ import org.highwater.wire.message.HeldFrames;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A switch's frames, kept until an answer that contains them is committed. Measuring never reads
- * it. When it is full, frames that the home has acknowledged go first, and then the oldest epoch.
+ * A switch's frames, kept until no revision can need them. Measuring never reads it. When it is
+ * full, epochs in whose answers the switch is already go first, then frames that a coordinator has,
+ * and then the oldest epoch.
  */
 final class SendBuffer {
   /** Leaves room for the frame and the blocks that are still being built. */
@@ -39,6 +42,11 @@ final class SendBuffer {
     private int bytes;
     private boolean sealed;
 
+    /** As the home last said: an answer has this switch, and the view holds it whole. */
+    private boolean answered;
+
+    private boolean heldWhole;
+
     Held(long epoch) {
       this.epoch = epoch;
     }
@@ -46,6 +54,18 @@ final class SendBuffer {
     /** The first that has yet to be sent; the number of frames if there is none. */
     int nextUnsent() {
       return Math.min(frames.size(), sent.nextClearBit(0));
+    }
+
+    private boolean isWanted() {
+      return !heldWhole && nextUnsent() < frames.size();
+    }
+
+    private long unsentBytes() {
+      long sum = 0;
+      for (int i = nextUnsent(); !heldWhole && i < frames.size(); i = sent.nextClearBit(i + 1)) {
+        sum += frames.get(i).length;
+      }
+      return sum;
     }
 
     /** Those that a new home need not be sent. */
@@ -75,8 +95,8 @@ final class SendBuffer {
 
   void add(long epoch, byte[] frame, boolean sealed) {
     while (bytes + frame.length > CAPACITY || epochs.size() > MAX_EPOCHS) {
-      if (epochs.size() > MAX_EPOCHS || !discardAcknowledgedFrame()) {
-        dropOldest();
+      if (epochs.size() > MAX_EPOCHS || !(dropAnswered() || discardDeliveredFrame())) {
+        drop(epochs.firstEntry().getValue());
       }
     }
     if (epoch != droppedEpoch) {
@@ -88,8 +108,22 @@ final class SendBuffer {
     }
   }
 
-  private boolean discardAcknowledgedFrame() {
+  /** One that the coordinators have goes before one that they have lost. */
+  private boolean dropAnswered() {
+    Optional<Held> victim =
+        epochs.values().stream()
+            .filter(held -> held.answered)
+            .min(Comparator.comparing(held -> !held.heldWhole));
+    victim.ifPresent(this::drop);
+    return victim.isPresent();
+  }
+
+  private boolean discardDeliveredFrame() {
     for (Held held : epochs.values()) {
+      if (held.heldWhole) {
+        drop(held);
+        return true;
+      }
       for (int i = held.acknowledged.nextSetBit(0);
           i >= 0;
           i = held.acknowledged.nextSetBit(i + 1)) {
@@ -104,23 +138,33 @@ final class SendBuffer {
     return false;
   }
 
-  private void dropOldest() {
-    Held victim = epochs.pollFirstEntry().getValue();
+  private void drop(Held victim) {
+    epochs.remove(victim.epoch);
     bytes -= victim.bytes;
-    droppedEpoch = victim.epoch;
-    boolean delivered = victim.acknowledged.cardinality() == victim.frames.size();
+    droppedEpoch = victim.sealed ? droppedEpoch : victim.epoch;
+    boolean delivered =
+        victim.answered
+            || victim.heldWhole
+            || victim.acknowledged.cardinality() == victim.frames.size();
     events.count("epochs_dropped_from_send_buffer", delivered ? 0 : 1);
   }
 
-  /** An epoch with a frame to send: first those that can still be on time. Null if none has. */
+  /**
+   * An epoch with a frame to send: first those that can still be on time, and last those that only
+   * another switch's revision needs. Null if none has.
+   */
   @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
-    Held timely = firstUnsent(epochs.tailMap(firstTimelyEpoch, true));
-    return timely != null || timelyOnly ? timely : firstUnsent(epochs);
+    Held next = firstUnsent(epochs.tailMap(firstTimelyEpoch, true), false);
+    if (next == null && !timelyOnly) {
+      next = firstUnsent(epochs, false);
+      next = next == null ? firstUnsent(epochs, true) : next;
+    }
+    return next;
   }
 
-  private static @Nullable Held firstUnsent(Map<Long, Held> some) {
+  private static @Nullable Held firstUnsent(Map<Long, Held> some, boolean answeredToo) {
     for (Held held : some.values()) {
-      if (held.nextUnsent() < held.frames.size()) {
+      if (held.isWanted() && (answeredToo || !held.answered)) {
         return held;
       }
     }
@@ -130,9 +174,7 @@ final class SendBuffer {
   long unsentBytes(long firstEpoch) {
     long sum = 0;
     for (Held held : epochs.tailMap(firstEpoch, true).values()) {
-      for (int i = held.nextUnsent(); i < held.frames.size(); i = held.sent.nextClearBit(i + 1)) {
-        sum += held.frames.get(i).length;
-      }
+      sum += held.unsentBytes();
     }
     return sum;
   }
@@ -142,7 +184,7 @@ final class SendBuffer {
     for (Held held : epochs.tailMap(firstEpoch, true).values()) {
       BitSet unneeded = held.unneededBy(probeAnswer);
       for (int i = unneeded.nextClearBit(0);
-          i < held.frames.size();
+          !held.heldWhole && i < held.frames.size();
           i = unneeded.nextClearBit(i + 1)) {
         sum += held.frames.get(i).length;
       }
@@ -152,11 +194,12 @@ final class SendBuffer {
 
   /** Starts again with a new home, which is to be sent exactly what it lacks. */
   void restart(Downstream probeAnswer) {
+    epochs.values().forEach(held -> held.heldWhole = false);
     dropFinalized(probeAnswer);
     for (Held held : epochs.values()) {
       BitSet unneeded = held.unneededBy(probeAnswer);
       held.sent.andNot(unneeded);
-      events.count("frames_resent", held.sent.cardinality());
+      events.count("frames_resent", held.heldWhole ? 0 : held.sent.cardinality());
       held.sent.clear();
       held.sent.or(unneeded);
       held.acknowledged.clear();
@@ -169,28 +212,38 @@ final class SendBuffer {
     for (Held held : epochs.values()) {
       BitSet lacking = (BitSet) held.sent.clone();
       lacking.andNot(held.unneededBy(probeAnswer));
-      if (!lacking.isEmpty() && !isFinalized(held, probeAnswer)) {
+      if (!lacking.isEmpty()
+          && !isFinalized(held, probeAnswer)
+          && !(held.answered && held.heldWhole)) {
         return false;
       }
     }
     return true;
   }
 
-  /** Lets go of the epochs that a coordinator says are finalized. */
+  /** Lets go of the epochs that a coordinator says are finalized, and notes the others' state. */
   void dropFinalized(Downstream downstream) {
+    if (downstream.getWindowStart() <= 0) {
+      return;
+    }
     for (Iterator<Held> all = epochs.values().iterator(); all.hasNext(); ) {
       Held held = all.next();
       if (isFinalized(held, downstream)) {
         bytes -= held.bytes;
         all.remove();
       }
+      held.answered = isIn(downstream.getAnswered(), held, downstream);
+      held.heldWhole = isIn(downstream.getHeldWhole(), held, downstream);
     }
   }
 
   private static boolean isFinalized(Held held, Downstream downstream) {
+    return (held.sealed && held.epoch < downstream.getWindowStart())
+        || isIn(downstream.getFinalized(), held, downstream);
+  }
+
+  private static boolean isIn(long mask, Held held, Downstream downstream) {
     long offset = held.epoch - downstream.getWindowStart();
-    return held.sealed
-        && downstream.getWindowStart() > 0
-        && (offset < 0 || (offset < Long.SIZE && (downstream.getFinalized() >>> offset & 1) != 0));
+    return held.sealed && offset >= 0 && offset < Long.SIZE && (mask >>> offset & 1) != 0;
   }
 }

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * holds. If the home has not recovered by then, the standby becomes the home, and is sent exactly
  * the rest. A switch that is more than a second behind also asks whether another coordinator holds
  * more of its epoch.
+ *
+ * <p>While no coordinator serves, its home is one that only stores. So an outage of the majority
+ * does not fill the send buffer.
  */
 public final class Uplink implements Connection.Listener {
   /** Nearly two fit in a silence, after which the home no longer has the switch waited for. */
@@ -126,7 +129,7 @@ public final class Uplink implements Connection.Listener {
 
   /** After this moment, the home is overdue with an acknowledgement or a heartbeat. */
   private long homeDueMs() {
-    if (home == null || !home.serving) {
+    if (home == null || !routes.takesFrames(home)) {
       return Long.MIN_VALUE;
     }
     long heartbeatDueMs = home.heardMs + TimeBudget.SWITCH_HEARTBEAT_MS;
@@ -160,12 +163,12 @@ public final class Uplink implements Connection.Listener {
         route.connection = dialer.dial(route.address, this);
       }
       int interval = route == home || behind ? HOME_STATUS_MS : STANDBY_STATUS_MS;
-      if (seeking && route != home && route.mayBeProbed()) {
+      if (seeking && route != home && routes.mayBeProbed(route)) {
         sendStatus(route, true, now);
       } else if (route.open && now - route.statusSentMs >= interval) {
         sendStatus(
             route,
-            route != home && route.mayBeProbed() && (behind || isPreferred(route, now)),
+            route != home && routes.mayBeProbed(route) && (behind || isPreferred(route, now)),
             now);
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
@@ -181,6 +184,7 @@ public final class Uplink implements Connection.Listener {
         sinceCloseMs > budget.cutoffMs()
             && sinceCloseMs < Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS;
     return home != null
+        && route.serving
         && routes.prefers(route, home)
         && (now - startedMs < TimeBudget.HOLD_DOWN_MS
             || (quiet && now - route.healthySinceMs > TimeBudget.HOLD_DOWN_MS));
@@ -189,7 +193,7 @@ public final class Uplink implements Connection.Listener {
   private void onProbeAnswer(Route route, Downstream downstream, long now) {
     boolean asked = route.probePending;
     route.probePending = false;
-    if (!route.serving || route == home) {
+    if (!routes.takesFrames(route) || route == home) {
       return;
     }
     // Had the home made progress since the probe left, it would be due later than that.
@@ -248,7 +252,7 @@ public final class Uplink implements Connection.Listener {
 
   /** Says whether frames are waiting. */
   private boolean sendFrames(long now) {
-    return home != null && home.serving && sender.sendTo(home, now);
+    return home != null && routes.takesFrames(home) && sender.sendTo(home, now);
   }
 
   @Override

@@ -70,6 +70,10 @@ final class Peer implements Connection.Listener {
   /** As of the last tick. */
   boolean reachable;
 
+  /** Until it has heard of this node's start, and has nothing more to send it again. */
+  boolean owesRepairs = true;
+
+
   long lastLateMs = NEVER;
 
   /** When it last lagged no more than a healthy peer may. */
@@ -173,6 +177,7 @@ final class Peer implements Connection.Listener {
     if (isOpen()) {
       heartbeat.setHears(incarnation).setHeardSentMs(heardSentMs).setHeardAgoMs(now - heardMs);
       heartbeat.setSpareNumber(spareNumber).setMergeNumber(mergeNumber);
+      heartbeat.setRepairing(replication.isRepairing());
       heartbeat.clearCopyBytesPerSecond();
       if (copyBytesPerSecond != CopyRate.UNLIMITED) {
         heartbeat.setCopyBytesPerSecond(copyBytesPerSecond);
@@ -213,6 +218,7 @@ final class Peer implements Connection.Listener {
     offset.sample(heartbeat.getUnixMs(), now);
     if (heartbeat.getHears() == ownIncarnation && isOpen()) {
       acknowledgedMs = Math.max(acknowledgedMs, heartbeat.getHeardSentMs());
+      owesRepairs = heartbeat.getRepairing();
       merges.onAcknowledged(heartbeat.getMergeNumber(), now);
       spares.onAcknowledged(heartbeat.getSpareNumber(), now);
       replication.acknowledge(heartbeat.getSpareNumber());

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -44,6 +43,9 @@ public final class PeerMesh implements Connection.Listener {
 
   /** Statistics take at most an eighth of a paced link. Chosen by judgement. */
   private static final int STATS_SHARE_DIVISOR = 8;
+
+  /** On full links repairs may never end, so a start waits no longer for them. By judgement. */
+  private static final int REPAIR_WAIT_MS = 10_000;
 
   /** What the rest of the report path hears from its peers. */
   public interface Listener {
@@ -96,6 +98,7 @@ public final class PeerMesh implements Connection.Listener {
   private long behindSinceMs = Long.MAX_VALUE;
   private long firstOpenEpoch;
   private long tickedMs;
+  private volatile boolean awaitsRepairs = true;
 
   /**
    * @param incarnation new for each start, and not 0
@@ -203,9 +206,14 @@ public final class PeerMesh implements Connection.Listener {
       addLinkState(peer, links, now);
       // Second copies leave the links to the merge, after which most are no longer needed.
       peer.replication.refill(now);
-      replicate(peer, closing ? 1 : Placement.MAX_FAILURES);
+      replicate(peer, closing ? 1 : Replication.KINDS);
     }
     majority.count(self, peers.values(), now);
+    if (awaitsRepairs && majority.isReached()) {
+      awaitsRepairs =
+          majority.steadyForMs() < REPAIR_WAIT_MS
+              && peers.values().stream().anyMatch(peer -> peer.isOpen() && peer.owesRepairs);
+    }
     starvedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : starvedUntilMs;
     // During an election no log is current, and afterwards they do not all catch up at once.
     boolean behindOthers = !inTouch && isAnyPeerInTouch(now);
@@ -453,6 +461,11 @@ public final class PeerMesh implements Connection.Listener {
     return view.contains(name) && majority.isReached();
   }
 
+  /** Whether this node is a member, and has not served for longer than an election explains. */
+  public boolean hasStoppedServing() {
+    return self != null && clock.monotonicMs() - servingMs > TimeBudget.SILENCE_MS;
+  }
+
   /** Whether switches may have it as their home. */
   public boolean keepsSwitches() {
     return isServing() || isSpared(name, clock.monotonicMs());
@@ -491,14 +504,6 @@ public final class PeerMesh implements Connection.Listener {
    */
   public List<String> excludedAddresses() {
     return excludedAddresses;
-  }
-
-  /**
-   * Whether every other holder has this node's frames of the epoch. One that is out of the view
-   * counts too: without its copy, a switch's own may be the only other one.
-   */
-  public boolean isReplicated(EpochReports reports) {
-    return peers.values().stream().allMatch(peer -> peer.replication.isComplete(reports));
   }
 
   /** How many coordinators hold each switch's frames. */
@@ -541,6 +546,11 @@ public final class PeerMesh implements Connection.Listener {
   /** Whether a majority of the voters can merge, with this node or without. Safe for any thread. */
   public boolean hasMajority() {
     return majority.isReached() && !view.members().isEmpty();
+  }
+
+  /** Whether peers are still sending what this node held before its start. Safe for any thread. */
+  public boolean awaitsRepairs() {
+    return awaitsRepairs;
   }
 
   public boolean reaches(String member) {
@@ -604,7 +614,7 @@ public final class PeerMesh implements Connection.Listener {
     }
     long now = clock.monotonicMs();
     if (peer.onHeartbeat(heartbeat, incarnation, now)) {
-      peer.replication.restartFrom(firstOpenEpoch);
+      peer.replication.onRestart(store, firstOpenEpoch);
       listener.onRestart(peer.member.name());
     }
     for (LinkState state : heartbeat.getLinksList()) {

@@ -1,8 +1,10 @@
 package org.highwater.aggregation.cluster;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -20,13 +22,27 @@ import org.highwater.wire.frame.ReplicatedFrame;
  * queue, only cursors into each stored epoch. A switch has a spare copy for each tolerated failure,
  * numbered from 0. Its first goes before any second one, since one failure is far likelier than
  * two, and then the newest epoch goes first. No answer waits for a spare copy.
+ *
+ * <p>Last come repairs. A peer that has restarted is sent again all that it held and that is held
+ * here, since a revision needs every earlier contributor, and restarts in turn would lose them all.
  */
 final class Replication {
+  /** Repairs are numbered as one more spare copy. */
+  private static final int REPAIR = Placement.MAX_FAILURES;
 
-  private record InFlight(long number, long epoch, int copy, int index, int bytes) {}
+  static final int KINDS = REPAIR + 1;
 
-  /** By epoch and copy, the index of the next of its own frames to consider. */
-  private final Map<Long, int[]> cursors = new HashMap<>();
+  private static final class Cursor {
+    /** By copy, the index of the next frame to consider. */
+    final int[] next = new int[KINDS];
+
+    final List<StoredFrame> repairs = new ArrayList<>();
+  }
+
+  private record InFlight(long number, Cursor cursor, int copy, int index, int bytes) {}
+
+  /** By identity, since an epoch may be dropped and opened anew. It is never iterated in order. */
+  private final Map<EpochReports, Cursor> cursors = new IdentityHashMap<>();
 
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
@@ -67,19 +83,20 @@ final class Replication {
       int copies,
       long maxBytes,
       Consumer<byte[]> link) {
-    cursors.keySet().retainAll(store.epochs().keySet());
+    forgetDropped(store);
     long before = inFlightBytes;
     for (int copy = 0; copy < copies; copy++) {
       for (EpochReports reports : store.epochs().descendingMap().values()) {
-        List<StoredFrame> frames = reports.ownFrames();
-        int[] next =
-            cursors.computeIfAbsent(reports.epoch(), epoch -> new int[Placement.MAX_FAILURES]);
+        Cursor cursor = cursors.computeIfAbsent(reports, unused -> new Cursor());
+        List<StoredFrame> frames = copy == REPAIR ? cursor.repairs : reports.ownFrames();
+        int[] next = cursor.next;
         for (;
             next[copy] < frames.size() && isAllowed() && window.hasRoom(inFlightBytes, maxBytes);
             next[copy]++) {
           StoredFrame frame = frames.get(next[copy]);
           Contribution from = frame.from();
-          if (copyOf.applyAsInt(from.device()) == copy) {
+          int held = copyOf.applyAsInt(from.device());
+          if (copy == REPAIR ? held >= 0 : held == copy) {
             link.accept(
                 ReplicatedFrame.write(
                     from.device(),
@@ -88,7 +105,7 @@ final class Replication {
                     ++lastNumber,
                     frame.message()));
             inFlight.add(
-                new InFlight(lastNumber, reports.epoch(), copy, next[copy], frame.length()));
+                new InFlight(lastNumber, cursor, copy, next[copy], frame.length()));
             inFlightBytes += frame.length();
             allowance -= frame.length();
           }
@@ -96,6 +113,10 @@ final class Replication {
       }
     }
     return inFlightBytes - before;
+  }
+
+  private void forgetDropped(ReportStore store) {
+    cursors.keySet().removeIf(reports -> store.epochs().get(reports.epoch()) != reports);
   }
 
   /** What is in a socket cannot be held back, so under a limit little may be there. */
@@ -113,28 +134,33 @@ final class Replication {
     }
   }
 
-  /** Whether the peer has acknowledged every copy that it is owed of this epoch. */
-  boolean isComplete(EpochReports reports) {
-    int[] next = cursors.getOrDefault(reports.epoch(), new int[Placement.MAX_FAILURES]);
-    return Math.min(next[0], next[1]) == reports.ownFrames().size()
-        && inFlight.stream().noneMatch(copy -> copy.epoch() == reports.epoch());
+  boolean isRepairing() {
+    return cursors.values().stream().anyMatch(each -> each.next[REPAIR] < each.repairs.size())
+        || inFlight.stream().anyMatch(copy -> copy.copy() == REPAIR);
   }
 
   /** The connection is gone, and with it whatever was not acknowledged. */
   void rewind() {
     for (InFlight lost : inFlight) {
-      int[] next = cursors.get(lost.epoch());
-      if (next != null) {
-        next[lost.copy()] = Math.min(next[lost.copy()], lost.index());
-      }
+      int[] next = lost.cursor().next;
+      next[lost.copy()] = Math.min(next[lost.copy()], lost.index());
     }
     inFlight.clear();
     inFlightBytes = 0;
     window = new CongestionWindow();
   }
 
-  /** The peer has restarted. It is sent again only the epochs that still lack answers. */
-  void restartFrom(long firstOpenEpoch) {
-    cursors.keySet().removeIf(epoch -> epoch >= firstOpenEpoch);
+  /** The peer has restarted. Epochs that still lack answers are copied anew, and go first. */
+  void onRestart(ReportStore store, long firstOpenEpoch) {
+    cursors.clear();
+    for (EpochReports reports : store.epochs().values()) {
+      Cursor cursor = new Cursor();
+      cursor.repairs.addAll(reports.spareFrames());
+      if (reports.epoch() < firstOpenEpoch) {
+        cursor.repairs.addAll(reports.ownFrames());
+        Arrays.fill(cursor.next, 0, REPAIR, reports.ownFrames().size());
+      }
+      cursors.put(reports, cursor);
+    }
   }
 }

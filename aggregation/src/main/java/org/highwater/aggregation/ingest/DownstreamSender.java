@@ -132,10 +132,12 @@ final class DownstreamSender {
       news.addAllCoordinators(coordinators).setHolders(mesh.holders());
       news.setRoundTripMs(budget.roundTripMs());
     }
-    if (serving && home) {
-      watermark.describe(session.device, news);
+    if (home && (serving || isStoring())) {
       news.setBackfillCredit(backfill.grant(session.lateBytes, now));
       session.lateBytes -= news.getBackfillCredit();
+    }
+    if (serving && home) {
+      watermark.describe(session.device, news);
       if (session.busy
           || hasLevels
           || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS
@@ -167,7 +169,7 @@ final class DownstreamSender {
     if (mesh.isServing()) {
       watermark.describe(session.device, news);
     }
-    if (mesh.keepsSwitches()) {
+    if (mesh.keepsSwitches() || isStoring()) {
       for (EpochReports reports : store.epochs().values()) {
         Contribution held =
             reports.contribution(session.device, requireNonNull(session.status).getIncarnation());
@@ -188,8 +190,14 @@ final class DownstreamSender {
     news.setCongested(mesh.isOverloaded() || mesh.link().isFull());
     session.toldExcluded = mesh.excludedAddresses();
     news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());
+    news.setStoring(!session.toldServing && isStoring());
     news.setServing(session.toldServing).setAcknowledged(session.framesReceived);
     session.connection.send(Messages.control(news.build()));
+  }
+
+  /** What is stored now is copied to the other holders once they are back, and must fit then. */
+  private boolean isStoring() {
+    return mesh.hasStoppedServing() && store.hasRoomFor(mesh.holders());
   }
 
   private ByteString tuningFor(SwitchSession session) {

@@ -1,8 +1,9 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
-import java.util.function.Predicate;
-import org.highwater.aggregation.store.EpochReports;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
@@ -10,7 +11,6 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.Downstream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which epochs still take reports, and which switches may forget each of them. It drops an epoch
@@ -31,6 +31,19 @@ public final class EpochWatermark {
   /** An epoch that lacks answers when this many more have begun was caught in an outage. */
   private static final int OUTAGE_EPOCHS = REVISABLE_EPOCHS / 2;
 
+  /**
+   * After any interruption the window stands still for this many epochs, which is at least the 10 s
+   * that a revision may take.
+   */
+  private static final int RESUMING_EPOCHS = 2;
+
+  /** A peer's need, and the epoch in which it was heard. */
+  private record Need(long firstEpoch, long heardInEpoch) {}
+
+  /** By switch: whether it may forget the epoch, is in an answer, and is whole in the view. */
+  private record Closed(BitSet mayForget, BitSet answered, BitSet heldWhole) {}
+
+  private final Map<String, Need> peersNeeds = new HashMap<>();
   private final AnswerLog log;
   private final ReportStore store;
   private long windowStart;
@@ -39,11 +52,20 @@ public final class EpochWatermark {
   /** The last closed epoch, if it had all its answers when last seen. */
   private long answeredLastEpoch = Long.MIN_VALUE;
 
-  private long outageStart;
-  private long outageRevisableUntil = Long.MIN_VALUE;
+  /** The window goes no further than {@code heldStart} until this epoch has passed. */
+  private long heldUntilEpoch = Long.MIN_VALUE;
 
-  /** For each closed epoch of the window, who may forget it; null while it lacks an answer. */
-  private BitSet[] mayForget = {};
+  private long heldStart;
+
+  /** When this node was last out of touch with the log, and the first epoch that was open then. */
+  private long awayEpoch;
+
+  private long openWhenAway;
+  private long refreshedEpoch = Long.MIN_VALUE / 2;
+  private long firstNeededEpoch;
+
+  /** For each closed epoch of the window. */
+  private Closed[] closed = {};
 
   public EpochWatermark(AnswerLog log, ReportStore store) {
     this.log = log;
@@ -57,9 +79,9 @@ public final class EpochWatermark {
   }
 
   /**
-   * @param isReplicated whether the other holders have this node's frames of an epoch
+   * @param heldWhole by epoch, a new set of the switches that the view has whole
    */
-  public void refresh(Catalog catalog, long currentEpoch, Predicate<EpochReports> isReplicated) {
+  public void refresh(Catalog catalog, long currentEpoch, LongFunction<BitSet> heldWhole) {
     long first = currentEpoch;
     for (PlannedQuery query : catalog.plan().queries()) {
       long unpublished = log.firstUnpublishedEpoch(query.number());
@@ -71,49 +93,80 @@ public final class EpochWatermark {
         catalog.plan().activeIn(lastClosed).stream()
             .noneMatch(query -> lacks(log, query, lastClosed));
     answeredLastEpoch = answered ? lastClosed : Long.MIN_VALUE;
-    windowStart = Math.min(first, firstRevisable(currentEpoch));
+    long needed = firstNeeded(currentEpoch);
+    // The window reaches back no further than this, so that the newest epochs stay in it. But
+    // however long an outage was, the epochs that were open when it began get their time after it.
+    long oldest = Math.min(currentEpoch - (MAX_EPOCHS - 2 * REVISABLE_EPOCHS), first);
+    if (Math.abs(currentEpoch - awayEpoch) <= REVISABLE_EPOCHS) {
+      oldest = Math.min(oldest, openWhenAway);
+    }
+    firstNeededEpoch = log.inTouch() ? needed : 0;
+    peersNeeds.values().removeIf(need -> Math.abs(currentEpoch - need.heardInEpoch()) > 1);
+    for (Need need : peersNeeds.values()) {
+      needed = Math.min(needed, need.firstEpoch());
+    }
+    windowStart = Math.max(oldest, needed);
     store.setFirstEpoch(windowStart);
-    mayForget = new BitSet[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
-    for (int offset = 0; offset < mayForget.length; offset++) {
-      mayForget[offset] = switchesThatMayForget(catalog, windowStart + offset, isReplicated);
+    closed = new Closed[(int) Math.min(MAX_EPOCHS, currentEpoch - windowStart)];
+    for (int offset = 0; offset < closed.length; offset++) {
+      closed[offset] = review(catalog, windowStart + offset, heldWhole);
     }
   }
 
   /**
-   * The epochs of an outage are published before the fleet's backlog is all in. So their time for
-   * revisions counts from the outage's end, and goes on for as long as their reports keep coming.
+   * Time in which nothing could be published must not use up an epoch's time for revisions. So the
+   * window stands still through an interruption, for a while after it, and then for as long as old
+   * reports keep coming: an outage's epochs are published before the fleet's backlog is all in.
    */
-  private long firstRevisable(long currentEpoch) {
+  private long firstNeeded(long currentEpoch) {
     long usual = currentEpoch - REVISABLE_EPOCHS;
-    boolean afterOutage = currentEpoch <= outageRevisableUntil;
-    if (store.takeOldestArrival() < usual && afterOutage) {
-      outageRevisableUntil = Math.max(outageRevisableUntil, currentEpoch + OUTAGE_EPOCHS);
+    boolean held = currentEpoch <= heldUntilEpoch;
+    if (store.takeOldestArrival() < usual && held) {
+      heldUntilEpoch = Math.max(heldUntilEpoch, currentEpoch + OUTAGE_EPOCHS);
     }
-    if (currentEpoch - firstOpenEpoch > OUTAGE_EPOCHS) {
-      outageStart = afterOutage ? Math.min(outageStart, firstOpenEpoch) : firstOpenEpoch;
-      outageRevisableUntil = currentEpoch + REVISABLE_EPOCHS;
+    long overdue = currentEpoch - firstOpenEpoch;
+    // A node that has just started, or stood still, cannot tell what became of the others.
+    boolean wasAway = currentEpoch - refreshedEpoch > 1;
+    wasAway |= !log.inTouch();
+    if (overdue > 1 || wasAway) {
+      long start = Math.min(firstOpenEpoch, currentEpoch - 1) - REVISABLE_EPOCHS;
+      awayEpoch = wasAway ? currentEpoch : awayEpoch;
+      openWhenAway = wasAway ? start : openWhenAway;
+      heldStart = held ? Math.min(heldStart, start) : start;
+      int epochs = overdue > OUTAGE_EPOCHS ? REVISABLE_EPOCHS : RESUMING_EPOCHS;
+      heldUntilEpoch = Math.max(heldUntilEpoch, currentEpoch + epochs);
     }
-    // The window reaches back no further than this, so that the newest epochs stay in it.
-    long oldest = currentEpoch - (MAX_EPOCHS - 2 * REVISABLE_EPOCHS);
-    return currentEpoch > outageRevisableUntil
-        ? usual
-        : Math.min(usual, Math.max(outageStart, oldest));
+    // A start with a fast clock must not hold it until the cluster's time has got there.
+    heldUntilEpoch = Math.min(heldUntilEpoch, currentEpoch + REVISABLE_EPOCHS);
+    refreshedEpoch = currentEpoch;
+    return currentEpoch > heldUntilEpoch ? usual : Math.min(usual, heldStart);
   }
 
-  /**
-   * Returns null while the epoch lacks an answer. Closes the epoch in the store if no switch is
-   * missing from any answer.
-   */
-  private @Nullable BitSet switchesThatMayForget(
-      Catalog catalog, long epoch, Predicate<EpochReports> isReplicated) {
+  /** What this node tells its peers, whose frames its revisions need too; 0 if it cannot know. */
+  public long firstNeededEpoch() {
+    return firstNeededEpoch;
+  }
+
+  /** Takes a peer's {@link #firstNeededEpoch}. */
+  public void hear(String peer, long firstEpoch, long currentEpoch) {
+    if (firstEpoch > 0) {
+      peersNeeds.put(peer, new Need(firstEpoch, currentEpoch));
+    }
+  }
+
+  /** Closes the epoch in the store if no switch is missing from any answer. */
+  private Closed review(Catalog catalog, long epoch, LongFunction<BitSet> heldWhole) {
     BitSet inSomeAnswer = new BitSet();
+    BitSet nobody = new BitSet();
     boolean noSwitchMissing = true;
     DeviceSet last = null;
     for (PlannedQuery query : catalog.plan().queries()) {
       if (query.isActiveIn(epoch)) {
         AnswerLog.Published latest = log.latest(query.number(), epoch);
         if (latest == null && epoch >= log.firstUnpublishedEpoch(query.number())) {
-          return null;
+          // Until its deadline, an epoch is sent to a new home whoever else is thought to have it.
+          return new Closed(
+              nobody, nobody, epoch < refreshedEpoch - 1 ? heldWhole.apply(epoch) : nobody);
         } else if (latest != null && !latest.contributors().equals(last)) {
           last = latest.contributors();
           inSomeAnswer.or(last.toBitSet());
@@ -123,16 +176,14 @@ public final class EpochWatermark {
     }
     if (last == null) {
       // No query wants the epoch, unless this node's log is behind.
-      return log.inTouch() ? catalog.enrolled().toBitSet() : inSomeAnswer;
+      return new Closed(log.inTouch() ? catalog.enrolled().toBitSet() : nobody, nobody, nobody);
     }
     if (noSwitchMissing) {
       store.close(epoch);
-      return inSomeAnswer;
+      return new Closed(inSomeAnswer, nobody, nobody);
     }
-    // A revision for a late switch needs the others' reports again, even if this node is lost.
-    EpochReports held = store.epochs().get(epoch);
-    inSomeAnswer.and(held != null && isReplicated.test(held) ? held.whole() : new BitSet());
-    return inSomeAnswer;
+    // A revision for a late switch needs the others' reports again, even if all holders restart.
+    return new Closed(nobody, inSomeAnswer, heldWhole.apply(epoch));
   }
 
   /** The switches that are in some answer of the epoch. */
@@ -166,12 +217,17 @@ public final class EpochWatermark {
         && lastClosed > answeredLastEpoch;
   }
 
-  /** Tells a switch which epochs it may forget. */
+  /** Tells a switch which epochs it may forget, and which of the others it need not hurry with. */
   public void describe(int device, Downstream.Builder downstream) {
-    long bits = 0;
-    for (int offset = 0; offset < mayForget.length; offset++) {
-      bits |= mayForget[offset] != null && mayForget[offset].get(device) ? 1L << offset : 0;
+    long finalized = 0;
+    long answered = 0;
+    long heldWhole = 0;
+    for (int offset = 0; offset < closed.length; offset++) {
+      finalized |= closed[offset].mayForget().get(device) ? 1L << offset : 0;
+      answered |= closed[offset].answered().get(device) ? 1L << offset : 0;
+      heldWhole |= closed[offset].heldWhole().get(device) ? 1L << offset : 0;
     }
-    downstream.setWindowStart(windowStart).setFinalized(bits);
+    downstream.setWindowStart(windowStart).setFinalized(finalized);
+    downstream.setAnswered(answered).setHeldWhole(heldWhole);
   }
 }

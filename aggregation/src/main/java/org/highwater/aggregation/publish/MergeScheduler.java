@@ -167,7 +167,7 @@ public final class MergeScheduler {
         }
       }
       // Otherwise the oldest go first.
-      long end = Math.min(lastClosed, watermark.windowStart() + EpochWatermark.MAX_EPOCHS);
+      long end = Math.min(lastClosed, watermark.firstOpenEpoch() + EpochWatermark.MAX_EPOCHS);
       for (long epoch = watermark.firstOpenEpoch(); epoch < end && hasRoom(); epoch++) {
         consider(epoch, catalog, now);
       }

@@ -101,7 +101,7 @@ public final class ReportLocations {
   }
 
   /** The switches that at least one of these coordinators has whole. */
-  BitSet whole(long epoch, List<String> coordinators) {
+  public BitSet whole(long epoch, List<String> coordinators) {
     BitSet whole = new BitSet();
     coordinators.forEach(each -> whole.or(SwitchSets.read(heldBy(each, epoch).getWhole())));
     return whole;

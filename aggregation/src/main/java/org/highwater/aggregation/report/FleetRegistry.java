@@ -40,6 +40,9 @@ final class FleetRegistry implements Fleet {
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
 
+  /** Until the report path knows better, every epoch may be revisable. */
+  private volatile long firstRevisableEpoch = 1;
+
   FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner) {
     this.tuner = tuner;
     this.clock = clock;
@@ -121,8 +124,9 @@ final class FleetRegistry implements Fleet {
     return switches;
   }
 
-  void refresh(Catalog catalog) {
+  void refresh(Catalog catalog, long windowStart) {
     askAtMs = enrolled.equals(catalog.enrolled()) ? askAtMs : Long.MIN_VALUE;
+    firstRevisableEpoch = windowStart;
     enrolled = catalog.enrolled();
     recentStats.keepOnly(enrolled, catalog.revokedSerials());
     peers =
@@ -196,6 +200,16 @@ final class FleetRegistry implements Fleet {
   @Override
   public boolean knowsClusterTime() {
     return mesh.knowsClusterTime();
+  }
+
+  @Override
+  public long firstRevisableEpoch() {
+    return firstRevisableEpoch;
+  }
+
+  @Override
+  public boolean awaitsReports() {
+    return mesh.awaitsRepairs();
   }
 
   @Override

@@ -228,6 +228,7 @@ public final class ReportNode {
     long now = mesh.clusterTimeMs();
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
+    heartbeat.setFirstNeededEpoch(watermark.firstNeededEpoch());
     heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
     newStats.moveTo(heartbeat, mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000);
     fleet.hear(name, heartbeat.build());
@@ -235,9 +236,10 @@ public final class ReportNode {
   }
 
   private void followLog() {
-    watermark.refresh(catalog, currentEpoch(), mesh::isReplicated);
+    watermark.refresh(
+        catalog, currentEpoch(), epoch -> locations.whole(epoch, mesh.view().members()));
     locations.forgetBefore(watermark.windowStart());
-    fleet.refresh(catalog);
+    fleet.refresh(catalog, watermark.windowStart());
   }
 
   private boolean send(String to, MergeMessage message) {
@@ -260,6 +262,7 @@ public final class ReportNode {
     @Override
     public void onHeartbeat(String peer, PeerHeartbeat heartbeat) {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
+      watermark.hear(peer, heartbeat.getFirstNeededEpoch(), currentEpoch());
       fleet.hear(peer, heartbeat);
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);
       heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));

@@ -40,6 +40,7 @@ public final class EpochReports {
 
   private final List<Contribution> contributions = new ArrayList<>();
   private final List<StoredFrame> ownFrames = new ArrayList<>();
+  private final List<StoredFrame> spareFrames = new ArrayList<>();
   private final List<Contribution> adopted = new ArrayList<>();
   private final BitSet whole = new BitSet();
   private final BitSet own = new BitSet();
@@ -99,6 +100,8 @@ public final class EpochReports {
     if (fromSwitch) {
       own.set(device);
       ownFrames.add(frame);
+    } else {
+      spareFrames.add(frame);
     }
     if (from.seal() != null) {
       review(device);
@@ -200,6 +203,11 @@ public final class EpochReports {
   /** The frames that came straight from their switches, in order of arrival. Not a copy. */
   public List<StoredFrame> ownFrames() {
     return ownFrames;
+  }
+
+  /** The frames that came from other coordinators, in order of arrival. Not a copy. */
+  public List<StoredFrame> spareFrames() {
+    return spareFrames;
   }
 
   /** The switches that have a whole contribution here. Not a copy. */

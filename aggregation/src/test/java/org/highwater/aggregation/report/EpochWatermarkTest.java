@@ -3,6 +3,7 @@ package org.highwater.aggregation.report;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,40 +28,58 @@ class EpochWatermarkTest implements AnswerLog {
 
   @Test
   void anEpochIsOpenToRevisionsForFortySeconds() {
-    assertThat(windowStart(100, 97)).isEqualTo(92);
+    assertThat(windowStartAfterCalm(90, 100)).isEqualTo(92);
     assertThat(windowStart(101, 101)).isEqualTo(93);
   }
 
   @Test
-  void theEpochsOfAnOutageStayOpenAfterTheyArePublished() {
-    assertThat(windowStart(113, 100)).isEqualTo(100);
-    assertThat(windowStart(114, 106)).isEqualTo(100);
-    assertThat(windowStart(122, 122)).isEqualTo(100);
+  void theEpochsOfAnOutageStayOpenAfterTheyArePublishedAndSoDoThoseThatWereOpenBeforeIt() {
+    assertThat(windowStart(113, 100)).isEqualTo(92);
+    assertThat(windowStart(114, 106)).isEqualTo(92);
+    assertThat(windowStartAfterCalm(115, 122)).isEqualTo(92);
     assertThat(windowStart(123, 123)).isEqualTo(115);
   }
 
   @Test
   void andLongerWhileTheirReportsKeepComing() {
     windowStart(113, 100);
-    windowStart(120, 120);
+    windowStartAfterCalm(114, 120);
     FrameBuilder late = new FrameBuilder((epoch, frame, last) -> store.add(1, 1, frame, true));
     late.open(101);
     late.seal(EpochTrailer.PARTIAL);
-    windowStart(120, 120);
 
-    assertThat(windowStart(124, 124)).isEqualTo(100);
+    assertThat(windowStartAfterCalm(120, 124)).isEqualTo(92);
     assertThat(windowStart(125, 125)).isEqualTo(117);
   }
 
   @Test
   void afterALongOutageSwitchesStillHearOfTheNewestEpochs() {
-    assertThat(windowStart(500, 100)).isEqualTo(100);
-    assertThat(windowStart(501, 501)).isBetween(501L - Long.SIZE, 470L);
+    assertThat(windowStart(500, 100)).isEqualTo(92);
+    assertThat(windowStartAfterCalm(501, 508)).isEqualTo(92);
+    assertThat(windowStart(509, 509)).isBetween(509L - Long.SIZE, 501L);
+  }
+
+  @Test
+  void aPeerKeepsAnEpochOpenOnlyForAsLongAsItSaysSo() {
+    windowStartAfterCalm(90, 100);
+    watermark.hear("b", 85, 100);
+
+    assertThat(windowStart(100, 100)).isEqualTo(85);
+    assertThat(watermark.firstNeededEpoch()).isEqualTo(92);
+    assertThat(windowStartAfterCalm(101, 102)).isEqualTo(94);
+  }
+
+  /** Every one of these epochs is answered in time. */
+  private long windowStartAfterCalm(long firstEpoch, long lastEpoch) {
+    for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
+      windowStart(epoch, epoch);
+    }
+    return watermark.windowStart();
   }
 
   private long windowStart(long currentEpoch, long firstUnpublishedEpoch) {
     firstUnpublished = firstUnpublishedEpoch;
-    watermark.refresh(catalog(), currentEpoch, held -> true);
+    watermark.refresh(catalog(), currentEpoch, epoch -> new BitSet());
     return watermark.windowStart();
   }
 

@@ -39,6 +39,7 @@ public final class PeriodicCommands implements Runnable {
   private final Retention retention;
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
+  private final LongSupplier firstRevisableEpoch;
   private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
   private long tickedEpoch;
 
@@ -48,7 +49,9 @@ public final class PeriodicCommands implements Runnable {
       ReplicatedLog log,
       Retention retention,
       LongSupplier clusterTimeMs,
-      BooleanSupplier knowsTime) {
+      BooleanSupplier knowsTime,
+      LongSupplier firstRevisableEpoch) {
+    this.firstRevisableEpoch = firstRevisableEpoch;
     this.knowsTime = knowsTime;
     this.retention = retention;
     this.config = config;
@@ -78,6 +81,7 @@ public final class PeriodicCommands implements Runnable {
           Tick.newBuilder()
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setRetentionMs(retention.ms(state.answers().oldestEpoch(), nowMs))
+              .setFirstRevisableEpoch(firstRevisableEpoch.getAsLong())
               .setCorrectsTime(true));
     } else if (state.isFormed() && rotation.isDue(epoch)) {
       command.setRotateSecret(

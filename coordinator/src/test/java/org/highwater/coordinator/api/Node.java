@@ -129,7 +129,8 @@ final class Node implements AutoCloseable {
             log,
             new Retention(60_000, Long.MAX_VALUE, () -> 0),
             fleet::clusterTimeMs,
-            fleet::knowsClusterTime);
+            fleet::knowsClusterTime,
+            fleet::firstRevisableEpoch);
     periodicCommands.run();
     CommandSubmitter submitter =
         new CommandSubmitter(log, fleet::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);

@@ -59,4 +59,14 @@ public interface Fleet {
 
   /** Whether it reaches a majority of the voters on their peer ports, as publishing needs. */
   boolean hasMajority();
+
+  /** The first epoch whose reports are still taken for revisions; 0 if there is no such limit. */
+  default long firstRevisableEpoch() {
+    return 0;
+  }
+
+  /** Whether it has just started, and its peers are still sending it the reports that it held. */
+  default boolean awaitsReports() {
+    return false;
+  }
 }

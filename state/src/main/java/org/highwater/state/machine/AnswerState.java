@@ -241,9 +241,14 @@ public final class AnswerState {
             && Premises.sameFleet(batch.getFleetChangedMs(), fleetChangedMs, head.getEpoch()));
   }
 
-  /** Closes epochs to revisions, but never one that still lacks an answer. */
-  void finalizeEpochs(Plan plan, long nowMs) {
+  /**
+   * Closes epochs to revisions, but never one that still lacks an answer.
+   *
+   * @param firstRevisable if not 0, the first epoch that an outage has kept open
+   */
+  void finalizeEpochs(Plan plan, long nowMs, long firstRevisable) {
     long limit = Math.min(Epochs.at(nowMs - REVISABLE_MS), revisions.firstUnpublishedEpoch(plan));
+    limit = firstRevisable == 0 ? limit : Math.min(limit, firstRevisable);
     long finalized = revisions.finalizedBelowEpoch();
     limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
     revisions.finalizeBelow(firstWrittenSince(nowMs - REVISABLE_MS, finalized, limit));

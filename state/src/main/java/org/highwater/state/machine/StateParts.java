@@ -89,7 +89,7 @@ final class StateParts {
   }
 
   void tick(long nowMs, Tick tick) {
-    answers.finalizeEpochs(queries.plan(), nowMs);
+    answers.finalizeEpochs(queries.plan(), nowMs, tick.getFirstRevisableEpoch());
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     answers.expire(nowMs - tick.getRetentionMs());
     long keyRetentionMs = Math.max(tick.getRetentionMs(), tick.getKeyRetentionMs());

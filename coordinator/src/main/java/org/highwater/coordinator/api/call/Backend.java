@@ -55,9 +55,13 @@ public record Backend(
     if (!isReady()) {
       return waitingFor().or(() -> Optional.of("it is catching up"));
     }
-    return fleet.hasMajority()
-        ? Optional.empty()
-        : Optional.of("waiting for a majority of the voters to answer on their peer ports");
+    if (!fleet.hasMajority()) {
+      return Optional.of("waiting for a majority of the voters to answer on their peer ports");
+    }
+    // Or the next restart of a rolling one could take the last copy.
+    return fleet.awaitsReports()
+        ? Optional.of("taking back the reports that revisions may need")
+        : Optional.empty();
   }
 
   /** The cluster's time, or a 503 while this node has only its own clock to go by. */

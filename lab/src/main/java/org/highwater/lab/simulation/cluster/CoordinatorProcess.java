@@ -102,7 +102,7 @@ public final class CoordinatorProcess {
     if (consensus.leader() == host) {
       append(
           Command.newBuilder()
-              .setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS).setCorrectsTime(true)),
+              .setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS).setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch()).setCorrectsTime(true)),
           r -> {});
       // The state machine takes this only when a new secret is due. Nothing is revoked here.
       append(
@@ -127,6 +127,14 @@ public final class CoordinatorProcess {
 
   List<Fleet.Device> devices() {
     return requireNonNull(node).fleet().devices();
+  }
+
+  /** As its {@code /readyz} would say. */
+  boolean isReady() {
+    return node != null
+        && consensus.follows(host)
+        && node.fleet().hasMajority()
+        && !node.fleet().awaitsReports();
   }
 
   /** The switches whose home it is, as far as it knows. */

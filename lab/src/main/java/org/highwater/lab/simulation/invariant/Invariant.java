@@ -25,8 +25,8 @@ public interface Invariant {
         new WithinBudgets(),
         new PlanArrives(),
         new HealthySwitchesContribute(),
-        new LateReportsRevised(true),
-        new LateNotLost(true),
+        new LateReportsRevised(!Boolean.getBoolean("strict")),
+        new LateNotLost(!Boolean.getBoolean("strict")),
         new NothingDamaged());
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Uplinks;
+import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -35,7 +36,7 @@ final class LateReportsRevised implements Invariant {
         run.expected().stream().collect(Collectors.groupingBy(Evidence.Expected::epoch));
     for (Uplinks.Arrival arrival : run.seen.uplinks.arrivals) {
       long closeMs = Epochs.closeMs(arrival.epoch());
-      long dueMs = Math.max(closeMs, arrival.atMs()) + WITHIN_MS;
+      long dueMs = dueMs(run, Math.max(closeMs, arrival.atMs()));
       if (arrival.atMs() > closeMs + Epochs.LATE_REPORT_MS
           || dueMs > run.endMs
           || isExcused(run, arrival, dueMs)) {
@@ -55,6 +56,17 @@ final class LateReportsRevised implements Invariant {
         }
       }
     }
+  }
+
+  /** Nothing can be published without a majority, so the time begins again when that is back. */
+  private static long dueMs(Evidence run, long fromMs) {
+    List<Fault> faults = run.faults.during(fromMs, fromMs + WITHIN_MS);
+    if (Faults.failures(faults) <= run.cluster.coordinators.size() / 2) {
+      return fromMs + WITHIN_MS;
+    }
+    long endMs =
+        faults.stream().filter(f -> f.failures() > 0).mapToLong(Fault::endMs).min().orElseThrow();
+    return dueMs(run, endMs + Fault.RECOVERY_MS + 1);
   }
 
   /** If the coordinator that read it fails, only the switch itself can send it again. */

@@ -38,9 +38,84 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-2: each restart loses a copy of the epochs that are open to revision")
   void aLateReportIsRevisedAfterARollingRestart() {
     assertThat(missingAfterRestarts(3)).isEmpty();
+  }
+
+  @Test
+  void aLateReportIsRevisedAfterAllCoordinatorsWereKilled() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    reportLate(0, 20_000);
+    restartAll(3_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 29_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  /** Switch 1 has lost its frames, as a busy one does when its buffer fills. */
+  @Test
+  void coordinatorsThatRestartInTurnHandTheReportsOn() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    reportLate(0, 20_000);
+    cluster.network.crash(cluster.switches.get(1), false);
+    for (CoordinatorProcess coordinator : cluster.coordinators) {
+      cluster.network.crash(coordinator.host, false);
+      timeline.runUntil(timeline.nowMs() + 500);
+      coordinator.host.start();
+      do {
+        timeline.runUntil(timeline.nowMs() + 1);
+      } while (!coordinator.isReady());
+    }
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 29_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("K-11: reports are in memory only, so a revision can lose a contributor's")
+  void aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    reportLate(0, 20_000);
+    cluster.network.crash(cluster.switches.get(1), false);
+    restartAll(3_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 60_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  /** The epoch's 40 s end while the coordinators are down. */
+  @Test
+  void aReportThatIs29SecondsLateOutlivesAShortOutage() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    reportLate(0, 30_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 29_500);
+    restartAll(10_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 50_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @Test
+  void aBusySwitchLosesNoEpochWhileOneCoordinatorIsLeft() {
+    start(Scenario.FULL_UPLINKS);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    for (Host holder : cluster.coordinatorHosts().subList(0, 2)) {
+      cluster.network.crash(holder, false);
+      timeline.after(40_000, holder::start);
+    }
+    timeline.runUntil(timeline.nowMs() + 65_000);
+
+    assertThat(missingFrom(EPOCH + 1, EPOCH + 8)).isEmpty();
+  }
+
+  @Test
+  void aLateReportIsRevisedThoughTheMajorityIsThenAwayForSixMinutes() {
+    assertThat(missingAfterTheMajorityIsAwayFor(360_000)).isEmpty();
   }
 
   @Test
@@ -66,7 +141,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-5: switches send nothing without a majority, and their buffers overflow")
   void aBusySwitchLosesNoEpochWhileItsCoordinatorsCannotReachEachOther() {
     start(Scenario.FULL_UPLINKS);
     new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
@@ -80,19 +154,21 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("K-11: an epoch closes to revisions while there is no majority to publish them")
   void aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute() {
+    assertThat(missingAfterTheMajorityIsAwayFor(60_000)).isEmpty();
+  }
+
+  private List<String> missingAfterTheMajorityIsAwayFor(int awayMs) {
     start(Scenario.STANDARD);
     submit("src_ip");
     timeline.runUntil(Epochs.closeMs(EPOCH) - 500);
     cluster.switches.get(0).pause(6_000);
     timeline.runUntil(Epochs.closeMs(EPOCH) + 4_000);
     cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), 1);
-    timeline.runUntil(timeline.nowMs() + 60_000);
+    timeline.runUntil(timeline.nowMs() + awayMs);
     cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), -1);
     timeline.runUntil(timeline.nowMs() + 60_000);
-
-    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+    return missingFrom(EPOCH, EPOCH);
   }
 
   @Test
@@ -147,13 +223,25 @@ class OutagesTest {
         .toList();
   }
 
+  /** Pauses the switch from a second before the close, and runs until revision 0 is out. */
+  private void reportLate(int device, int pauseMs) {
+    timeline.runUntil(Epochs.closeMs(EPOCH) - 1_000);
+    cluster.switches.get(device).pause(pauseMs);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_500);
+  }
+
+  private void restartAll(int afterMs) {
+    for (Host host : cluster.coordinatorHosts()) {
+      cluster.network.crash(host, false);
+      timeline.after(afterMs, host::start);
+    }
+  }
+
   /** One switch reports 19 s after the close, as one that waits for flow exports does. */
   private List<String> missingAfterRestarts(int restarts) {
     start(Scenario.STANDARD);
     submit("src_ip");
-    timeline.runUntil(Epochs.closeMs(EPOCH) - 1_000);
-    cluster.switches.get(0).pause(20_000);
-    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_500);
+    reportLate(0, 20_000);
     for (Host host : cluster.coordinatorHosts().subList(0, restarts)) {
       cluster.network.crash(host, false);
       timeline.after(500, host::start);
