@@ -80,6 +80,15 @@ final class Conditions {
     return 2 * sound.size() > history.run.coordinators().size() ? sound : List.of();
   }
 
+  /** When the first outage ends that has not ended by then. */
+  long firstReadyFrom(long fromMs) {
+    return outages.stream()
+        .mapToLong(Outage::readyMs)
+        .filter(readyMs -> readyMs >= fromMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Whether at most one coordinator failed between the epoch's start and its deadline. */
   boolean isAtMostOneFailure(long epoch) {
     return impaired(Epochs.startMs(epoch), deadlineMs(epoch)).size() <= 1;

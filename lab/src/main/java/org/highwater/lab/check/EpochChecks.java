@@ -23,7 +23,10 @@ final class EpochChecks {
    */
   private static final long REVISED_WITHIN_MS = 10_000;
 
-  /** A client cannot see when a report arrives, so a switch that is free to send gets this long. */
+  /**
+   * A client cannot see when a report arrives, so a switch that is free to send gets this long: its
+   * budget of 2 Mbps empties a send buffer of 2.5 MB no sooner.
+   */
   private static final long SENT_WITHIN_MS = 10_000;
 
   private final History history;
@@ -159,10 +162,11 @@ final class EpochChecks {
       DeviceSet switches,
       long arrivedMs,
       String when) {
-    long dueMs = arrivedMs + REVISED_WITHIN_MS;
-    if (answers.isEmpty()
-        || dueMs > history.run.endMs()
-        || conditions.majority(Epochs.startMs(answers.get(0).name.epoch()), dueMs).isEmpty()) {
+    if (answers.isEmpty()) {
+      return;
+    }
+    long dueMs = dueMs(answers.get(0).name.epoch(), arrivedMs);
+    if (dueMs > history.run.endMs()) {
       return;
     }
     Function<PublishedAnswer, DeviceSet> absent =
@@ -173,6 +177,17 @@ final class EpochChecks {
         when,
         a ->
             "still lacks %s %d ms after the close".formatted(absent.apply(a), dueMs - a.closeMs()));
+  }
+
+  /** An outage of the majority excuses no report. It has all its time again from the return. */
+  private long dueMs(long epoch, long arrivedMs) {
+    long fromMs = Epochs.startMs(epoch);
+    long dueMs = arrivedMs + REVISED_WITHIN_MS;
+    while (dueMs <= history.run.endMs() && conditions.majority(fromMs, dueMs).isEmpty()) {
+      fromMs = Math.min(history.run.endMs(), conditions.firstReadyFrom(fromMs)) + 1;
+      dueMs = Math.max(dueMs, fromMs + Epochs.LATE_REPORT_MS + REVISED_WITHIN_MS);
+    }
+    return dueMs;
   }
 
   private void checkWholeEpochs(

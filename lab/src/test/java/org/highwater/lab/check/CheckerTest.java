@@ -48,6 +48,7 @@ class CheckerTest {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
   private boolean live;
+  private long endMs = CLOSE_MS + 40_000;
 
   @BeforeEach
   void submitAndCancel() {
@@ -199,6 +200,17 @@ class CheckerTest {
   }
 
   @Test
+  void noOutageExcusesASwitchThatIsNeverRevisedIn() throws IOException {
+    endMs = CLOSE_MS + 42_000;
+    loseTheMajorityUntil(CLOSE_MS + 1_000);
+    publish(1, PARTIAL, 2_000, 2_000, 2_000);
+    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
+
+    publish(2, ANSWER.replace("'revision': 0", "'revision': 1"), 9_000, 9_000, 9_000);
+    assertThat(check().broken()).isEmpty();
+  }
+
+  @Test
   void anAnswerThatIsReadBeforeItWasProposed() throws IOException {
     publish(1, ANSWER.replace("5005100", "5005400"), 100, 100, 100);
     assertThat(check().broken()).containsOnlyKeys(Promise.PUBLISHED_AT);
@@ -287,9 +299,9 @@ class CheckerTest {
     entries.add(new Attack(kind, "a", CLOSE_MS, CLOSE_MS + 1, json(outcome)));
   }
 
-  private void loseTheMajorityUntil(long endMs) {
-    faults.add(new Fault(1, "kill-all", CLOSE_MS - 6_000, endMs, COORDINATORS, null, null));
-    COORDINATORS.forEach(coordinator -> call(Ask.READY, coordinator, "", endMs, 200, "{}"));
+  private void loseTheMajorityUntil(long backMs) {
+    faults.add(new Fault(1, "kill-all", CLOSE_MS - 6_000, backMs, COORDINATORS, null, null));
+    COORDINATORS.forEach(coordinator -> call(Ask.READY, coordinator, "", backMs, 200, "{}"));
   }
 
   private void publish(long digest, String answer, long... waitsMs) {
@@ -313,7 +325,7 @@ class CheckerTest {
       files.append(fault);
     }
     files.write(
-        new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, CLOSE_MS + 40_000, live, false));
+        new Run("demo,switches=2,start=2000", 0, COORDINATORS, 1, endMs, live, false));
     return Checker.check(files, Integer.MAX_VALUE);
   }
 

@@ -13,7 +13,9 @@ import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Traffic;
+import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.world.Host;
 
 /** A finished run: what was done to the cluster, what was seen of it, and the exact counts. */
 public final class Evidence {
@@ -55,6 +57,31 @@ public final class Evidence {
       }
     }
     return expected;
+  }
+
+  /** Whether its send buffer holds only a few epochs. */
+  boolean isBusy(Host device) {
+    int id = device.identity().switchId();
+    return cluster.traffic.isBusy(id) || cluster.traffic.isPadding(id);
+  }
+
+  /**
+   * Whether several coordinators died, and with them may have gone the last copy of a report that
+   * this switch's revision needs: one whose own switch died too, or had no room to keep it.
+   */
+  boolean mayHaveLostEveryCopy(Expected expected, Host late, long untilMs) {
+    List<Fault> kills =
+        faults.during(Epochs.startMs(expected.epoch()), untilMs).stream()
+            .filter(fault -> fault.kind().kills())
+            .toList();
+    if (Faults.failures(kills) < 2 || expected.revisions().isEmpty()) {
+      return false;
+    }
+    DeviceSet contributors =
+        expected.revisions().get(expected.revisions().size() - 1).answer().contributors();
+    return cluster.switches.stream()
+        .filter(each -> each == late || contributors.contains(each.identity().switchId()))
+        .anyMatch(each -> isBusy(each) || Faults.impair(kills, each));
   }
 
   void forEachAnswer(BiConsumer<Expected, Answer> check) {

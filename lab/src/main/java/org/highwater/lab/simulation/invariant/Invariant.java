@@ -7,8 +7,9 @@ public interface Invariant {
   void check(Evidence run, Findings findings);
 
   /**
-   * The contract's terms for late reports. The two in {@link #all} excuse what several failures
-   * cost, which is an open bug: see journal/bugs/K-11-late-reports-miss-their-revision.md.
+   * The contract's terms for late reports. The two in {@link #all} excuse an epoch of which every
+   * copy of a report may have been lost, which is an open bug: see
+   * journal/bugs/K-11-late-reports-miss-their-revision.md.
    */
   static List<Invariant> ofLateReportsWithoutExcuses() {
     return List.of(new LateReportsRevised(false), new LateNotLost(false));
@@ -25,8 +26,8 @@ public interface Invariant {
         new WithinBudgets(),
         new PlanArrives(),
         new HealthySwitchesContribute(),
-        new LateReportsRevised(!Boolean.getBoolean("strict")),
-        new LateNotLost(!Boolean.getBoolean("strict")),
+        new LateReportsRevised(true),
+        new LateNotLost(true),
         new NothingDamaged());
   }
 }

@@ -2,9 +2,11 @@ package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.fault.Fault;
+import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 
@@ -16,6 +18,12 @@ import org.highwater.lab.simulation.world.Host;
 final class LateNotLost implements Invariant {
   /** Leaves a switch time to reconnect before its report is 30 s late. */
   private static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
+
+  private static final int REVISED_WITHIN_MS = 10_000;
+
+  /** A full uplink's reports fill the send buffer in this time. */
+  private static final int BUFFERED_MS =
+      1_000 * (Budgets.SEND_BUFFER_BYTES / Budgets.UPLINK_BYTES_PER_SECOND);
 
   private final boolean lenient;
 
@@ -49,17 +57,27 @@ final class LateNotLost implements Invariant {
     if (wasKilled(run, device, startMs, faults) || wasUninformed(run, expected, device)) {
       return true;
     }
-    int id = device.identity().switchId();
-    if (lenient && (run.cluster.traffic.isBusy(id) || run.cluster.traffic.isPadding(id))) {
-      // Its send buffer holds only a few epochs.
-      return !faults.isEmpty();
+    if (run.isBusy(device) && mayOverflow(run, device, faults)) {
+      return true;
     }
     if (faults.size() == 1 && !Faults.impair(faults, device)) {
       return false;
     }
-    int deaths = Faults.failures(faults.stream().filter(fault -> fault.kind().kills()).toList());
-    return (lenient && deaths > 1)
+    long lateMs = expected.closeMs() + Epochs.LATE_REPORT_MS;
+    return (lenient && run.mayHaveLostEveryCopy(expected, device, lateMs + REVISED_WITHIN_MS))
         || faults.stream().anyMatch(fault -> fault.endMs() > expected.closeMs() + BACK_WITHIN_MS);
+  }
+
+  /** Whether the switch may have reached no coordinator for longer than its budget can bridge. */
+  private static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
+    List<Fault> stopping =
+        faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
+    boolean allStopped = Faults.failures(stopping) >= run.cluster.coordinators.size();
+    return stopping.stream()
+            .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
+            .mapToLong(fault -> fault.endMs() + Fault.RECOVERY_MS - fault.startMs())
+            .sum()
+        > BUFFERED_MS;
   }
 
   /** A restart costs more epochs if it then cannot get a plan, or if its clock is wrong. */

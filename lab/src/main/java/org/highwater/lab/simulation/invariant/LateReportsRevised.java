@@ -11,8 +11,8 @@ import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 
 /**
- * A report that arrives up to 30 s after the close is in a revision within 10 s. Reports are held
- * only in coordinators' memory, so this is promised through one coordinator's failure and no more.
+ * A report that arrives up to 30 s after the close is in a revision within 10 s, or within 10 s of
+ * the majority's return.
  */
 final class LateReportsRevised implements Invariant {
   /**
@@ -44,7 +44,8 @@ final class LateReportsRevised implements Invariant {
       }
       for (Evidence.Expected expected : byEpoch.getOrDefault(arrival.epoch(), List.of())) {
         // A switch that had not heard of a query has no report for it.
-        if (arrival.planVersion() >= expected.asked().planned().addedVersion()) {
+        if (arrival.planVersion() >= expected.asked().planned().addedVersion()
+            && !(lenient && run.mayHaveLostEveryCopy(expected, arrival.from(), dueMs))) {
           findings.require(
               includes(expected, arrival.from(), dueMs),
               () ->
@@ -78,7 +79,7 @@ final class LateReportsRevised implements Invariant {
             .anyMatch(
                 fault ->
                     fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
-    return (lenient && failures > 1) || (failures > 0 && switchFails);
+    return failures > 0 && switchFails;
   }
 
   private static boolean includes(Evidence.Expected expected, Host device, long byMs) {
