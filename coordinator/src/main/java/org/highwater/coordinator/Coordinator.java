@@ -150,7 +150,13 @@ public final class Coordinator implements AutoCloseable {
                 store::sizeOnDisk);
     PeriodicCommands periodicCommands =
         new PeriodicCommands(
-            config, state, log, retention, this::clusterTimeMs, fleet::knowsClusterTime, fleet::firstRevisableEpoch);
+            config,
+            state,
+            log,
+            retention,
+            this::clusterTimeMs,
+            fleet::knowsClusterTime,
+            fleet::firstRevisableEpoch);
     Runnable raiseEnvelopes =
         () -> {
           if (periodicCommands.leads()) {

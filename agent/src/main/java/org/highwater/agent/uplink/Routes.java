@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import org.highwater.core.catalog.Placement;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +43,16 @@ final class Routes implements Iterable<Route> {
   }
 
   /** Storing needs no majority, so while no coordinator serves, any that has room will do. */
-  boolean takesFrames(Route route) {
-    return route.serving || (route.storing && routes.stream().noneMatch(each -> each.serving));
+  boolean takesFrames(Route route, long nowMs) {
+    return route.serving
+        || (route.storing
+            && routes.stream()
+                .noneMatch(each -> each.serving && nowMs - each.heardMs < TimeBudget.EXPIRY_MS));
   }
 
   /** One that takes no frames says so when it does again, so it need not be asked. */
-  boolean mayBeProbed(Route route) {
-    return takesFrames(route) && !route.probePending;
+  boolean mayBeProbed(Route route, long nowMs) {
+    return takesFrames(route, nowMs) && !route.probePending;
   }
 
   /** Null if the connection has been given up. */

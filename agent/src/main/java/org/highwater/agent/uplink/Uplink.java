@@ -129,7 +129,7 @@ public final class Uplink implements Connection.Listener {
 
   /** After this moment, the home is overdue with an acknowledgement or a heartbeat. */
   private long homeDueMs() {
-    if (home == null || !routes.takesFrames(home)) {
+    if (home == null || !routes.takesFrames(home, clock.monotonicMs())) {
       return Long.MIN_VALUE;
     }
     long heartbeatDueMs = home.heardMs + TimeBudget.SWITCH_HEARTBEAT_MS;
@@ -163,12 +163,12 @@ public final class Uplink implements Connection.Listener {
         route.connection = dialer.dial(route.address, this);
       }
       int interval = route == home || behind ? HOME_STATUS_MS : STANDBY_STATUS_MS;
-      if (seeking && route != home && routes.mayBeProbed(route)) {
+      if (seeking && route != home && routes.mayBeProbed(route, now)) {
         sendStatus(route, true, now);
       } else if (route.open && now - route.statusSentMs >= interval) {
         sendStatus(
             route,
-            route != home && routes.mayBeProbed(route) && (behind || isPreferred(route, now)),
+            route != home && routes.mayBeProbed(route, now) && (behind || isPreferred(route, now)),
             now);
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
@@ -193,7 +193,7 @@ public final class Uplink implements Connection.Listener {
   private void onProbeAnswer(Route route, Downstream downstream, long now) {
     boolean asked = route.probePending;
     route.probePending = false;
-    if (!routes.takesFrames(route) || route == home) {
+    if (!routes.takesFrames(route, now) || route == home) {
       return;
     }
     // Had the home made progress since the probe left, it would be due later than that.
@@ -252,7 +252,7 @@ public final class Uplink implements Connection.Listener {
 
   /** Says whether frames are waiting. */
   private boolean sendFrames(long now) {
-    return home != null && routes.takesFrames(home) && sender.sendTo(home, now);
+    return home != null && routes.takesFrames(home, now) && sender.sendTo(home, now);
   }
 
   @Override

@@ -73,7 +73,6 @@ final class Peer implements Connection.Listener {
   /** Until it has heard of this node's start, and has nothing more to send it again. */
   boolean owesRepairs = true;
 
-
   long lastLateMs = NEVER;
 
   /** When it last lagged no more than a healthy peer may. */

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import org.highwater.aggregation.store.Contribution;
@@ -42,7 +41,7 @@ final class Replication {
   private record InFlight(long number, Cursor cursor, int copy, int index, int bytes) {}
 
   /** By identity, since an epoch may be dropped and opened anew. It is never iterated in order. */
-  private final Map<EpochReports, Cursor> cursors = new IdentityHashMap<>();
+  private final IdentityHashMap<EpochReports, Cursor> cursors = new IdentityHashMap<>();
 
   private final Deque<InFlight> inFlight = new ArrayDeque<>();
   private long inFlightBytes;
@@ -104,8 +103,7 @@ final class Replication {
                     frame.certificate(),
                     ++lastNumber,
                     frame.message()));
-            inFlight.add(
-                new InFlight(lastNumber, cursor, copy, next[copy], frame.length()));
+            inFlight.add(new InFlight(lastNumber, cursor, copy, next[copy], frame.length()));
             inFlightBytes += frame.length();
             allowance -= frame.length();
           }

@@ -136,7 +136,7 @@ public final class ReportStore {
 
   /** Whether so many times what it holds would leave half of the memory free. */
   public boolean hasRoomFor(int copies) {
-    return 2 * copies * pool.usedBytes() < pool.limitBytes();
+    return 2L * copies * pool.usedBytes() < pool.limitBytes();
   }
 
   /** Makes room by dropping the oldest epoch, unless it is one that can still be on time. */

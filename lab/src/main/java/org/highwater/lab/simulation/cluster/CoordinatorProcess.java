@@ -102,7 +102,11 @@ public final class CoordinatorProcess {
     if (consensus.leader() == host) {
       append(
           Command.newBuilder()
-              .setTick(Tick.newBuilder().setRetentionMs(RETENTION_MS).setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch()).setCorrectsTime(true)),
+              .setTick(
+                  Tick.newBuilder()
+                      .setRetentionMs(RETENTION_MS)
+                      .setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch())
+                      .setCorrectsTime(true)),
           r -> {});
       // The state machine takes this only when a new secret is due. Nothing is revoked here.
       append(
