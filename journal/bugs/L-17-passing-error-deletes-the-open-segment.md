@@ -1,7 +1,5 @@
 # L-17. A passing error in reading the open segment deleted its entries
 
-**Open.** An error that begins in the moment between the last check of the log's files and Ratis's reading of them can still cost the open segment. Saved data is lost only if that happens on every disk that holds it. No test hits that moment every time, so it has no marked test.
-
 ## How it showed
 
 Two of three coordinators could not open the log's newest file for a few seconds as they started, and the third had lost its disk. All three came back ready, without writes that had been acknowledged.
@@ -14,18 +12,21 @@ Ratis treats any error in reading the open segment as a torn tail, and cuts the 
 ## Fix
 
 A failure counts as a bad entry only if the whole file can be read, and parsing fails at the same entry again. After any other failure the disk counts as empty, with its files in place, and is read again every 10 s.
-Ratis may cut the open segment only if that inspection found a bad entry. Otherwise an error stops the log, which starts again with a new inspection.
 
-Ratis still takes a file to be empty, and deletes it, if asking for its size fails. After a torn tail it also still cuts the file at an error in reading.
-At first only the inspection looked for such errors, but a coordinator can wait for the others for any time after that. So the sizes and the newest segment are now read again just before Ratis starts.
-The next step would be a Ratis that throws in both cases.
+Checking the files again just before Ratis started left a moment in which an error could still begin. So nothing now rests on a check that comes first.
+
+- Ratis never takes an error for a torn tail. `Segments.keep` cuts a bad entry off itself, and only one that the inspection found too.
+- Ratis still deletes a file whose size it cannot read. So every segment gets a second name, in `kept/`, before Ratis opens the log. Those names go only when Ratis is seen to hold each segment's last entry, and before it can write.
+  Otherwise the start fails, and the next inspection puts the files back, after a crash too.
+- A directory that cannot be listed no longer counts as one with no files.
 
 ## Test
 
 `CombinedFaultsIT.openSegmentsThatCannotBeOpenedForAWhileAreKept` and `LogDiskTest.anOpenSegmentThatCannotBeReadForAWhileLosesNothing` failed before the fix, and pass.
 `RecoveryIT.theWholeClusterStartsFromTornTails` and the tests of L-6 still pass.
 `soAreThoseWhoseSizeCannotBeRead` lost every acknowledged write before the second check was added, and passes.
+`soAreThoseWhoseErrorBeginsJustAsRatisReadsThem` and `andThoseThatAlsoHaveATornTail` hold Ratis up as it takes its lock, and begin the error then, so they hit the moment every time.
 
 ## Cost
 
-The newest segment is read once more at each start, and one with a bad entry twice more again. A coordinator whose open segment cannot be read, while a majority is sound, now sets its log aside and copies a snapshot.
+A start takes three more syncs, and the data directory needs hard links. The log is opened through two of Ratis's private fields. The newest segment is read once more at each start, and one with a bad entry twice more again. A coordinator whose open segment cannot be read, while a majority is sound, now sets its log aside and copies a snapshot.

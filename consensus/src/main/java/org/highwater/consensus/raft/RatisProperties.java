@@ -45,13 +45,8 @@ final class RatisProperties {
     RaftServerConfigKeys.setStagingCatchupGap(p, 100);
     RaftServerConfigKeys.setStagingTimeout(p, TimeDuration.valueOf(10, SECONDS));
 
-    // Drops a torn tail, but only one that was found before Ratis starts. It would do the same to
-    // sound entries that a passing error kept it from reading.
-    Log.setCorruptionPolicy(
-        p,
-        disk.endsInBadEntry()
-            ? Log.CorruptionPolicy.WARN_AND_RETURN
-            : Log.CorruptionPolicy.EXCEPTION);
+    // The other policy takes any error in reading for a torn tail. LogDisk cuts those off itself.
+    Log.setCorruptionPolicy(p, Log.CorruptionPolicy.EXCEPTION);
     // Saves a second sync for each commit. The appender announces commits instead.
     Log.setLogMetadataEnabled(p, false);
     // One thread delivers requests, so an entry is in the log before the next vote is judged.

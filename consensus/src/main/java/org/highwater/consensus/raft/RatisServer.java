@@ -72,7 +72,6 @@ public final class RatisServer {
       Parameters parameters,
       ElectionBackoff backoff)
       throws IOException {
-    context.disk().requireReadableSegments();
     List<RaftPeer> peers = new ArrayList<>(members.votingPeers());
     peers.addAll(members.listeningPeers());
     RaftServer server =

@@ -4,16 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
@@ -56,6 +61,26 @@ public final class RatisStateMachine extends BaseStateMachine {
     if (found.isPresent()) {
       remember(found.get());
       load();
+    }
+  }
+
+  /** Ratis calls this when it has locked the directory, and would read its log next. */
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    // Its next call comes only when it may already have written, so the log is opened from here.
+    Supplier<?> opener = (Supplier<?>) field(field(server.getDivision(group), "state"), "log");
+    disk.open(() -> (RaftLog) opener.get());
+  }
+
+  private static Object field(Object owner, String name) throws IOException {
+    try {
+      Field field = owner.getClass().getDeclaredField(name);
+      field.setAccessible(true);
+      return field.get(owner);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("Ratis keeps its log elsewhere, so this needs a review", e);
     }
   }
 

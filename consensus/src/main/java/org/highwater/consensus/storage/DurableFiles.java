@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
@@ -81,11 +83,11 @@ public final class DurableFiles {
   }
 
   static List<Path> children(Path directory) throws IOException {
-    if (!Files.isDirectory(directory)) {
-      return List.of();
-    }
     try (Stream<Path> paths = Files.list(directory)) {
       return paths.sorted().toList();
+    } catch (NoSuchFileException | NotDirectoryException none) {
+      // Any other error says nothing of what is there.
+      return List.of();
     }
   }
 }

@@ -17,6 +17,7 @@ import java.util.Properties;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -24,6 +25,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
 import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
@@ -41,6 +43,7 @@ import org.slf4j.LoggerFactory;
  * log/GROUP/current/raft-meta          term and vote
  * log/GROUP/current/raft-meta.conf     members
  * log/GROUP/current/log_*              entries
+ * log/GROUP/kept/log_*                 second names of those files, while Ratis first reads them
  * log/GROUP/sm/TERM_INDEX/             snapshots; every history begins with one
  * set-aside/MILLISECOND/               an earlier log/ that was damaged or superseded
  * revoked                              see {@link RevokedSerials}
@@ -79,6 +82,7 @@ public final class LogDisk {
   private final Path root;
   private final Path group;
   private final Path current;
+  private final Path kept;
   private final CatchUpHolds holds;
   private final Snapshots snapshots;
   private boolean endsInBadEntry;
@@ -93,6 +97,7 @@ public final class LogDisk {
     this.root = dataDir.resolve(name);
     this.group = root.resolve(GROUP.getUuid().toString());
     this.current = group.resolve("current");
+    this.kept = group.resolve("kept");
     this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
     this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes);
   }
@@ -155,20 +160,33 @@ public final class LogDisk {
     }
   }
 
-  /** Whether the last inspection found a bad entry in the open segment, which Ratis may cut off. */
+  /**
+   * Whether the last inspection found a bad entry in the open segment, which a start may cut off.
+   */
   public boolean endsInBadEntry() {
     return endsInBadEntry;
   }
 
   /**
-   * For the moment before Ratis starts, since it may delete a segment that it cannot read, and the
-   * inspection may be long past.
+   * Has Ratis read the log, which it does not do safely: it takes a file whose size it cannot read
+   * to be empty, and deletes it. So each file has a second name until Ratis is seen to hold its
+   * entries. If this throws, or the process ends, the next inspection puts the files back.
+   *
+   * @param reader opens the log, and writes no entry
    */
-  public void requireReadableSegments() throws IOException {
-    Segments.requireReadable(current);
+  public void open(Supplier<RaftLog> reader) throws IOException {
+    List<Long> lastIndexes = Segments.keep(current, kept, endsInBadEntry);
+    RaftLog log = reader.get();
+    for (long index : lastIndexes) {
+      if (log.getTermIndex(index) == null) {
+        throw new IOException("the segment that ends with entry " + index + " could not be read");
+      }
+    }
+    Segments.putBack(current, kept);
   }
 
   private DiskContents read() throws IOException {
+    Segments.putBack(current, kept);
     if (snapshots.latest().isEmpty()) {
       if (DurableFiles.children(current).stream()
           .anyMatch(file -> file.getFileName().toString().startsWith("log_"))) {

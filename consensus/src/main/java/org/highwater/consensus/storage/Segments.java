@@ -1,11 +1,17 @@
 package org.highwater.consensus.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -15,8 +21,12 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.SizeInBytes;
 import org.highwater.consensus.recovery.LogPosition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads Ratis's log files while Ratis is not running. */
 final class Segments {
@@ -27,6 +37,8 @@ final class Segments {
     /** Before the snapshot, or in an earlier term, so that none of them is needed. */
     SUPERSEDED
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
 
   private Segments() {}
 
@@ -43,8 +55,8 @@ final class Segments {
     AtomicLong lastTerm = new AtomicLong(snapshot.term());
     boolean badEntry = false;
     for (LogSegmentPath segment : segments) {
-      String[] range = segment.getPath().getFileName().toString().split("[_-]");
-      boolean open = range[1].equals("inprogress");
+      String[] range = rangeOf(segment);
+      boolean open = isOpen(range);
       long first = Long.parseLong(range[open ? 2 : 1]);
       if (next.get() < 0 ? first > snapshotIndex + 1 : first != next.get()) {
         throw new IOException("entries are missing before " + segment.getPath());
@@ -106,12 +118,81 @@ final class Segments {
         reader);
   }
 
-  /** Throws unless every file has a size, and the newest segment can be read to its end. */
-  static void requireReadable(Path directory) throws IOException {
+  /**
+   * Gives each segment a second name in another directory, since Ratis deletes one whose size it
+   * cannot read. Returns the index of each one's last entry.
+   *
+   * @param mayCut whether a bad entry in the open segment is cut off, with all that follows it
+   */
+  static List<Long> keep(Path directory, Path kept, boolean mayCut) throws IOException {
+    List<Long> lastIndexes = new ArrayList<>();
     List<LogSegmentPath> segments = list(directory);
-    if (!segments.isEmpty()) {
-      Files.copy(segments.get(segments.size() - 1).getPath(), OutputStream.nullOutputStream());
+    if (segments.isEmpty()) {
+      return lastIndexes;
     }
+    Files.createDirectory(kept);
+    for (LogSegmentPath segment : segments) {
+      String[] range = rangeOf(segment);
+      long last = isOpen(range) ? lastSoundIndex(segment, mayCut) : Long.parseLong(range[2]);
+      if (last >= 0) {
+        Files.createLink(kept.resolve(segment.getPath().getFileName()), segment.getPath());
+        lastIndexes.add(last);
+      }
+    }
+    DurableFiles.sync(kept);
+    DurableFiles.sync(requireNonNull(kept.getParent()));
+    return lastIndexes;
+  }
+
+  /** Returns -1 if the open segment has no sound entry. */
+  private static long lastSoundIndex(LogSegmentPath segment, boolean mayCut) throws IOException {
+    AtomicLong last = new AtomicLong(-1);
+    AtomicLong entries = new AtomicLong();
+    AtomicLong bytes = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
+    try {
+      parse(
+          segment,
+          entry -> {
+            last.set(entry.getIndex());
+            entries.incrementAndGet();
+            // Its length, the entry and its checksum.
+            bytes.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES);
+          });
+    } catch (IOException e) {
+      if (!mayCut || !isBadEntry(e, segment, entries.get())) {
+        throw e;
+      }
+      LOG.warn("Cutting a bad entry off {}, after {} sound ones", segment.getPath(), entries);
+      try (FileChannel file = FileChannel.open(segment.getPath(), StandardOpenOption.WRITE)) {
+        file.truncate(entries.get() == 0 ? 0 : bytes.get()).force(true);
+      }
+    }
+    return last.get();
+  }
+
+  /** Puts back the kept segments that have been deleted, and drops the second names. */
+  static void putBack(Path directory, Path kept) throws IOException {
+    for (Path file : DurableFiles.children(kept)) {
+      try {
+        Files.createLink(directory.resolve(file.getFileName()), file);
+        LOG.warn("Put back {}, which was deleted after an error in reading it", file.getFileName());
+        DurableFiles.sync(directory);
+      } catch (FileAlreadyExistsException stillThere) {
+        // Only this shows that the second name is not the last.
+      }
+      Files.delete(file);
+    }
+    if (Files.deleteIfExists(kept)) {
+      DurableFiles.sync(requireNonNull(kept.getParent()));
+    }
+  }
+
+  private static String[] rangeOf(LogSegmentPath segment) {
+    return segment.getPath().getFileName().toString().split("[_-]");
+  }
+
+  private static boolean isOpen(String[] range) {
+    return range[1].equals("inprogress");
   }
 
   /** The oldest goes first, so that a crash leaves no gap between those that remain. */
