@@ -1,7 +1,5 @@
 # L-13. One wrong clock at a restart of all coordinators set the state's time ahead for good
 
-**Open.** If a coordinator's clock is over a minute ahead when it forms a new cluster, no query begins until the true time has nearly reached that clock's. Form the cluster anew with right clocks.
-
 ## How it showed
 
 One of three coordinators started with its clock a day ahead, and a client retried a cancel there. The query's `last_epoch` was a day away. With that coordinator gone,
@@ -21,14 +19,17 @@ A second reader found three uses of the lone clock that remained. A revocation's
 A token's expiry was set and judged by that clock. A leader that began with it renewed no alert's lease until the true time had caught up.
 So changes of members and revocations now have no timestamp while the time is unknown, and tokens with an expiry, new tokens and alerts wait for it.
 
+Forming a cluster cannot wait for the cluster's time, since coordinators hear each other's clocks only once they are members. It used to close every epoch up to a minute before its one clock, so with that clock a day ahead no query began for a day.
+The command now has no timestamp and closes nothing. Epochs are finalized only from the first query on, so even a sole coordinator's clock can be put right until then.
+The clock still names the first plan version and stream position, and a forced start now skips past those even if they are ahead.
+
 ## Test
 
 `QueriesTest.nothingTakesItsTimeFromACoordinatorsOwnClock` and `SavedStateFaultsTest.cancelledQueriesAreStillForgottenAfterOneTimestampFromAWildClock`.
 The script with a wrong clock on real processes was run again: the cancelled query ended with the present epoch, and the new one began 4 s after its 201.
 For the later three, `QueriesTest.aRevocationTakesNoTimeFromACoordinatorsOwnClock`, `noTokenExpiresOrLivesOnByACoordinatorsOwnClock` and `AlertDeliveryTest.leasesAreRenewedThoughTheLeaderBeganWithAWrongClock` each failed before the fix.
-`SavedStateFaultsTest.aClusterThatWasFormedByAFastClockBeginsItsQueriesInTime` is marked as expected to fail. With a clock a day ahead, its query begins a day later.
-Forming does not wait for the cluster's time, and closes every epoch up to a minute before its timestamp. Nothing was tried. The next step would be to leave that to the first tick.
+`SavedStateFaultsTest.aClusterThatWasFormedByAFastClockBeginsItsQueriesInTime` failed before the change to forming, and passes. `StartConfirmationTest` has the same case through the API.
 
 ## Cost
 
-After a start, a change gets a 503 until the coordinator has reached a majority on the peer ports. So does any request with a token that has an expiry, except for the status. A tick has a new field.
+After a start, a change gets a 503 until the coordinator has reached a majority on the peer ports. So does any request with a token that has an expiry, except for the status. A tick and the command that forms a cluster each have a new field.

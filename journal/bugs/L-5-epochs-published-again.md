@@ -1,7 +1,5 @@
 # L-5. A forced start or a restored snapshot published epochs again, with other content
 
-**Open.** If the coordinator that is forced to start, or that restores a snapshot, has a clock that is behind by more than the outage lasted, it publishes the epochs in between again. Check its clock first.
-
 ## How it showed
 
 An answer was read as `ok` with one key. After a forced start, the same query, epoch and revision was `no_data`.
@@ -9,22 +7,28 @@ An answer was read as `ok` with one key. After a forced start, the same query, e
 ## Cause
 
 The epochs between the surviving state and the present stayed open, so the new history answered them.
+A first fix closed them up to the clock of the coordinator that was forced. If that clock was behind by more than the outage lasted, the rest were still published again.
+Its plan also took a lower version than the lost one, so seals that were measured by the lost plan could have counted for it.
 
 ## Fix
 
 `ClusterState.beginHistory` finalizes every epoch that begins before the switches can have the new plan, and saves that range.
 The answers that survived stay readable, and any other in the range is a 410. Alert rules pass over the range, so they do not wait for it.
 
-Nothing has been tried for a slow clock. The forced coordinator is the only voter, so its clock is the cluster's, and its disk says nothing of how far the lost history went.
-The switches' clocks could extend the range before the first answer is due. That needs a new command, and a rule by which a few wrong or hostile switches cannot close future epochs.
+The start is then *unconfirmed*, and the state keeps no answer. `StartConfirmation`, on the leader, takes the median of the clocks of the switches and coordinators that it hears, and works out when the start really was.
+Once the cluster's time has passed that moment, a command ends the wait. If the start's clock was over 2.5 s behind, the command also closes the epochs up to the present for the old queries, and raises the plan's version and the ids again.
+No command closes an epoch that is still to come, so switches that are wrong or hostile can only delay answers, and only until they are outvoted. A backup that is restored into a cluster of fewer than three voters is checked in the same way.
+
+If the forced clock and most of the others have all gone back together, nothing that the cluster can hear differs from a start at that earlier time.
 
 ## Test
 
-`SavedStateFaultsTest.aNewHistoryNeverPublishesAnEpochThatTheLostOneMayHave`, `AlertDeliveryTest.anAlertIsResolvedAcrossTheEpochsThatAForcedStartClosed`,
-and `HistoriesIT` in `system-tests`, on real processes.
-The tests fail without the fix. The original case was run again on a lab of three coordinators, and all seven of its checks passed.
-`SavedStateFaultsTest.norDoesOneThatIsBegunByASlowClock` is marked as expected to fail.
+`HistoriesIT` in `system-tests` runs real processes. In `theSwitchesKeepASlowClockFromPublishingAnEpochAgain` the forced coordinator is 25 s behind and stays alone. In `andAnswersGoOnOnceTheOthersOutvoteThatClock` it is a day behind.
+`StartConfirmationTest` has switches that are ahead, and one that is slow and comes first. `SavedStateFaultsTest` and `AlertDeliveryTest.anAlertIsResolvedAcrossTheEpochsThatAForcedStartClosed` cover the state.
+The original case was run again after the first fix, on a lab of three coordinators, and all seven of its checks passed.
 
 ## Cost
 
-The epochs of the outage, and up to two more, never get an answer. The range rests on the clock of the coordinator that is forced. Snapshots have a new field.
+The epochs of the outage, and up to two more, never get an answer. After a forced start nothing is published until a switch or another coordinator has been heard for 2 s, which is normally before the first answer is due.
+If half of the clocks or more are ahead, answers wait until the cluster's time reaches them or more coordinators return, and are then published late.
+A coordinator that restarts before the confirmation closes the epochs until then too. The log has a new command, and snapshots have new fields.

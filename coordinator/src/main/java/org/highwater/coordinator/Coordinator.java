@@ -30,6 +30,7 @@ import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
+import org.highwater.coordinator.maintenance.StartConfirmation;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
 import org.highwater.core.catalog.Fleet;
@@ -164,9 +165,14 @@ public final class Coordinator implements AutoCloseable {
           }
         };
     owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
+    StartConfirmation confirmation =
+        new StartConfirmation(state, log, fleet, periodicCommands::leads, clock);
     var repeating =
         timer.scheduleWithFixedDelay(
-            () -> maintain(periodicCommands, state, log), 0, MAINTENANCE_MS, TimeUnit.MILLISECONDS);
+            () -> maintain(periodicCommands, confirmation, state, log),
+            0,
+            MAINTENANCE_MS,
+            TimeUnit.MILLISECONDS);
     parts.push(() -> repeating.cancel(false));
   }
 
@@ -188,8 +194,13 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private void maintain(PeriodicCommands periodicCommands, ClusterState state, RatisLog log) {
+  private void maintain(
+      PeriodicCommands periodicCommands,
+      StartConfirmation confirmation,
+      ClusterState state,
+      RatisLog log) {
     try {
+      confirmation.run();
       periodicCommands.run();
       periodicCommands.carry(log.revoked());
       List<Member> members = state.catalog().members();

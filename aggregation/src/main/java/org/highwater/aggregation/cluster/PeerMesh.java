@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -555,6 +556,13 @@ public final class PeerMesh implements Connection.Listener {
 
   public boolean reaches(String member) {
     return member.equals(name) || (peers.containsKey(member) && peers.get(member).reachable);
+  }
+
+  /** For each other coordinator that it reaches, its Unix time less this one's monotonic time. */
+  public Stream<Long> clocksMs() {
+    return peers.values().stream()
+        .filter(peer -> peer.reachable && peer.offset.isKnown())
+        .map(peer -> peer.offset.get());
   }
 
   /** That member's clock less the cluster's; 0 if it has never been heard. */

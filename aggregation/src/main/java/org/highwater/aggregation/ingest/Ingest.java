@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.EpochReports;
@@ -153,6 +154,14 @@ public final class Ingest implements Connection.Listener {
       downstream.speak(session, now);
     }
     return downstream.earliestDueMs(session);
+  }
+
+  /** For each switch that is heard here, its Unix time less this node's monotonic time. */
+  public Stream<Long> clocksMs() {
+    long now = clock.monotonicMs();
+    return inOrder.stream()
+        .filter(session -> session.status != null && now - session.heardMs < TimeBudget.EXPIRY_MS)
+        .map(session -> session.unixLessMonotonicMs);
   }
 
   /** Switches whose home this is, and those of them that are worth waiting for. */
@@ -328,6 +337,7 @@ public final class Ingest implements Connection.Listener {
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
     session.clockOffsetKnown = mesh.knowsClusterTime();
+    session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
     if (status.getHome()) {
       tellWrongClock(session);
     }

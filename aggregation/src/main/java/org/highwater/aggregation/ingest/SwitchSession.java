@@ -26,6 +26,9 @@ final class SwitchSession {
   /** Whether cluster time was known when its last status arrived. */
   boolean clockOffsetKnown;
 
+  /** Its clock less this node's monotonic one, which holds though the cluster's time steps. */
+  long unixLessMonotonicMs;
+
   /** The offset that the other coordinators were last told, and when. */
   long toldClockOffsetMs;
 

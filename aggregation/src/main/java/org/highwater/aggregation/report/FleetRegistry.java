@@ -39,6 +39,7 @@ final class FleetRegistry implements Fleet {
   private long askAtMs = Long.MIN_VALUE;
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
+  private volatile List<Long> otherClocksMs = List.of();
 
   /** Until the report path knows better, every epoch may be revisable. */
   private volatile long firstRevisableEpoch = 1;
@@ -200,6 +201,15 @@ final class FleetRegistry implements Fleet {
   @Override
   public boolean knowsClusterTime() {
     return mesh.knowsClusterTime();
+  }
+
+  void setOtherClocks(List<Long> offsetsMs) {
+    otherClocksMs = offsetsMs;
+  }
+
+  @Override
+  public List<Long> otherClocksMs() {
+    return otherClocksMs;
   }
 
   @Override

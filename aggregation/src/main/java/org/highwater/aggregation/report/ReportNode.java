@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
@@ -163,8 +164,10 @@ public final class ReportNode {
       sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
       decoder.tick(catalog.plan());
       merges.tick();
-      scheduler.tick(catalog);
-      lastResort.tick(catalog, inTouch);
+      if (!log.awaitsClocks()) {
+        scheduler.tick(catalog);
+        lastResort.tick(catalog, inTouch);
+      }
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;
@@ -240,6 +243,10 @@ public final class ReportNode {
         catalog, currentEpoch(), epoch -> locations.whole(epoch, mesh.view().members()));
     locations.forgetBefore(watermark.windowStart());
     fleet.refresh(catalog, watermark.windowStart());
+    fleet.setOtherClocks(
+        log.awaitsClocks()
+            ? Stream.concat(ingest.clocksMs(), mesh.clocksMs()).toList()
+            : List.of());
   }
 
   private boolean send(String to, MergeMessage message) {

@@ -193,7 +193,7 @@ final class RuleOutbox {
             (query, epoch) -> query == rule.getQuery() && epoch >= firstEpoch && epoch <= lastEpoch,
             PAGE_BYTES);
     for (StreamEvent event : page.events()) {
-      skipLostEpochs(follower, event.position());
+      skipLostEpochs(follower, rule, event.position());
       for (Alert alert : follower.accept(AnswerJson.parse(event.json()))) {
         alerts.add(alert);
         if (alert.firing()) {
@@ -210,13 +210,13 @@ final class RuleOutbox {
         return event.position();
       }
     }
-    skipLostEpochs(follower, page.throughPosition());
+    skipLostEpochs(follower, rule, page.throughPosition());
     return page.throughPosition();
   }
 
   /** Epochs that a new history closed will never have the answers that the rule waits for. */
-  private void skipLostEpochs(RevisionFollower follower, long position) {
-    long epoch = state.answers().firstEpochAfter(position);
+  private void skipLostEpochs(RevisionFollower follower, AlertRule rule, long position) {
+    long epoch = state.answers().firstEpochAfter(rule.getQuery(), position);
     if (follower.nextEpoch() < epoch) {
       meters.skippedEpochs.increment(epoch - follower.nextEpoch());
       follower.skipTo(epoch);

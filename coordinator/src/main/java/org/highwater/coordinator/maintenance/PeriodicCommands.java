@@ -72,7 +72,7 @@ public final class PeriodicCommands implements Runnable {
     long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
     SecretRotation rotation = state.queries().rotation;
     if (!state.isFormed() && config.adminTokenSha256() != null) {
-      command.setForm(form());
+      command.clearTimestampMs().setForm(form().setUnixMs(nowMs));
     } else if (!leads) {
       return;
     } else if (epoch != tickedEpoch) {

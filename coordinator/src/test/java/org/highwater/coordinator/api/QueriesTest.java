@@ -107,6 +107,7 @@ class QueriesTest extends TwoNodes {
   /** Answers are checked against the time of the fleet's last change, which never falls. */
   @Test
   void aRevocationTakesNoTimeFromACoordinatorsOwnClock() {
+    passEpochs(1);
     long trueMs = fleet.nowMs;
     fleet.knowsTime = false;
     fleet.nowMs += 86_400_000;

@@ -14,6 +14,7 @@ final class StillFleet implements Fleet {
   volatile boolean knowsTime = true;
   volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
+  volatile List<Long> otherClocksMs = List.of();
 
   @Override
   public List<Device> devices() {
@@ -69,6 +70,11 @@ final class StillFleet implements Fleet {
       afterDenyingTime.run();
     }
     return knew;
+  }
+
+  @Override
+  public List<Long> otherClocksMs() {
+    return otherClocksMs;
   }
 
   @Override

@@ -45,6 +45,14 @@ public interface AnswerLog {
    */
   CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy);
 
+  /**
+   * Whether a forced start or a restore waits for other clocks to say when it was. Until then the
+   * log keeps no answer.
+   */
+  default boolean awaitsClocks() {
+    return false;
+  }
+
   /** Whether that coordinator leads the log, as far as this node knows. */
   default boolean isLeader(String name) {
     return false;

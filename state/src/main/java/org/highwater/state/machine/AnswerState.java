@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.Plan;
@@ -22,6 +23,7 @@ import org.highwater.state.message.EpochSpan;
 import org.highwater.state.message.LostEpochs;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
+import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEvent;
 import org.highwater.state.store.Changes;
@@ -40,7 +42,7 @@ public final class AnswerState {
    * An epoch stays open to revisions for this long after its close, and after its last answer. The
    * contract needs 40 s, and the rest is a margin that was chosen by hand.
    */
-  private static final long REVISABLE_MS = 61_000;
+  static final long REVISABLE_MS = 61_000;
 
   /**
    * A tick from a clock that is wildly wrong can neither finalize nor drop more than this. Chosen
@@ -68,6 +70,7 @@ public final class AnswerState {
   private volatile long droppedThroughPosition;
   private volatile long oldestEpoch;
   private volatile long highestEpoch;
+  private volatile @Nullable UnconfirmedStart unconfirmed;
   final Revisions revisions;
 
   AnswerState(Tables store, SavedAnswers saved) {
@@ -79,6 +82,7 @@ public final class AnswerState {
     highestEpoch = saved.getHighestEpoch();
     saved.getSpansList().forEach(span -> spans.put(span.getEpoch(), span));
     lost.addAll(saved.getLostList());
+    unconfirmed = saved.hasUnconfirmed() ? saved.getUnconfirmed() : null;
     revisions = new Revisions(saved);
     tail = new RecentEvents(lastPosition + 1);
   }
@@ -103,18 +107,27 @@ public final class AnswerState {
   }
 
   /** Whether what this epoch lacks may have been published in a history that was lost. */
-  public boolean isLost(long epoch) {
-    return lost.stream()
+  public boolean isLost(long query, long epoch) {
+    return lostFor(query)
         .anyMatch(gap -> gap.getFirstEpoch() <= epoch && epoch < gap.getNextEpoch());
   }
 
   /** After this position of the stream, a lost history keeps all earlier epochs from an answer. */
-  public long firstEpochAfter(long position) {
-    return lost.stream()
+  public long firstEpochAfter(long query, long position) {
+    return lostFor(query)
         .filter(gap -> gap.getPosition() <= position)
         .mapToLong(LostEpochs::getNextEpoch)
         .max()
         .orElse(0);
+  }
+
+  private Stream<LostEpochs> lostFor(long query) {
+    return lost.stream().filter(gap -> !gap.hasLastQuery() || query <= gap.getLastQuery());
+  }
+
+  /** While there is one, it is not known how far the lost history went, so no answer is kept. */
+  public Optional<UnconfirmedStart> unconfirmedStart() {
+    return Optional.ofNullable(unconfirmed);
   }
 
   /** A position before every answer, past or future, of this epoch and later ones. */
@@ -213,6 +226,7 @@ public final class AnswerState {
                 batch.getContributorSets(head.getContributors()), DeviceSet::parse);
         StoredQuery query = queries.find(head.getQuery()).orElse(null);
         if (query != null
+            && unconfirmed == null
             && isCurrent(batch, head, query.planned(), queries.plan(), fleetChangedMs)
             && revisions.accept(query.planned(), head, contributors)) {
           // Only now, since a repeated merge's copy is usually rejected whole.
@@ -250,7 +264,12 @@ public final class AnswerState {
     long limit = Math.min(Epochs.at(nowMs - REVISABLE_MS), revisions.firstUnpublishedEpoch(plan));
     limit = firstRevisable == 0 ? limit : Math.min(limit, firstRevisable);
     long finalized = revisions.finalizedBelowEpoch();
-    limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
+    if (finalized != 0) {
+      limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
+    } else if (plan.queries().isEmpty()) {
+      // A new cluster has nothing to close, and its only clock may yet be put right.
+      return;
+    }
     revisions.finalizeBelow(firstWrittenSince(nowMs - REVISABLE_MS, finalized, limit));
   }
 
@@ -296,12 +315,44 @@ public final class AnswerState {
             .build());
   }
 
+  /** Keeps no answer until {@link #confirm}, if the lost history had any of this plan's queries. */
+  void awaitConfirmation(Plan plan, long beganMs) {
+    plan.queries().stream()
+        .mapToLong(PlannedQuery::number)
+        .max()
+        .ifPresent(
+            last ->
+                unconfirmed =
+                    UnconfirmedStart.newBuilder().setBeganMs(beganMs).setLastQuery(last).build());
+  }
+
+  /**
+   * Closes the epochs before this one too, but only for the lost history's queries. Those that were
+   * acknowledged since are owed every answer.
+   */
+  void extendLostEpochs(Plan plan, long lastQuery, long epoch) {
+    lost.add(
+        LostEpochs.newBuilder()
+            .setFirstEpoch(revisions.finalizedBelowEpoch())
+            .setNextEpoch(epoch)
+            .setPosition(lastPosition)
+            .setLastQuery(lastQuery)
+            .build());
+    plan.queries().stream()
+        .filter(query -> query.number() <= lastQuery)
+        .forEach(query -> revisions.skipTo(query, epoch));
+  }
+
+  void confirm() {
+    unconfirmed = null;
+  }
+
   /**
    * Puts every position of an earlier history in the past, where a client that resumes is told of
    * the gap. Positions stay below 2^53, which browsers can count to.
    */
   void skipPositions(long nowMs) {
-    long position = Math.max(lastPosition, nowMs * 1000);
+    long position = StateParts.skip(lastPosition / 1000, nowMs) * 1000;
     tail = new RecentEvents(position + 1);
     lastPosition = position;
     goneThroughPosition = position;
@@ -317,6 +368,7 @@ public final class AnswerState {
             .setHighestEpoch(highestEpoch)
             .addAllLost(lost)
             .addAllSpans(spans.values());
+    unconfirmedStart().ifPresent(saved::setUnconfirmed);
     revisions.saveTo(saved);
     return saved.build();
   }

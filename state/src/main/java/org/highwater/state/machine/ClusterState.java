@@ -21,7 +21,6 @@ import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
-import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
@@ -41,6 +40,9 @@ public final class ClusterState implements ReplicatedState {
 
   /** The edition of the rules for requests that every new one names. */
   public static final int RULES = 1;
+
+  /** A new history is safe as it is if the clock that began it was behind by no more than this. */
+  public static final long START_TOLERANCE_MS = RequestApplier.NOTICE_MS;
 
   /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
@@ -208,6 +210,10 @@ public final class ClusterState implements ReplicatedState {
         new RequestApplier(parts).rotateSecret(command);
         refreshCatalog();
       }
+      case CONFIRM_START -> {
+        parts.confirmStart(command.getConfirmStart(), command.getTimestampMs());
+        refreshCatalog();
+      }
       case CARRY_REVOCATIONS -> {
         parts.cluster.revoke(command.getCarryRevocations().getSerialsList());
         parts.queries.rotation.expose();
@@ -267,10 +273,8 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public synchronized void beginHistory(long unixMs) {
     if (parts.isFormed()) {
-      parts.queries.rebase(unixMs);
-      parts.skipIds(unixMs);
-      // The switches measured the epochs until then by the lost plan.
-      parts.answers.beginHistory(Epochs.at(unixMs + RequestApplier.NOTICE_MS) + 1, unixMs);
+      parts.answers.beginHistory(parts.leaveLostHistory(unixMs), unixMs);
+      parts.answers.awaitConfirmation(parts.queries.plan(), unixMs);
       // The lost history may have dismissed a node that knows the secrets.
       parts.queries.rotation.expose();
       refreshCatalog();

@@ -241,6 +241,9 @@ final class RequestApplier {
         parts.queries.requireUnused();
         Backup backup = parts.restoreParts.complete(command.getRestore());
         restore(backup, firstEpoch(command));
+        if (command.getRestore().getNeedsConfirming()) {
+          parts.answers.awaitConfirmation(parts.queries.plan(), command.getTimestampMs());
+        }
         if (limits != null) {
           parts.tokens.restoreRevocations(backup.getTokensList());
         }
@@ -285,6 +288,10 @@ final class RequestApplier {
     RotateSecret rotate = command.getRotateSecret();
     if (parts.queries.rotation.accepts(rotate, Epochs.at(command.getTimestampMs()))) {
       long finalizedBelowEpoch = parts.answers.revisions.finalizedBelowEpoch();
+      if (finalizedBelowEpoch == 0 && parts.queries.plan().queries().isEmpty()) {
+        // Nothing is finalized before the first query, but old secrets must still go.
+        finalizedBelowEpoch = Epochs.at(command.getTimestampMs() - AnswerState.REVISABLE_MS);
+      }
       parts.queries.rotateSecret(
           rotate.getSecret(), firstEpoch(command), finalizedBelowEpoch, parts.timeMs);
     }

@@ -78,7 +78,7 @@ final class Revisions {
     Published before = latest(head.getQuery(), head.getEpoch());
     boolean follows =
         before == null
-            ? head.getRevision() == 0
+            ? head.getRevision() == 0 && head.getEpoch() >= firstUnpublishedEpoch(query)
             : head.getRevision() == before.revision() + 1
                 && contributors.isStrictSupersetOf(before.contributors());
     if (follows) {
@@ -90,6 +90,11 @@ final class Revisions {
       firstUnpublished.put(query.number(), first);
     }
     return follows;
+  }
+
+  /** The query gets no answer for any earlier epoch that lacks one. */
+  void skipTo(PlannedQuery query, long epoch) {
+    firstUnpublished.put(query.number(), Math.max(epoch, firstUnpublishedEpoch(query)));
   }
 
   void finalizeBelow(long epoch) {

@@ -4,6 +4,7 @@ import java.util.function.LongUnaryOperator;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Backup;
+import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedAnswers;
@@ -11,6 +12,7 @@ import org.highwater.state.message.SavedQueries;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Tick;
 import org.highwater.state.message.Token;
+import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.store.Tables;
 
 /** The whole of the replicated state. Loading a snapshot replaces this object. */
@@ -48,8 +50,15 @@ final class StateParts {
     restoreParts = new RestoreParts(saved.getRestorePartsList());
   }
 
+  /**
+   * The coordinators hear each other's clocks only once they are members, so one clock names the
+   * first version and position. It closes no epoch, and does not set the state's time.
+   *
+   * @param timestampMs 0, but for a command of an earlier release
+   */
   static StateParts formed(Form form, long timestampMs, Tables store) {
-    long minuteAgo = Epochs.at(timestampMs - 60_000);
+    long minuteAgo = timestampMs == 0 ? 0 : Epochs.at(timestampMs - 60_000);
+    long clockMs = timestampMs == 0 ? form.getUnixMs() : timestampMs;
     Snapshot first =
         Snapshot.newBuilder()
             .setTimeMs(timestampMs)
@@ -57,8 +66,8 @@ final class StateParts {
             .setQueries(
                 SavedQueries.newBuilder()
                     .setSecret(form.getSecret())
-                    .setVersion(timestampMs)
-                    .setBaseVersion(timestampMs)
+                    .setVersion(clockMs)
+                    .setBaseVersion(clockMs)
                     .setValidFromEpoch(minuteAgo))
             .setAnswers(SavedAnswers.newBuilder().setFinalizedBelowEpoch(minuteAgo))
             .addTokens(
@@ -68,10 +77,10 @@ final class StateParts {
                     .setOwner("admin")
                     .setRole(Role.ADMINISTRATOR)
                     .setUnlimited(true)
-                    .setCreatedAtMs(timestampMs))
+                    .setCreatedAtMs(clockMs))
             .build();
     StateParts parts = new StateParts(first, store);
-    parts.answers.skipPositions(timestampMs);
+    parts.answers.skipPositions(clockMs);
     return parts;
   }
 
@@ -105,10 +114,40 @@ final class StateParts {
    * than the milliseconds pass, so this holds however often one copy is restored.
    */
   void skipIds(long nowMs) {
-    LongUnaryOperator skip = last -> last < nowMs ? nowMs : last + IDS_SKIPPED;
+    LongUnaryOperator skip = last -> skip(last, nowMs);
     queries.skipNumbers(skip);
     alerts.skipNumbers(skip);
     audit.skipNumbers(skip);
+  }
+
+  /** Past every number that followed this one, even if it came from a clock that was ahead. */
+  static long skip(long last, long nowMs) {
+    return last < nowMs ? nowMs : last + IDS_SKIPPED;
+  }
+
+  /**
+   * Gives up the plan's versions and the ids that a history may have used which ended before this
+   * time. Returns the first epoch that the switches can measure by the new plan.
+   */
+  long leaveLostHistory(long nowMs) {
+    long noticeMs = nowMs + RequestApplier.NOTICE_MS;
+    // A seal names only its plan's version, so no version of the lost plan may pass for this one.
+    queries.rebase(skip(queries.plan().version(), noticeMs));
+    skipIds(nowMs);
+    return Epochs.at(noticeMs) + 1;
+  }
+
+  /** Does nothing if the command is a second copy, or is about an earlier start. */
+  void confirmStart(ConfirmStart confirm, long nowMs) {
+    UnconfirmedStart start = answers.unconfirmedStart().orElse(null);
+    if (start == null || start.getBeganMs() != confirm.getBeganMs()) {
+      return;
+    }
+    if (confirm.getWasSlow()) {
+      long firstEpoch = leaveLostHistory(nowMs);
+      answers.extendLostEpochs(queries.plan(), start.getLastQuery(), firstEpoch);
+    }
+    answers.confirm();
   }
 
   Snapshot save() {

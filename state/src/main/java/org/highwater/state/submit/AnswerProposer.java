@@ -118,6 +118,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public boolean awaitsClocks() {
+    return state.answers().unconfirmedStart().isPresent();
+  }
+
+  @Override
   public boolean isLeader(String name) {
     return log.leader().filter(name::equals).isPresent();
   }

@@ -226,6 +226,7 @@ class ClusterStateTest {
     long lost = state.answers().lastPosition() + 500;
     replica.nowMs += 1_000;
     state.beginHistory(replica.nowMs);
+    replica.confirmStart(false);
     replica.run(2);
 
     Plan plan = state.catalog().plan();

@@ -18,6 +18,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
@@ -47,13 +48,16 @@ public final class Replica implements AutoCloseable {
   }
 
   public Replica formed(long secret) {
-    apply(
+    replay(
         Command.newBuilder()
             .setForm(
                 Form.newBuilder()
+                    .setUnixMs(nowMs)
                     .setSecret(secret)
                     .setAdminTokenSha256(ADMIN_HASH)
-                    .setCluster(SavedCluster.newBuilder().setEnrolled("0-15"))));
+                    .setCluster(SavedCluster.newBuilder().setEnrolled("0-15")))
+            .build()
+            .toByteArray());
     return this;
   }
 
@@ -127,6 +131,14 @@ public final class Replica implements AutoCloseable {
         Command.newBuilder()
             .setPublish(
                 Publish.newBuilder().addAllBatches(AnswerBatchCodec.pack(List.of(answers)))));
+  }
+
+  /** Of the forced start or the restore that waits for it. */
+  void confirmStart(boolean wasSlow) {
+    long beganMs = state.answers().unconfirmedStart().orElseThrow().getBeganMs();
+    apply(
+        Command.newBuilder()
+            .setConfirmStart(ConfirmStart.newBuilder().setBeganMs(beganMs).setWasSlow(wasSlow)));
   }
 
   void tick() {

@@ -85,6 +85,42 @@ class HistoriesIT {
   }
 
   @Test
+  void theSwitchesKeepASlowClockFromPublishingAnEpochAgain() throws Exception {
+    String standing = add(a, "standing").path("id").asText();
+    long lost = loseAnAnswerAndForceWithClockBehind(standing, 25_000);
+
+    await(
+        "a later answer",
+        () -> read(c, "/v1/status").path("newest_published_epoch").asLong() >= lost);
+    assertThat(get(c, answerPath(standing, lost)).status()).isEqualTo(410);
+  }
+
+  @Test
+  void andAnswersGoOnOnceTheOthersOutvoteThatClock() throws Exception {
+    String standing = add(a, "standing").path("id").asText();
+    long lost = loseAnAnswerAndForceWithClockBehind(standing, 86_400_000);
+
+    cluster.restart(a.name(), b.name());
+    await(
+        "a later answer",
+        () -> read(a, "/v1/status").path("newest_published_epoch").asLong() >= lost);
+    long epoch = Epochs.at(System.currentTimeMillis());
+    assertThat(read(a, answerPath(standing, epoch)).at("/keys/0/key/0").asInt())
+        .isEqualTo(RotatingPortTraffic.portOf(epoch));
+    assertThat(get(a, answerPath(standing, lost)).status()).isEqualTo(410);
+  }
+
+  private long loseAnAnswerAndForceWithClockBehind(String query, long behindMs) throws Exception {
+    long epoch = read(c, "/v1/queries/" + query).path("first_epoch").asLong();
+    cluster.kill(c.name());
+    read(a, answerPath(query, epoch));
+    cluster.kill(a.name(), b.name());
+    cluster.setClockOffset(c.name(), -behindMs);
+    force(c);
+    return epoch;
+  }
+
+  @Test
   void aRevokedCoordinatorTakesOverNothingAndARestoreKeepsItsRevocation() throws Exception {
     read(c, "/readyz");
     cluster.kill(c.name());

@@ -56,7 +56,7 @@ final class AnswerReads {
   }
 
   private Problem absence(PlannedQuery query, long epoch) {
-    return query.isActiveIn(epoch) && backend.state().answers().isLost(epoch)
+    return query.isActiveIn(epoch) && backend.state().answers().isLost(query.number(), epoch)
         ? new Problem(
             Problem.Kind.GONE,
             "if this answer was published, it was lost when the cluster was forced to start or restored")

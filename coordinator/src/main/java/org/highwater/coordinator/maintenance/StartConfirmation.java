@@ -1,0 +1,114 @@
+package org.highwater.coordinator.maintenance;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.time.Clock;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.ConfirmStart;
+import org.highwater.state.message.UnconfirmedStart;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the time of a forced start or a restore against the clocks of the switches and the other
+ * coordinators, and lets publishing go on once the cluster's time has passed it.
+ *
+ * <p>The lost history ended before this process first saw the start. The median of all clocks says
+ * when that was, and the lost history published no later epoch. Clocks that are ahead can only make
+ * the cluster wait until they are outvoted: they close no epoch that is still to come. Run it a few
+ * times a second, from one thread.
+ */
+public final class StartConfirmation implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(StartConfirmation.class);
+
+  /**
+   * From the first other clock until the median counts, so that being first is not enough. It is
+   * about a switch's longest pause between two dials.
+   */
+  private static final long HEARING_MS = 2_000;
+
+  private static final long WARNING_GAP_MS = 10_000;
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** Far from any real clock, and from overflow. */
+  private static final long MAX_OFFSET_MS = 1L << 53;
+
+  private final ClusterState state;
+  private final ReplicatedLog log;
+  private final Fleet fleet;
+  private final BooleanSupplier leads;
+  private final Clock clock;
+  private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
+  private UnconfirmedStart seen = UnconfirmedStart.getDefaultInstance();
+  private long seenMs;
+  private long aloneMs;
+  private long warnedMs;
+
+  public StartConfirmation(
+      ClusterState state, ReplicatedLog log, Fleet fleet, BooleanSupplier leads, Clock clock) {
+    this.leads = leads;
+    this.state = state;
+    this.log = log;
+    this.fleet = fleet;
+    this.clock = clock;
+  }
+
+  @Override
+  public void run() {
+    state.answers().unconfirmedStart().ifPresent(this::check);
+  }
+
+  private void check(UnconfirmedStart start) {
+    long now = clock.monotonicMs();
+    if (!start.equals(seen)) {
+      seen = start;
+      seenMs = now;
+      aloneMs = now;
+      warnedMs = now;
+    }
+    List<Long> others = fleet.otherClocksMs();
+    if (others.isEmpty()) {
+      aloneMs = now;
+      warn("a switch or another coordinator to tell its time", now);
+    }
+    if (now - aloneMs < HEARING_MS || !pending.isDone() || !leads.getAsBoolean()) {
+      return;
+    }
+    long clusterMs = fleet.clusterTimeMs();
+    long beganMs = seenMs + Math.max(clusterMs - now, median(others, clock.unixMs() - now));
+    if (clusterMs < beganMs) {
+      warn(
+          "its clock, which most others put at least %d ms behind".formatted(beganMs - clusterMs),
+          now);
+      return;
+    }
+    ConfirmStart.Builder confirm =
+        ConfirmStart.newBuilder()
+            .setBeganMs(start.getBeganMs())
+            .setWasSlow(beganMs - start.getBeganMs() > ClusterState.START_TOLERANCE_MS);
+    Command command =
+        Command.newBuilder().setTimestampMs(clusterMs).setConfirmStart(confirm).build();
+    pending = log.append(command.toByteArray(), TIMEOUT);
+  }
+
+  /** Of two in the middle it is the later, since waiting loses nothing. */
+  private static long median(List<Long> others, long own) {
+    List<Long> all = new ArrayList<>(others);
+    all.add(own);
+    all.sort(null);
+    return Math.max(-MAX_OFFSET_MS, Math.min(MAX_OFFSET_MS, all.get(all.size() / 2)));
+  }
+
+  private void warn(String awaited, long now) {
+    if (now - warnedMs >= WARNING_GAP_MS) {
+      warnedMs = now;
+      LOG.warn("After the forced start or restore, answers wait for {}", awaited);
+    }
+  }
+}

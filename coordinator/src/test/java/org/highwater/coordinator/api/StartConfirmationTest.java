@@ -1,0 +1,87 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.highwater.coordinator.maintenance.StartConfirmation;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.Test;
+
+/** Which clocks a cluster believes about the time at which it began. */
+class StartConfirmationTest extends TwoNodes {
+  private static final long DAY_MS = 86_400_000;
+
+  @Test
+  void clocksThatAgreeCloseNoFurtherEpoch() {
+    StartConfirmation confirmation = forceAStart();
+    long firstEpoch = a.backend.state().firstUnpublishedEpoch();
+    run(confirmation, 60, List.of());
+    assertThat(a.proposals.awaitsClocks()).as("with no other clock").isTrue();
+    run(confirmation, 3, List.of(200L));
+    assertThat(a.proposals.awaitsClocks()).isFalse();
+    assertThat(a.backend.state().firstUnpublishedEpoch()).isEqualTo(firstEpoch);
+  }
+
+  @Test
+  void switchesThatAreAheadCloseNoFutureEpochAndCanBeOutvoted() {
+    StartConfirmation confirmation = forceAStart();
+    long firstEpoch = a.backend.state().firstUnpublishedEpoch();
+    run(confirmation, 60, List.of(Long.MAX_VALUE));
+    assertThat(a.proposals.awaitsClocks()).isTrue();
+    run(confirmation, 1, List.of(Long.MAX_VALUE, 0L));
+    assertThat(a.proposals.awaitsClocks()).isFalse();
+    assertThat(a.backend.state().firstUnpublishedEpoch()).isEqualTo(firstEpoch);
+  }
+
+  @Test
+  void aSlowSwitchDoesNotVouchForASlowClockByComingFirst() {
+    long trueMs = fleet.nowMs + 60_000;
+    StartConfirmation confirmation = forceAStart();
+    run(confirmation, 1, List.of(0L));
+    run(confirmation, 60, List.of(0L, 60_000L, 60_000L));
+    assertThat(a.proposals.awaitsClocks()).isFalse();
+    assertThat(a.backend.state().firstUnpublishedEpoch()).isGreaterThan(Epochs.at(trueMs));
+  }
+
+  @Test
+  void aBackupThatIsRestoredIntoASmallClusterWaitsToo() throws IOException {
+    a.submit();
+    String backup = a.get("/v1/backup").raw().body();
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.send(Node.ADMIN, "POST", "/v1/restore", backup);
+      assertThat(fresh.proposals.awaitsClocks()).isTrue();
+    }
+  }
+
+  @Test
+  void aClusterThatWasFormedAndRanIdleByAFastClockBeginsItsQueriesInTime() throws IOException {
+    fleet.nowMs += DAY_MS;
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.periodicCommands.run();
+      fleet.nowMs -= DAY_MS;
+      assertThat(Epochs.startMs(fresh.submit().number("first_epoch")) - fleet.nowMs)
+          .isBetween(0L, 10_000L);
+    }
+  }
+
+  private StartConfirmation forceAStart() {
+    a.submit();
+    a.backend.state().beginHistory(fleet.nowMs);
+    StartConfirmation confirmation =
+        new StartConfirmation(
+            a.backend.state(), a.log(), fleet, () -> true, Clock.of(() -> fleet.nowMs));
+    confirmation.run();
+    return confirmation;
+  }
+
+  private void run(StartConfirmation confirmation, int seconds, List<Long> othersAheadMs) {
+    fleet.otherClocksMs = othersAheadMs;
+    for (int second = 0; second < seconds; second++) {
+      fleet.nowMs += 1_000;
+      confirmation.run();
+    }
+  }
+}
