@@ -26,7 +26,7 @@ The 20 batches of raw records have a fixed size of 350 kB, and remain part of th
 `KernelSocketsTest`, `HelperThreadsTest`, `CheckerTest` and `ChaosIT` cover the other parts.
 
 The run above was repeated on three cores, with a load average of 73. Its fullest second had 244,121 bytes, of which 61,375 were retransmissions. The record's figures equalled those of `wire_meter.py` for all six switches.
-That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counted bytes that a reset had discarded unsent. It now takes those back (`SocketCounterTest`).
+That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counts bytes that a reset had discarded unsent. Seed 22 of `KnownGapsTest` failed alike. The pacer now keeps such bytes charged too.
 
 ## Cost
 

@@ -1,7 +1,5 @@
 package org.highwater.agent;
 
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -81,12 +79,10 @@ public final class SwitchHost implements AutoCloseable {
   private Switch create(SwitchSettings settings, SslContext tls, EventLoop thread, long seed) {
     SocketCounter counter = new SocketCounter();
     Connection.Dialer dialer =
-        (address, listener) -> {
-          TlsConnection connection = new TlsConnection(listener, thread);
-          return connection
-              .dial(address, tls, thread, pipeline -> count(pipeline, connection, counter))
-              .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
-        };
+        (address, listener) ->
+            new TlsConnection(listener, thread)
+                .dial(address, tls, thread, pipeline -> pipeline.addLast(counter))
+                .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
     return new Switch(
         settings.id(),
         settings.coordinators(),
@@ -96,13 +92,6 @@ public final class SwitchHost implements AutoCloseable {
         compiler,
         clock,
         new SplittableRandom(seed));
-  }
-
-  private static void count(ChannelPipeline pipeline, Connection of, SocketCounter counter) {
-    Channel socket = pipeline.addLast(counter).channel();
-    socket
-        .closeFuture()
-        .addListener(done -> counter.discard(socket, of.transmission().waitingBytes()));
   }
 
   private void schedule(Switch node, int id, EventLoop thread, long pauseMs) {

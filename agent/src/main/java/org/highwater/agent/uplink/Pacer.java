@@ -56,6 +56,9 @@ public final class Pacer {
     final Connection connection;
     Connection.Transmission seen = Connection.Transmission.NONE;
 
+    /** When it last took more than a segment. */
+    long filledSlice = Long.MIN_VALUE / 2;
+
     Followed(Connection connection) {
       this.connection = connection;
     }
@@ -166,11 +169,18 @@ public final class Pacer {
     takeAnyway(Math.max(0, left) + resent, nowMs);
   }
 
-  /** For a connection that has been closed, from which nothing more can leave. */
+  /**
+   * For a connection that has been closed, from which nothing more can leave. What still waited in
+   * it counts as of when it was written, so that the budget also holds for what sockets are given.
+   */
   void forget(Connection connection, long nowMs) {
     for (Followed socket : sockets) {
       if (socket.connection == connection) {
         observe(socket, 0, nowMs);
+        int discarded =
+            socket.filledSlice > slice - SLICES ? withHeaders(socket.seen.waitingBytes()) : 0;
+        slices[Math.floorMod(socket.filledSlice, SLICES)] += discarded;
+        inWindow += discarded;
       }
     }
     sockets.removeIf(socket -> socket.connection == connection);
@@ -193,7 +203,9 @@ public final class Pacer {
   void written(Connection connection, long nowMs) {
     slices[Math.floorMod(slice, SLICES)] -= lastTaken;
     inWindow -= lastTaken;
-    observe(followed(connection), lastTaken, nowMs);
+    Followed socket = followed(connection);
+    socket.filledSlice = lastTaken > SEGMENT ? Math.floorDiv(nowMs, SLICE_MS) : socket.filledSlice;
+    observe(socket, lastTaken, nowMs);
   }
 
   private Followed followed(Connection connection) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +90,21 @@ class PacerTest {
       assertThat(pacer.mustEnd(socket, ms)).isFalse();
     }
     assertThat(sentByMs[60_000] / 60).isGreaterThan(170_000);
+  }
+
+  @Test
+  void whatAResetDiscardsCountsAsOfWhenItWasWritten() {
+    Pacer pacer = new Pacer();
+    LossySocket socket = new LossySocket();
+    int wholeRoom = pacer.roomForReports(0);
+    pacer.takeForReports(Pacer.wireBytes(60_000), 0);
+    socket.waiting = 60_000;
+    pacer.written(socket, 0);
+
+    pacer.forget(socket, 750);
+
+    assertThat(pacer.takeForControl(190_000, 750)).isFalse();
+    assertThat(pacer.roomForReports(TimeBudget.UPLINK_WINDOW_MS)).isEqualTo(wholeRoom);
   }
 
   @Test
