@@ -48,6 +48,7 @@ class SheddingTest {
   private final List<Query> queries = new ArrayList<>();
   private final Map<Integer, List<Row>> rowsByMs = new TreeMap<>();
   private Meter meter;
+  private int bystanderFromMs;
 
   @ParameterizedTest(name = "{0} counts, IPv6 {1}, from {2} ms for {3} ms")
   @CsvSource({"2, true, 4999, 1", "30, false, 4999, 1", "16, true, 4950, 50"})
@@ -66,9 +67,22 @@ class SheddingTest {
   }
 
   @Test
-  @ExpectedToFail("S-7: a count is spared the last resort only for a few more pairs")
   void aBystanderIsAnsweredAsAskedThoughMostOfItsPairsFollowTheBurst() {
     assertThat(flood(16, true, 600_000, 1_000, 1).get(0).status()).isEqualTo(Answer.Status.OK);
+  }
+
+  @ParameterizedTest(name = "{0} counts, from {1} ms")
+  @CsvSource({"2, 2500", "8, 1000", "16, 10"})
+  void aBystanderIsAnsweredAsAskedThoughAllItsPairsFollowTheBurst(int counts, int fromMs) {
+    bystanderFromMs = fromMs + 1;
+
+    assertThat(flood(counts, true, 200_000, fromMs, 1).get(0).status()).isEqualTo(Answer.Status.OK);
+  }
+
+  @Test
+  @ExpectedToFail("S-7: what the flooded counts send inside their envelopes takes all the room")
+  void soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount() {
+    aBystanderIsAnsweredAsAskedThoughAllItsPairsFollowTheBurst(16, 3_500);
   }
 
   /** Nothing is shed once the epoch's time is up. No source has records then, but a test can. */
@@ -88,7 +102,12 @@ class SheddingTest {
       queries.add(QueryText.parse(form.formatted(port, "2%")));
     }
     for (int n = 0; n < BYSTANDER_PAIRS; n++) {
-      add(n * Epochs.LENGTH_MS / BYSTANDER_PAIRS, v6, n % 2, n, BYSTANDER_PORT);
+      add(
+          bystanderFromMs + n * (Epochs.LENGTH_MS - bystanderFromMs) / BYSTANDER_PAIRS,
+          v6,
+          n % 2,
+          n,
+          BYSTANDER_PORT);
     }
     SplittableRandom random = new SplittableRandom(1);
     for (long n = 0; n < packets; n++) {

@@ -233,14 +233,16 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         wide.labels(batch, row),
         sampling,
         sampling.coupon(hash));
-    if (throttle.isSparing(slot)) {
-      throttle.spendGrace(
-          this, slot, pairs.key().bytes(Header.isV6(batch.header[row])) + Long.BYTES);
+    if (throttle.isSparing(slot)
+        && throttle.mayExhaustGrace(
+            slot, pairs.key().bytes(Header.isV6(batch.header[row])) + Long.BYTES)) {
+      pack();
+      throttle.settleGrace(this, slot);
     }
     while (waiting.isFull()) {
       makeRoom();
     }
-    if (writer.ownRoom() < 0 && waiting.pairs() >= SMALL_PACK) {
+    if (throttle.isShortOfRoom() && waiting.pairs() >= SMALL_PACK) {
       flush();
     }
   }
@@ -280,6 +282,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         reported[slot] += reports[slot];
         unreportedDemand[slot] += (float) demand;
         throttle.note(slot, demand * bytesEach);
+        throttle.noteBeyond(envelopePart(slot) > 1 ? reports[slot] * bytesEach : 0);
       }
     }
   }
@@ -297,6 +300,16 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   @Override
   public double reservedBytes(int slot) {
     return slots[slot].reservedBytes() > 0 ? slots[slot].reservedBytes() : Double.POSITIVE_INFINITY;
+  }
+
+  @Override
+  public double promisedBytes(int slot) {
+    PairSlot pairs = slots[slot];
+    return pairs.reservedBytes() > 0
+        ? pairs.reservedBytes()
+        : pairs.reservedPairs()
+            * pairs.sampling().reportedPart(pairs.level())
+            * (pairs.key().bytes(false) + pairs.sampling().couponBytes(pairs.level()));
   }
 
   @Override

@@ -23,6 +23,9 @@ import org.highwater.core.time.Epochs;
  * <p>Traffic can be made to defeat any forecast. So well beyond either limit a rule that needs none
  * takes over: every probability halves with each further fixed amount, which bounds the excess.
  * Counts inside their envelope are spared that until they have sent a little more.
+ *
+ * <p>A burst must not take the room that other counts were promised for later in the epoch. So for
+ * counts beyond their envelope, the same halvings begin where a burst reaches into that room.
  */
 final class PairThrottle {
   /** Counts inside their envelope may come all at once, so they have until this part is left. */
@@ -62,6 +65,12 @@ final class PairThrottle {
   /** What the counts that are spared the halvings may send between them: 50 ms of the uplink. */
   private static final int GRACE_BYTES = 12_000;
 
+  /** A count is known to be beyond its envelope only when it has passed it by up to a quarter. */
+  private static final double PROMISE_MARGIN = 1.25;
+
+  /** Less than this is not worth the head of another pack. */
+  private static final int LEAST_GRACE_BYTES = 100;
+
   @SuppressWarnings("UnnecessaryLambda") // It reads as a constant weight.
   private static final IntToDoubleFunction ALL = slot -> 1;
 
@@ -75,6 +84,11 @@ final class PairThrottle {
 
     /** What admission expected it to send at its envelope. */
     double reservedBytes(int slot);
+
+    /** The same, or an estimate from its envelope if admission did not say. */
+    default double promisedBytes(int slot) {
+      return reservedBytes(slot);
+    }
 
     /** Lowers its probability by {@link PairSampling#LEVELS_PER_STEP} levels. */
     void sampleLess(int slot);
@@ -113,6 +127,18 @@ final class PairThrottle {
   /** By slot, what it may still send before that applies to it too. */
   private short[] graceBytes = {};
 
+  /** By slot, the most that its pairs can take which have been spared, but not yet packed. */
+  private short[] unpackedGraceBytes = {};
+
+  /** What counts beyond their envelope have written since the limits were last enforced. */
+  private double freshBeyondBytes;
+
+  /** What bursts of those counts have taken of the room that is kept for the others. */
+  private double takenBytes;
+
+  /** Whether they were taking some when the limits were last enforced. */
+  private boolean taking;
+
   PairThrottle(ReportWriter writer) {
     this.writer = writer;
   }
@@ -127,6 +153,10 @@ final class PairThrottle {
     enforcedBytes = 0;
     excessLevels = 0;
     graceBytes = new short[slots];
+    unpackedGraceBytes = new short[slots];
+    freshBeyondBytes = 0;
+    takenBytes = 0;
+    taking = false;
     writer.expectPairs((long) lastEpochDemand);
   }
 
@@ -134,6 +164,20 @@ final class PairThrottle {
     recentDemand[slot] += (float) bytesAtPlannedLevel;
     demand[slot] += (float) bytesAtPlannedLevel;
     burstDemand[slot] += (float) bytesAtPlannedLevel;
+    if (isSparing(slot)) {
+      // It stays spared until its next pair, which is when it is judged.
+      graceBytes[slot] = (short) Math.max(1, graceBytes[slot] - Math.ceil(bytesAtPlannedLevel));
+    }
+  }
+
+  /** Of the bytes just noted, these were of a count that is beyond its envelope. */
+  void noteBeyond(double bytes) {
+    freshBeyondBytes += bytes;
+  }
+
+  /** Whether it must hear of pairs sooner than a whole pack would tell it. */
+  boolean isShortOfRoom() {
+    return taking || writer.ownRoom() < 0;
   }
 
   void enforce(Slots slots) {
@@ -141,7 +185,7 @@ final class PairThrottle {
       return;
     }
     boundExcess(slots);
-    followBurst();
+    keepPromisedRoom(slots, followBurst());
     double windows = windowsAhead();
     double soFar = sum(demand);
     double mostDemand = Math.max(MAX_AHEAD * soFar, lastEpochDemand - soFar);
@@ -254,24 +298,77 @@ final class PairThrottle {
     return excessLevels > 0 && graceBytes[slot] > 0;
   }
 
-  /** Charges a pair to a count that it {@link #isSparing}. A pack would tell of it too late. */
-  void spendGrace(Slots slots, int slot, int bytes) {
-    graceBytes[slot] -= (short) bytes;
-    if (graceBytes[slot] <= 0) {
+  /**
+   * Charges the most that a pair can take to a count that it {@link #isSparing}, since a pack would
+   * tell of it too late. If that uses its grace up, all pairs must be packed, and then {@link
+   * #settleGrace} goes by what they really took.
+   */
+  boolean mayExhaustGrace(int slot, int bytes) {
+    unpackedGraceBytes[slot] += (short) bytes;
+    return unpackedGraceBytes[slot] >= graceBytes[slot];
+  }
+
+  void settleGrace(Slots slots, int slot) {
+    unpackedGraceBytes[slot] = 0;
+    if (graceBytes[slot] < LEAST_GRACE_BYTES) {
+      graceBytes[slot] = 0;
       for (int level = 0; level < excessLevels; level += PairSampling.LEVELS_PER_STEP) {
         slots.sampleLess(slot);
       }
     }
   }
 
-  /** Forgets the burst, unless what was written since the last call was part of one. */
-  private void followBurst() {
+  /**
+   * The counts that are not beyond their envelope keep what is left of their reservations, as far
+   * as the uplink can send it before the close. The rest of the room is anybody's.
+   */
+  private void keepPromisedRoom(Slots slots, boolean burst) {
+    taking = false;
+    if (burst && freshBeyondBytes > 0) {
+      double promised = 0;
+      for (int slot = 0; slot < demand.length; slot++) {
+        promised +=
+            slots.envelopePart(slot) > 1
+                ? 0
+                : Math.max(0, slots.promisedBytes(slot) - demand[slot]);
+      }
+      double kept =
+          Math.min(
+              PROMISE_MARGIN * promised,
+              (double) Budgets.REPORT_BYTES_PER_MS * writer.remainingMs());
+      taking = kept > 0 && writer.ownRoom() < kept;
+      takenBytes += taking ? Math.min(freshBeyondBytes, kept - writer.ownRoom()) : 0;
+    }
+    freshBeyondBytes = 0;
+    if (taking && takenBytes > MAX_EXCESS_BYTES) {
+      double levels =
+          (takenBytes - MAX_EXCESS_BYTES) / BYTES_A_HALVING * PairSampling.LEVELS_PER_HALVING;
+      double most = PairSampling.keptPart((int) Math.min(PairSampling.MAX_LEVEL, levels));
+      for (int slot = 0; slot < demand.length; slot++) {
+        for (int steps = 0;
+            burstDemand[slot] > 0
+                && slots.envelopePart(slot) > 1
+                && slots.keptPart(slot) > most
+                && steps < PairSampling.MAX_LEVEL / PairSampling.LEVELS_PER_STEP;
+            steps++) {
+          slots.sampleLess(slot);
+        }
+      }
+    }
+  }
+
+  /**
+   * Forgets the burst, unless what was written since the last call was part of one, and says so.
+   */
+  private boolean followBurst() {
     long drained = (long) Budgets.REPORT_BYTES_PER_MS * (writer.elapsedMs() - enforcedMs);
-    if (writer.epochBytes() - enforcedBytes < BURST_UPLINKS * drained) {
+    boolean burst = writer.epochBytes() - enforcedBytes >= BURST_UPLINKS * drained;
+    if (!burst) {
       Arrays.fill(burstDemand, 0);
     }
     enforcedMs = writer.elapsedMs();
     enforcedBytes = writer.epochBytes();
+    return burst;
   }
 
   /** What the counts beyond their envelope keep, whatever a failure has held up or sums want. */
