@@ -1,7 +1,5 @@
 # R-1. A coordinator whose log was behind put the wrong labels into an `ok` answer
 
-**Open.** If the fleet changes both before an epoch's close and after it, the log keeps an answer from coordinators that knew of neither change. Its `missing` can then lack a switch that was enrolled, and it can count one that was retired or revoked. Its values are true of its contributors.
-
 ## How it showed
 
 A prefix list changed while one coordinator was paused. It came back just as another was lost, and so took part in a merge before its log had caught up.
@@ -18,14 +16,16 @@ Each participant sends its premises with its declarations, and an assembler that
 All participants may be equally stale, so each proposed answer carries its premises too, and the state machine keeps it only if they are its own.
 
 A change of the fleet after an epoch's close is not insisted on. Otherwise a long series of enrolments would hold up every answer.
+The first fix compared only the newest change, so one after the close hid one from before it, and `missing` could be stale. The state now keeps the last change of each epoch that is open to answers (`FleetChanges`).
+Participants and the log compare the last change before the close. Each scanner also leaves out, by the merge's own catalog, a switch that is retired or revoked and in no answer yet.
 
 ## Test
 
 `UnusualOrdersTest.aCoordinatorThatMissedAChangeOfAListGivesNoKeyAnotherLabel` replays the case in 20 simulated runs. `StaleParticipantTest` covers the merge's check, and `StaleAnswersTest` the log's.
 The case on real processes gave no wrong answer in 20 rounds of 20.
-`StaleAnswersTest.soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose` is marked as expected to fail. Nothing was tried. The next step would be to compare the last change before the close, for which the state must keep more than the newest.
+`StaleAnswersTest.soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose` and `StaleParticipantTest.notEvenIfAnotherFollowedTheClose` cover changes on both sides of a close. The first failed until the second fix.
 
 ## Cost
 
 A merge with a stale participant gives no answer until that one has caught up or has left the view. The wire's version is now `highwater/3`.
-Proposals in the log have two new fields, and snapshots one. Entries that lack them are applied as before.
+Proposals in the log have two new fields, and snapshots two. Entries that lack them are applied as before, and so are changes of the fleet whose `Caller.rules` is under 2.

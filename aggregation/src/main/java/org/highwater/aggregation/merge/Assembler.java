@@ -19,7 +19,6 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.AnswerLog;
-import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.ByteSource;
@@ -91,8 +90,7 @@ final class Assembler {
   void onDeclarations(Declarations more) {
     if (more.getPartitionSeed() != merge.rows.schema().partitioner().seed()
         || more.getPremises() != merge.premises
-        || !Premises.sameFleet(
-            more.getFleetChangedMs(), merge.catalog.fleetChangedMs(), merge.request.getEpoch())) {
+        || more.getFleetChangedMs() != merge.fleetChangedMs()) {
       // One of the two logs is behind, and lacks a secret, a list or a change of the fleet.
       merge.fail();
       return;

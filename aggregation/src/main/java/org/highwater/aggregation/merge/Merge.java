@@ -14,8 +14,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.highwater.aggregation.rows.EpochRows;
+import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.aggregation.work.Workers;
@@ -81,14 +83,29 @@ final class Merge {
     return request.getParticipantsList();
   }
 
+  /** The last change of the fleet before the close, which all participants must know of. */
+  long fleetChangedMs() {
+    return catalog.fleetChanges().lastBeforeCloseMs(request.getEpoch());
+  }
+
   /**
-   * The certificates that were revoked before the epoch closed. The store drops their frames too,
-   * but may hear of a revocation a moment after this merge has.
+   * A switch that is retired or revoked counts only where an answer has it already, since a
+   * revision needs every earlier contributor. The initiator and the store leave such switches out
+   * too, but may hear of the change a moment after this merge has.
    */
-  LongSet revoked() {
-    return catalog.fleetChangedMs() < Epochs.closeMs(request.getEpoch())
-        ? ReportStore.certificates(catalog.revokedSerials())
-        : LongSet.of();
+  Predicate<Contribution> mayContribute() {
+    LongSet revoked = ReportStore.certificates(catalog.revokedSerials());
+    boolean changedSinceClose = catalog.fleetChangedMs() >= Epochs.closeMs(request.getEpoch());
+    return from ->
+        from.wasSentWith(revoked)
+            ? changedSinceClose && isInAnAnswer(from.device())
+            : catalog.enrolled().contains(from.device()) || isInAnAnswer(from.device());
+  }
+
+  private boolean isInAnAnswer(int device) {
+    return catalog.plan().activeIn(request.getEpoch()).stream()
+        .map(query -> host.log().latest(query.number(), request.getEpoch()))
+        .anyMatch(latest -> latest != null && latest.contributors().contains(device));
   }
 
   int groupOf(PlannedQuery query) {

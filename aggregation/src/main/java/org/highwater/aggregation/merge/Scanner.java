@@ -3,7 +3,6 @@ package org.highwater.aggregation.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
@@ -57,11 +57,11 @@ final class Scanner {
     this.merge = merge;
     int withinMs = merge.request.getWithinMs();
     scanByMs = withinMs == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + withinMs;
-    LongSet revoked = merge.revoked();
+    Predicate<Contribution> mayContribute = merge.mayContribute();
     int place = merge.participants().indexOf(merge.host.name());
     BitSet.valueOf(merge.request.getSwitches(place).asReadOnlyByteBuffer()).stream()
         .mapToObj(merge.rows.frames()::wholeContribution)
-        .filter(contribution -> contribution != null && !contribution.wasSentWith(revoked))
+        .filter(contribution -> contribution != null && mayContribute.test(contribution))
         .forEach(given::add);
     given.forEach(merge.rows::queueFirst);
   }
@@ -125,7 +125,7 @@ final class Scanner {
                   .setSeals(allSeals)
                   .setWords(words)
                   .setPremises(merge.premises)
-                  .setFleetChangedMs(merge.catalog.fleetChangedMs())
+                  .setFleetChangedMs(merge.fleetChangedMs())
                   .setPartitionSeed(merge.rows.schema().partitioner().seed()),
           declarations ->
               merge.send(

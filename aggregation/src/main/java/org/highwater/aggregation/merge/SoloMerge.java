@@ -3,7 +3,6 @@ package org.highwater.aggregation.merge;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -65,12 +64,11 @@ public final class SoloMerge {
     queries.forEach(query -> request.addQueries(query.number()));
     merge = new Merge(seed, request.build(), host);
     spareKeys = Math.max(ListingCutoff.MAX_KEYS, merge.spareKeys());
-    LongSet revoked = merge.revoked();
     busiestFirst =
         merge.rows.frames().whole().stream()
             .filter(merge.catalog.enrolled()::contains)
             .mapToObj(id -> requireNonNull(merge.rows.frames().wholeContribution(id)))
-            .filter(each -> !each.wasSentWith(revoked))
+            .filter(merge.mayContribute())
             .sorted(
                 Comparator.<Contribution>comparingLong(each -> requireNonNull(each.seal()).bytes())
                     .reversed())

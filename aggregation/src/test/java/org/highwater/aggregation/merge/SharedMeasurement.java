@@ -21,6 +21,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
@@ -114,7 +115,8 @@ final class SharedMeasurement {
 
   private Catalog catalog() {
     Plan plan = new Plan(1, 1, 0, 7, 1, queries);
-    return new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of(), 0, reservedKeys);
+    return new Catalog(
+        plan, DeviceSet.parse("0"), List.of(), Set.of(), FleetChanges.NONE, reservedKeys);
   }
 
   private void report(int keys, LongUnaryOperator bytesOf, int samplingRate, Consumer<byte[]> to) {

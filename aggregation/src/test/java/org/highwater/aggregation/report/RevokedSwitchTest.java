@@ -8,6 +8,7 @@ import java.util.Set;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
@@ -86,7 +87,12 @@ class RevokedSwitchTest {
     long nowMs = Epochs.closeMs(FuzzTargets.EPOCH) - 500;
     cluster.catalog =
         new Catalog(
-            before.plan(), before.enrolled(), before.members(), Set.of(STOLEN), nowMs, Map.of());
+            before.plan(),
+            before.enrolled(),
+            before.members(),
+            Set.of(STOLEN),
+            FleetChanges.NONE.plus(nowMs, 0),
+            Map.of());
     cluster.run(100);
   }
 

@@ -12,8 +12,6 @@ import org.highwater.core.plan.Plan;
  *
  * @param members sorted by name
  * @param revokedSerials certificates that are no longer accepted
- * @param fleetChangedMs when a switch was last enrolled or retired, or a certificate revoked; it
- *     rises with every such change
  * @param reservedKeys by query number, the listed keys an epoch that admission set aside for it
  */
 public record Catalog(
@@ -21,7 +19,7 @@ public record Catalog(
     DeviceSet enrolled,
     List<Member> members,
     Set<BigInteger> revokedSerials,
-    long fleetChangedMs,
+    FleetChanges fleetChanges,
     Map<Long, Long> reservedKeys) {
   /** Before the cluster is formed, or before this node has read that from the log. */
   public static final Catalog EMPTY = new Catalog(Plan.NONE, DeviceSet.EMPTY, List.of(), Set.of());
@@ -29,10 +27,15 @@ public record Catalog(
   /** Of a fleet that has never changed, with queries that were installed without admission. */
   public Catalog(
       Plan plan, DeviceSet enrolled, List<Member> members, Set<BigInteger> revokedSerials) {
-    this(plan, enrolled, members, revokedSerials, 0, Map.of());
+    this(plan, enrolled, members, revokedSerials, FleetChanges.NONE, Map.of());
+  }
+
+  /** When a switch was last enrolled or retired, or a certificate revoked. */
+  public long fleetChangedMs() {
+    return fleetChanges.newestMs();
   }
 
   public Catalog withMembers(List<Member> others) {
-    return new Catalog(plan, enrolled, others, revokedSerials, fleetChangedMs, reservedKeys);
+    return new Catalog(plan, enrolled, others, revokedSerials, fleetChanges, reservedKeys);
   }
 }

@@ -32,12 +32,11 @@ public final class Premises {
   }
 
   /**
-   * Whether two catalogs, by their {@link Catalog#fleetChangedMs}, agree well enough on which
-   * switches may contribute to an epoch. Once either has a change from after the close they need
-   * not, or a series of enrolments could hold up the epoch's answers for as long as it lasted.
+   * Whether an answer's maker, by its {@link Catalog#fleetChangedMs}, knew of every change of the
+   * fleet before the epoch's close, and of none in that time that the log lacks.
    */
-  public static boolean sameFleet(long changedMs, long otherChangedMs, long epoch) {
-    return changedMs == otherChangedMs
-        || Math.max(changedMs, otherChangedMs) >= Epochs.closeMs(epoch);
+  public static boolean knewTheFleet(long makersChangedMs, FleetChanges inLog, long epoch) {
+    return makersChangedMs >= inLog.lastBeforeCloseMs(epoch)
+        && (makersChangedMs <= inLog.newestMs() || makersChangedMs >= Epochs.closeMs(epoch));
   }
 }

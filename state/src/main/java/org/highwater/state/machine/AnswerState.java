@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -211,7 +212,7 @@ public final class AnswerState {
   }
 
   /** Keeps the answers that the rules allow, and says how many those were. */
-  int publish(Publish publish, QueryState queries, long fleetChangedMs, long nowMs) {
+  int publish(Publish publish, QueryState queries, FleetChanges fleet, long nowMs) {
     List<StreamEvent> events = new ArrayList<>();
     Changes changes = new Changes();
     Map<String, DeviceSet> sets = new HashMap<>();
@@ -227,7 +228,7 @@ public final class AnswerState {
         StoredQuery query = queries.find(head.getQuery()).orElse(null);
         if (query != null
             && unconfirmed == null
-            && isCurrent(batch, head, query.planned(), queries.plan(), fleetChangedMs)
+            && isCurrent(batch, head, query.planned(), queries.plan(), fleet)
             && revisions.accept(query.planned(), head, contributors)) {
           // Only now, since a repeated merge's copy is usually rejected whole.
           unpacked = unpacked == null ? AnswerBatchCodec.unpack(batch) : unpacked;
@@ -249,10 +250,10 @@ public final class AnswerState {
 
   /** Whether the answer's maker knew of every change that bears on it. */
   private static boolean isCurrent(
-      AnswerBatch batch, AnswerHead head, PlannedQuery query, Plan plan, long fleetChangedMs) {
+      AnswerBatch batch, AnswerHead head, PlannedQuery query, Plan plan, FleetChanges fleet) {
     return head.getPremises() == 0
         || (head.getPremises() == Premises.digest(plan, query, head.getEpoch())
-            && Premises.sameFleet(batch.getFleetChangedMs(), fleetChangedMs, head.getEpoch()));
+            && Premises.knewTheFleet(batch.getFleetChangedMs(), fleet, head.getEpoch()));
   }
 
   /**

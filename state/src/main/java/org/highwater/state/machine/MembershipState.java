@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
 import org.highwater.state.message.DeviceName;
@@ -28,7 +29,7 @@ public final class MembershipState {
 
   private final SortedMap<String, SavedMember> members = new TreeMap<>();
   private DeviceSet enrolled;
-  private long fleetChangedMs;
+  private FleetChanges fleetChanges;
 
   /** Replaced at each change, so that any thread may read it. */
   private volatile Map<Integer, String> deviceNames = Map.of();
@@ -40,7 +41,9 @@ public final class MembershipState {
   MembershipState(SavedCluster saved) {
     removed = saved.getRemovedMembersList().stream().map(MembershipState::member).toList();
     saved.getMembersList().forEach(member -> members.put(member.getName(), member));
-    fleetChangedMs = saved.getFleetChangedMs();
+    List<Long> changesMs = new ArrayList<>(saved.getEarlierFleetChangesMsList());
+    changesMs.add(saved.getFleetChangedMs());
+    fleetChanges = new FleetChanges(changesMs.stream().filter(ms -> ms != 0).toList());
     restore(saved);
   }
 
@@ -56,12 +59,17 @@ public final class MembershipState {
     return enrolled;
   }
 
-  long fleetChangedMs() {
-    return fleetChangedMs;
+  FleetChanges fleetChanges() {
+    return fleetChanges;
   }
 
-  void noteFleetChange(long nowMs) {
-    fleetChangedMs = Math.max(fleetChangedMs + 1, nowMs);
+  /**
+   * @param keepsEarlier false for a command of a release that kept only the newest change, so that
+   *     its log has the same effect as its snapshots
+   */
+  void noteFleetChange(long nowMs, long oldestEpoch, boolean keepsEarlier) {
+    FleetChanges next = fleetChanges.plus(nowMs, oldestEpoch);
+    fleetChanges = keepsEarlier ? next : next.onlyNewest();
   }
 
   int coordinators() {
@@ -146,14 +154,16 @@ public final class MembershipState {
         enrolled,
         members.values().stream().map(MembershipState::member).toList(),
         Set.copyOf(revoked),
-        fleetChangedMs,
+        fleetChanges,
         reservedKeys);
   }
 
   SavedCluster save() {
     return SavedCluster.newBuilder()
         .setEnrolled(enrolled.toString())
-        .setFleetChangedMs(fleetChangedMs)
+        .setFleetChangedMs(fleetChanges.newestMs())
+        .addAllEarlierFleetChangesMs(
+            fleetChanges.timesMs().stream().filter(ms -> ms < fleetChanges.newestMs()).toList())
         .addAllDeviceNames(
             deviceNames.entrySet().stream()
                 .map(

@@ -256,7 +256,9 @@ final class RequestApplier {
     if (CHANGE_THE_FLEET.contains(command.getKindCase())) {
       // A revocation has no timestamp if its sender did not know the time.
       parts.cluster.noteFleetChange(
-          command.getTimestampMs() == 0 ? nowMs : command.getTimestampMs());
+          command.getTimestampMs() == 0 ? nowMs : command.getTimestampMs(),
+          parts.answers.revisions.finalizedBelowEpoch(),
+          command.getCaller().getRules() >= 2);
     }
     parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
     return Outcome.getDefaultInstance();

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All of a merge's participants may have missed the same change, so the log checks too. */
 class StaleAnswersTest {
@@ -78,13 +77,41 @@ class StaleAnswersTest {
   }
 
   @Test
-  @ExpectedToFail("R-1: a change of the fleet after the close hides one from before it")
   void soIsOneThatMissedAnEnrolmentThoughAnotherFollowedTheClose() {
     replica.request(Command.newBuilder().setEnrol("16"));
     replica.nowMs = Epochs.closeMs(query.firstEpoch() + 1);
     replica.request(Command.newBuilder().setEnrol("17"));
 
     assertThat(isKept(query.firstEpoch() + 1, before)).isFalse();
+  }
+
+  @Test
+  void changesAfterTheCloseDelayNoAnswerAndASnapshotKeepsTheOneBefore(@TempDir Path directory)
+      throws IOException {
+    replica.request(Command.newBuilder().setEnrol("16"));
+    Catalog atTheClose = replica.state.catalog();
+    for (int epochs = 0; epochs < 3; epochs++) {
+      replica.nowMs = Epochs.closeMs(query.firstEpoch() + epochs);
+      replica.request(Command.newBuilder().setRetire(String.valueOf(epochs)));
+    }
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+
+    assertThat(isKept(query.firstEpoch(), before)).isFalse();
+    assertThat(isKept(query.firstEpoch(), atTheClose)).isTrue();
+  }
+
+  @Test
+  void theLogOfAnEarlierReleaseKeepsTheAnswersThatItKept() {
+    for (int epochs = 0; epochs < 2; epochs++) {
+      replica.nowMs = Epochs.startMs(query.firstEpoch() + epochs);
+      replica.apply(
+          Command.newBuilder()
+              .setEnrol(String.valueOf(16 + epochs))
+              .setCaller(replica.administrator().setRules(1)));
+    }
+
+    assertThat(isKept(query.firstEpoch(), before)).isTrue();
   }
 
   @Test
