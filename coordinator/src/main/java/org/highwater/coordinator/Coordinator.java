@@ -40,6 +40,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.store.Store;
 import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -131,7 +132,10 @@ public final class Coordinator implements AutoCloseable {
     Admission admission = owned(Admission.start(config.admission(), fleet, state::catalog));
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
-    owned(ApiServer.start(new Backend(config, state, log, submitter, fleet, admission, metrics)));
+    DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
+    owned(
+        ApiServer.start(
+            new Backend(config, state, log, submitter, confirmer, fleet, admission, metrics)));
     owned(
         Alerter.start(
             config.name(), state, log, this::clusterTimeMs, fleet::knowsClusterTime, metrics));
@@ -169,7 +173,7 @@ public final class Coordinator implements AutoCloseable {
         new StartConfirmation(state, log, fleet, periodicCommands::leads, clock);
     var repeating =
         timer.scheduleWithFixedDelay(
-            () -> maintain(periodicCommands, confirmation, state, log),
+            () -> maintain(periodicCommands, confirmation, confirmer, state, log),
             0,
             MAINTENANCE_MS,
             TimeUnit.MILLISECONDS);
@@ -197,11 +201,15 @@ public final class Coordinator implements AutoCloseable {
   private void maintain(
       PeriodicCommands periodicCommands,
       StartConfirmation confirmation,
+      DeliveryConfirmer confirmer,
       ClusterState state,
       RatisLog log) {
     try {
       confirmation.run();
       periodicCommands.run();
+      if (periodicCommands.leads()) {
+        confirmer.run();
+      }
       periodicCommands.carry(log.revoked());
       List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.

@@ -152,6 +152,11 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Override
+  public Delivery delivered() {
+    return Delivery.NONE;
+  }
+
+  @Override
   public List<Peer> peers() {
     return List.of(
         new Peer("a", true, 0, 0), new Peer("b", !cutOff, 0, 0), new Peer("c", false, 0, 0));

@@ -292,6 +292,9 @@ public final class Uplink implements Connection.Listener {
       home = home != null && home.open ? home : null;
     }
     owner.hear(downstream);
+    if (downstream.getWantsStatus() && route.open) {
+      sendStatus(route, false, now);
+    }
     if (now > homeDueMs()) {
       keepConnections(now);
     }

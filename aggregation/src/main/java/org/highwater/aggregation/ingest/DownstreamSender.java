@@ -75,6 +75,10 @@ final class DownstreamSender {
     lateTunings.clear();
   }
 
+  long confirmedPlanVersion(SwitchStatus status) {
+    return plan.confirmedVersion(status);
+  }
+
   /** Tells that the plan is the log's latest. */
   void advancePlanWatermark() {
     plan.advanceWatermark(mesh.clusterTimeMs());

@@ -19,6 +19,7 @@ import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet.Delivery;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
@@ -73,6 +74,8 @@ public final class Ingest implements Connection.Listener {
 
   private final LongArrayList lookAtMs = new LongArrayList();
 
+  private final PlanDelivery delivery = new PlanDelivery();
+  private Delivery described = Delivery.NONE;
   private Catalog catalog = Catalog.EMPTY;
 
   public Ingest(
@@ -104,6 +107,7 @@ public final class Ingest implements Connection.Listener {
             || !next.revokedSerials().equals(catalog.revokedSerials());
     catalog = next;
     downstream.setCatalog(next);
+    delivery.setCatalog(next);
     if (admissionChanged) {
       sessions.values().forEach(session -> refuse(session.connection, session.identity));
       forgetRevokedProgress();
@@ -164,6 +168,36 @@ public final class Ingest implements Connection.Listener {
         .map(session -> session.unixLessMonotonicMs);
   }
 
+  public PlanDelivery delivery() {
+    return delivery;
+  }
+
+  /** Whether its switches have confirmed more of the plan since they were last described. */
+  public boolean hasDeliveredMore() {
+    if (delivery.isWhole(described)) {
+      return false;
+    }
+    Delivery now = confirmed(clock.monotonicMs());
+    return now.planVersion() > described.planVersion()
+        || now.listsVersion() > described.listsVersion();
+  }
+
+  private Delivery confirmed(long now) {
+    Delivery least = new Delivery(catalog.plan().version(), catalog.plan().version());
+    for (SwitchSession session : inOrder) {
+      SwitchStatus status = session.status;
+      if (status != null && status.getHome() && now - session.heardMs < TimeBudget.EXPIRY_MS) {
+        long planVersion = downstream.confirmedPlanVersion(status);
+        long listsVersion =
+            status.getListsWantedCount() == 0
+                ? planVersion
+                : Math.min(planVersion, status.getListsWanted(0).getId() - 1);
+        least = delivery.least(least, planVersion, listsVersion);
+      }
+    }
+    return least;
+  }
+
   /** Switches whose home this is, and those of them that are worth waiting for. */
   public void describe(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
@@ -181,7 +215,10 @@ public final class Ingest implements Connection.Listener {
         }
       }
     }
+    described = confirmed(now);
     heartbeat
+        .setPlanDelivered(described.planVersion())
+        .setListsDelivered(described.listsVersion())
         .setHasSwitches(true)
         .setSwitches(ByteString.copyFrom(connected.toByteArray()))
         .setKeepingUp(ByteString.copyFrom(keepingUp.toByteArray()));
@@ -347,6 +384,10 @@ public final class Ingest implements Connection.Listener {
     } else if (news || status.getPlanBaseVersion() == catalog.plan().baseVersion()) {
       session.planVersion = status.getPlanVersion();
       session.planBaseVersion = status.getPlanBaseVersion();
+    }
+    if (session.owesStatus && status.getPlanVersion() >= session.planVersion) {
+      session.owesStatus = false;
+      session.wantsNewList = status.getListsWantedCount() > 0;
     }
     // An answer may carry the whole plan, so a switch cannot have one for every status it sends.
     if (news && session.heardMs - session.answeredMs >= TimeBudget.SWITCH_HEARTBEAT_MS / 2) {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.highwater.core.catalog.Catalog;
@@ -15,6 +16,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.PlanUpdate;
+import org.highwater.wire.message.SwitchStatus;
 
 /**
  * Brings each switch's plan and revocations up to date, and tells it for which epochs that plan is
@@ -69,6 +71,7 @@ final class PlanSender {
   private Set<BigInteger> revokedSerials = Set.of();
   private Plan plan = Plan.NONE;
   private long lastAddedVersion;
+  private long listsChangedVersion;
   private long wholeThroughEpoch;
 
   void set(Catalog catalog) {
@@ -76,6 +79,9 @@ final class PlanSender {
     // The same object for as long as it is equal, so that each switch's check is quick.
     revokedSerials =
         catalog.revokedSerials().equals(revokedSerials) ? revokedSerials : catalog.revokedSerials();
+    if (!starts(plan).containsAll(starts(next))) {
+      listsChangedVersion = next.version();
+    }
     plan = next;
     updates.clear();
     cachedBytes = 0;
@@ -83,7 +89,19 @@ final class PlanSender {
     lastAddedVersion =
         next.queries().stream()
             .mapToLong(PlannedQuery::addedVersion)
-            .reduce(next.secrets().newest().version(), Math::max);
+            .reduce(Math.max(listsChangedVersion, next.secrets().newest().version()), Math::max);
+  }
+
+  private static List<List<Long>> starts(Plan plan) {
+    return plan.lists().stream().map(list -> List.of(list.id(), list.firstEpoch())).toList();
+  }
+
+  /** The version that a switch has, or the present one if it lacks nothing that was added. */
+  long confirmedVersion(SwitchStatus status) {
+    if (status.getPlanBaseVersion() != plan.baseVersion()) {
+      return 0;
+    }
+    return status.getPlanVersion() >= lastAddedVersion ? plan.version() : status.getPlanVersion();
   }
 
   void advanceWatermark(long clusterTimeMs) {
@@ -91,14 +109,17 @@ final class PlanSender {
   }
 
   /**
-   * A new query or secret leaves at once, as the coordinators may fail in the next moment. In a
-   * large fleet only the first of a run does, so that admitting hundreds costs no more messages.
+   * A new query, list or secret leaves at once, as the coordinators may fail in the next moment. In
+   * a large fleet only the first of a run does, so that admitting hundreds costs no more messages.
    */
   boolean isUrgent(SwitchSession session, long now) {
     return now >= urgentFromMs(session) && !sentTo(session).isHeldBack(session.planVersion, now);
   }
 
   long urgentFromMs(SwitchSession session) {
+    if (session.wantsNewList) {
+      return Long.MIN_VALUE;
+    }
     return session.isHome() && hasNewQueryFor(session)
         ? session.newQueryMs + plan.switches() / URGENT_MESSAGES_PER_MS
         : Long.MAX_VALUE;
@@ -124,6 +145,7 @@ final class PlanSender {
       Downstream.Builder news) {
     long held = session.planBaseVersion == plan.baseVersion() ? session.planVersion : 0;
     Sent sent = sentTo(session);
+    session.wantsNewList = false;
     addRevocations(session, sent, news);
     boolean leftToHome =
         held == 0 ? !(serving && session.isHome()) : allServing && !session.isHome();
@@ -131,7 +153,11 @@ final class PlanSender {
       return;
     }
     if (held < plan.version()) {
-      session.newQueryMs = hasNewQueryFor(session) ? now : session.newQueryMs;
+      if (hasNewQueryFor(session)) {
+        session.newQueryMs = now;
+        session.owesStatus = session.isHome();
+        news.setWantsStatus(session.isHome());
+      }
       news.setPlan(updateSince(held));
       sent.note(held, plan.version(), now);
       session.planVersion = plan.version();

@@ -73,6 +73,9 @@ final class PrefixListSender {
                 .setOffset(from)
                 .setData(UnsafeByteOperations.unsafeWrap(bytes.slice(from, length))));
         sent.ends.put(request.getId(), from + length);
+        if (from + length == bytes.limit()) {
+          news.setWantsStatus(true);
+        }
         sent.lastMs = now;
         sent.answered = wanted;
         room -= length;

@@ -38,6 +38,11 @@ final class SwitchSession {
   long planBaseVersion;
   long planWholeThroughEpoch;
   final PrefixListSender.Sent listsSent = new PrefixListSender.Sent();
+
+  /** Whether it has been asked for a status, and whether that one asked for a list. */
+  boolean owesStatus;
+
+  boolean wantsNewList;
   long newQueryMs = Long.MIN_VALUE / 2;
   List<String> toldCoordinators = List.of();
   long tunedMs = Long.MIN_VALUE / 2;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
@@ -33,6 +34,7 @@ final class FleetRegistry implements Fleet {
   private final Clock clock;
   private final PeerMesh mesh;
   private final Tuner tuner;
+  private final PlanDelivery delivery;
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
@@ -44,7 +46,8 @@ final class FleetRegistry implements Fleet {
   /** Until the report path knows better, every epoch may be revisable. */
   private volatile long firstRevisableEpoch = 1;
 
-  FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner) {
+  FleetRegistry(Clock clock, PeerMesh mesh, Tuner tuner, PlanDelivery delivery) {
+    this.delivery = delivery;
     this.tuner = tuner;
     this.clock = clock;
     this.mesh = mesh;
@@ -57,7 +60,9 @@ final class FleetRegistry implements Fleet {
       if (before == null || now - before.heardMs() > TimeBudget.EXPIRY_MS) {
         askAtMs = Long.MIN_VALUE;
       }
-      homes.put(coordinator, new Homes(bits(heartbeat.getSwitches()), now));
+      BitSet switches = bits(heartbeat.getSwitches());
+      homes.put(coordinator, new Homes(switches, now));
+      delivery.hear(coordinator, switches, heartbeat);
       named.add(new Named(bits(heartbeat.getKeepingUp()), now));
       while (now - named.peek().heardMs() > TimeBudget.EXPIRY_MS) {
         named.poll();
@@ -155,6 +160,11 @@ final class FleetRegistry implements Fleet {
     Map<Integer, String> homeOf = new HashMap<>();
     homes.keySet().forEach(name -> switchesAt(name).stream().forEach(id -> homeOf.put(id, name)));
     return enrolled.stream().mapToObj(id -> device(id, homeOf.get(id))).toList();
+  }
+
+  @Override
+  public Delivery delivered() {
+    return delivery.delivered();
   }
 
   private Device device(int id, @Nullable String home) {

@@ -95,10 +95,10 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
-    fleet = new FleetRegistry(clock, mesh, tuner);
     watermark = new EpochWatermark(log, store);
     locations = new ReportLocations(store);
     ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
+    fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
     decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
@@ -162,6 +162,7 @@ public final class ReportNode {
         log.yieldLead();
       }
       sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
+      ingest.delivery().tick(now, inTouch && mesh.hasMajority());
       decoder.tick(catalog.plan());
       merges.tick();
       if (!log.awaitsClocks()) {
@@ -192,6 +193,8 @@ public final class ReportNode {
       mesh.setCatalog(catalog);
       ingest.setCatalog(catalog);
       tuner.setPlan(catalog.plan());
+      // A client may be waiting for the switches to hear of it.
+      ingestMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
       if (first) {
         followLog();
       }
@@ -205,12 +208,16 @@ public final class ReportNode {
         : new BitSet();
   }
 
-  /** News of whole switches or of the view goes out at once, since merges and moves wait for it. */
+  /**
+   * News of whole switches, of the view or of the plan's delivery goes out at once, since merges,
+   * moves and clients wait for it.
+   */
   private void sendHeartbeatIfDue(long now, boolean viewChanged) {
     List<Holding> changes = locations.takeChanges(currentEpoch());
     changes.forEach(holding -> locations.onHolding(name, holding));
     boolean due = now - heartbeatMs >= TimeBudget.HEARTBEAT_MS;
-    if (!due && !viewChanged && changes.isEmpty()) {
+    boolean delivered = ingest.hasDeliveredMore();
+    if (!due && !viewChanged && !delivered && changes.isEmpty()) {
       return;
     }
     PeerHeartbeat.Builder heartbeat = PeerHeartbeat.newBuilder().addAllHoldings(changes);
@@ -220,6 +227,9 @@ public final class ReportNode {
     }
     if (due && heartbeats % GOSSIP_EVERY == 0) {
       addGossip(heartbeat);
+    } else if (delivered) {
+      ingest.describe(heartbeat);
+      fleet.hear(name, heartbeat.build());
     }
     mesh.sendHeartbeats(heartbeat);
     if (due && heartbeats % FINALIZE_EVERY == 0) {

@@ -884,6 +884,7 @@ components:
         owner: {type: string}
         saved_at_ms: {type: integer}
         first_epoch: {type: integer, description: The first epoch whose answers are by this version.}
+        pending: {type: boolean, description: "The version is still being sent, and first_epoch will be later if the switches do not get it in time."}
         prefixes: {type: integer}
         labels: {type: integer}
         bytes: {type: integer, description: What each switch is sent.}

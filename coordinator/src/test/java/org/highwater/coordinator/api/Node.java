@@ -35,6 +35,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.store.Store;
 import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
 
 /** The real API, admission, state and store of one coordinator, over a log in memory. */
@@ -135,7 +136,16 @@ final class Node implements AutoCloseable {
     CommandSubmitter submitter =
         new CommandSubmitter(log, fleet::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     Admission admission = Admission.start(config.admission(), fleet, state::catalog);
-    backend = new Backend(config, state, log, submitter, fleet, admission, metrics);
+    backend =
+        new Backend(
+            config,
+            state,
+            log,
+            submitter,
+            new DeliveryConfirmer(state, log, fleet),
+            fleet,
+            admission,
+            metrics);
     server = ApiServer.start(backend);
   }
 

@@ -10,6 +10,7 @@ import org.highwater.wire.message.StatsMessage;
 
 /** An idle network, whose time moves only when a test moves it. */
 final class StillFleet implements Fleet {
+  volatile Delivery delivered = new Delivery(Long.MAX_VALUE, Long.MAX_VALUE);
   volatile long nowMs = 1_800_000_000_000L;
   volatile boolean knowsTime = true;
   volatile Runnable afterDenyingTime = () -> {};
@@ -41,6 +42,11 @@ final class StillFleet implements Fleet {
     return List.of(
         new Device(0, true, "a", 3, 10, 8_000, 1_000, stats, Map.of("resends", 2L), "", 0),
         new Device(1, false, null, 0, 0, 0, 0, null, Map.of(), "", 0));
+  }
+
+  @Override
+  public Delivery delivered() {
+    return delivered;
   }
 
   @Override

@@ -34,7 +34,19 @@ public interface Fleet {
   /** One coordinator, this one included. */
   record Peer(String name, boolean reachable, long clockOffsetMs, int switches) {}
 
+  /**
+   * What every switch that is worth waiting for has confirmed.
+   *
+   * @param planVersion it has the queries and lists' first epochs of this version of the plan
+   * @param listsVersion it has the contents of the prefix lists with ids up to this
+   */
+  record Delivery(long planVersion, long listsVersion) {
+    public static final Delivery NONE = new Delivery(0, 0);
+  }
+
   List<Device> devices();
+
+  Delivery delivered();
 
   List<Peer> peers();
 

@@ -20,6 +20,18 @@ public record ListVersion(
     long lastEpoch,
     int bytes,
     @Nullable PrefixList content) {
+  /** The first epoch of a version that waits for the switches. No clock reaches it. */
+  public static final long PENDING = 1L << 40;
+
+  /** Whether it is still being sent, while the version before it stays in force. */
+  public boolean isPending() {
+    return firstEpoch == PENDING;
+  }
+
+  public ListVersion startingWith(long epoch) {
+    return new ListVersion(id, name, number, epoch, lastEpoch, bytes, content);
+  }
+
   public boolean isActiveIn(long epoch) {
     return firstEpoch <= epoch && epoch <= lastEpoch;
   }

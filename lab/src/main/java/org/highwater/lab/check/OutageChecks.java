@@ -17,15 +17,6 @@ final class OutageChecks {
   /** An overdue answer may wait this long for the switches' backlog, and then has a deadline. */
   private static final long OVERDUE_WITHIN_MS = 10_000 + Epochs.DEADLINE_MS;
 
-  /** A new query has left for the switches this long after its 201; in a large fleet, later. */
-  private static final long PLAN_SENT_WITHIN_MS = 50;
-
-  /** How many switches a new plan must reach in a millisecond: 4,000 in 250 ms. */
-  private static final int SWITCHES_TOLD_A_MS = 16;
-
-  /** A fault is dated just before its signal, which may take a while on a busy machine. */
-  private static final long STRIKES_WITHIN_MS = 1_000;
-
   private final History history;
   private final Conditions conditions;
   private final Findings findings;
@@ -78,7 +69,7 @@ final class OutageChecks {
             .orElse(null);
     for (PublishedAnswer answer : answers) {
       AcknowledgedQuery query = queryOf(answer);
-      if (inAllOlder == null || query.firstEpoch() != epoch || wasSavedAsTheMajorityFell(query)) {
+      if (inAllOlder == null || query.firstEpoch() != epoch) {
         continue;
       }
       DeviceSet owed = inAllOlder;
@@ -95,22 +86,6 @@ final class OutageChecks {
           query.acknowledgedMs(),
           absent);
     }
-  }
-
-  /** The time that a retry's 201 states excuses only a first epoch that began in the outage. */
-  private boolean wasSavedAsTheMajorityFell(AcknowledgedQuery query) {
-    long startMs = Epochs.startMs(query.firstEpoch());
-    return didTheMajorityFallAt(query.acknowledgedMs())
-        || (didTheMajorityFallAt(query.savedMs())
-            && conditions.majority(startMs, startMs).isEmpty());
-  }
-
-  private boolean didTheMajorityFallAt(long savedMs) {
-    long sentMs =
-        savedMs + PLAN_SENT_WITHIN_MS + history.run.enrolled().size() / SWITCHES_TOLD_A_MS;
-    return conditions.majority(sentMs, sentMs).isEmpty()
-        && history.faults.stream()
-            .anyMatch(f -> f.startMs() >= savedMs - STRIKES_WITHIN_MS && f.startMs() <= sentMs);
   }
 
   private DeviceSet lastContributors(PublishedAnswer answer) {

@@ -7,8 +7,6 @@ import org.highwater.core.query.Query;
  * An acknowledged query.
  *
  * @param requestedMs when its first attempt was sent
- * @param savedMs when its 201 arrived, or, if only a retry got that, when the 201 says that it was
- *     submitted
  * @param acknowledgedMs when its first 201 arrived
  * @param lastEpoch as its cancel said, or else the last one that the clients waited for
  * @param cancelledMs when its cancel was first acknowledged; the end of time if never
@@ -21,7 +19,6 @@ public record AcknowledgedQuery(
     long firstEpoch,
     long lastEpoch,
     long requestedMs,
-    long savedMs,
     long acknowledgedMs,
     long cancelledMs) {
   public boolean isCancelled() {

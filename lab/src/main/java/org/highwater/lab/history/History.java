@@ -207,7 +207,6 @@ public final class History {
                   .map(call -> call.requiredReply().path("last_epoch").asLong())
                   .orElse(lastEpoch()),
               first.sentMs(),
-              savedMs(first, saved),
               saved.receivedMs(),
               cancel.map(Call::receivedMs).orElse(Long.MAX_VALUE)));
     }

@@ -236,9 +236,9 @@ class CheckerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"6000, 1000, false", "6100, 1000, true", "6000, -5500, true"})
-  void aQueryWhoseReplyWasLostIsExcusedOnlyIfItWasSavedAsTheMajorityFell(
-      long savedBeforeCloseMs, long backAfterCloseMs, boolean broken) throws IOException {
+  @CsvSource({"6000, 1000", "6100, 1000", "6000, -5500"})
+  void aQueryWhoseReplyWasLostIsNotExcusedThoughItWasSavedAsTheMajorityFell(
+      long savedBeforeCloseMs, long backAfterCloseMs) throws IOException {
     entries.removeIf(entry -> entry instanceof Call call && call.ask() == Ask.SUBMIT);
     loseTheMajorityUntil(CLOSE_MS + backAfterCloseMs);
     String stated = "{'submitted_at_ms': " + (CLOSE_MS - savedBeforeCloseMs) + ", ";
@@ -251,7 +251,7 @@ class CheckerTest {
     publish(2, ANSWER.replace("q-1", "q-0"), 2_000, 2_000, 2_000);
     publish(3, PARTIAL, 2_000, 2_000, 2_000);
 
-    assertThat(check().broken().containsKey(Promise.NEW_QUERY)).isEqualTo(broken);
+    assertThat(check().broken()).containsKey(Promise.NEW_QUERY);
   }
 
   @Test

@@ -228,6 +228,7 @@ public final class AnswerState {
         StoredQuery query = queries.find(head.getQuery()).orElse(null);
         if (query != null
             && unconfirmed == null
+            && !queries.isPending(query.number())
             && isCurrent(batch, head, query.planned(), queries.plan(), fleet)
             && revisions.accept(query.planned(), head, contributors)) {
           // Only now, since a repeated merge's copy is usually rejected whole.

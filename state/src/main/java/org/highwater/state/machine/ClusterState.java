@@ -148,6 +148,9 @@ public final class ClusterState implements ReplicatedState {
 
   public long firstUnpublishedEpoch(long number) {
     StateParts current = parts;
+    if (current.queries.isPending(number)) {
+      return Long.MAX_VALUE;
+    }
     return current
         .queries
         .find(number)
@@ -204,6 +207,10 @@ public final class ClusterState implements ReplicatedState {
       }
       case RAISE_ENVELOPES -> {
         new RequestApplier(parts).raiseEnvelopes(command);
+        refreshCatalog();
+      }
+      case DELIVERED -> {
+        new RequestApplier(parts).confirmDelivery(command);
         refreshCatalog();
       }
       case ROTATE_SECRET -> {

@@ -21,10 +21,10 @@ import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredList;
 
 /**
- * The prefix lists. A change adds a version, which takes effect at the start of an epoch that is
- * late enough for every switch to have it. The version before stays until no answer by it can
- * change. The {@link QueryState} owns this object, since lists are part of the plan. Any thread may
- * call the public methods.
+ * The prefix lists. A change adds a version, which is pending until the switches have its content,
+ * and then takes effect at the start of an epoch. The version before stays until no answer by it
+ * can change. The {@link QueryState} owns this object, since lists are part of the plan. Any thread
+ * may call the public methods.
  */
 public final class PrefixListState {
 
@@ -39,9 +39,15 @@ public final class PrefixListState {
    *
    * @param earliestEpoch the first that has surely not begun
    * @param noticeEndMs when every switch will have heard of a plan made now
+   * @param awaitsSwitches false for a command of a release that fixed the first epoch at once
    */
   record Circumstances(
-      long nowMs, long earliestEpoch, long noticeEndMs, int switches, int coordinators) {}
+      long nowMs,
+      long earliestEpoch,
+      long noticeEndMs,
+      int switches,
+      int coordinators,
+      boolean awaitsSwitches) {}
 
   /** By rising id. Replaced at each change. */
   private volatile List<StoredList> versions;
@@ -82,7 +88,10 @@ public final class PrefixListState {
       return false;
     }
     int bytes = request.getContent().size();
-    long firstEpoch = firstEpoch(name, bytes, when);
+    long earliestEpoch = firstEpoch(name, bytes, when);
+    // A new list has no standing query that it could cost a switch.
+    long firstEpoch =
+        when.awaitsSwitches() && standing.isPresent() ? ListVersion.PENDING : earliestEpoch;
     int number = 1 + versionsOf(name).mapToInt(ListVersion::number).max().orElse(0);
     String owner = standing.map(StoredList::owner).orElse(token.getOwner());
     List<StoredList> next = endingWith(name, firstEpoch - 1);
@@ -90,7 +99,8 @@ public final class PrefixListState {
         new StoredList(
             new ListVersion(id, name, number, firstEpoch, PlannedQuery.STANDING, bytes, content),
             owner,
-            when.nowMs()));
+            when.nowMs(),
+            earliestEpoch));
     if (standing.isEmpty()
         && !token.getUnlimited()
         && all().stream().filter(list -> list.owner().equals(owner)).count()
@@ -115,10 +125,39 @@ public final class PrefixListState {
             + ListLimits.sendingMs(queuedBytes + bytes, when.switches(), when.coordinators());
     long afterOthers =
         versionsOf(name)
-            .mapToLong(list -> list.isStanding() ? list.firstEpoch() : list.lastEpoch() + 1)
+            .filter(list -> !list.isPending())
+            .mapToLong(
+                list ->
+                    list.lastEpoch() >= ListVersion.PENDING - 1
+                        ? list.firstEpoch()
+                        : list.lastEpoch() + 1)
             .max()
             .orElse(0);
     return Math.max(Math.max(Epochs.at(sentMs - 1) + 1, when.earliestEpoch()), afterOthers);
+  }
+
+  /** The pending versions whose contents the switches have. */
+  List<StoredList> deliveredBy(long listsVersion) {
+    return versions.stream()
+        .filter(list -> list.version().isPending() && list.version().id() <= listsVersion)
+        .toList();
+  }
+
+  /** Has a pending version take effect. */
+  void start(StoredList pending, long firstEpoch) {
+    List<StoredList> next = endingWith(pending.version().name(), firstEpoch - 1);
+    next.add(pending.with(pending.version().startingWith(firstEpoch)));
+    next.sort(Comparator.comparingLong(list -> list.version().id()));
+    versions = List.copyOf(next);
+  }
+
+  /** The highest id among the versions that a new query will start with; 0 if there is none. */
+  long lastIdUsedBy(PlannedQuery query) {
+    return planned().stream()
+        .filter(list -> !list.isPending() && query.uses(list.name()))
+        .mapToLong(ListVersion::id)
+        .max()
+        .orElse(0);
   }
 
   private static void requireWithinLimits(List<ListVersion> all, long epoch) {
@@ -224,7 +263,7 @@ public final class PrefixListState {
       if (!version.name().equals(name) || version.lastEpoch() <= lastEpoch) {
         next.add(list);
       } else if (version.firstEpoch() <= lastEpoch) {
-        next.add(new StoredList(version.endingWith(lastEpoch), list.owner(), list.savedAtMs()));
+        next.add(list.with(version.endingWith(lastEpoch)));
       }
     }
     return next;

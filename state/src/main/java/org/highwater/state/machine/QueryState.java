@@ -9,8 +9,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.highwater.core.json.QueryJson;
@@ -22,6 +24,8 @@ import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Delivered;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.RaiseEnvelopes;
@@ -33,6 +37,7 @@ import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.QuotaUse;
+import org.highwater.state.model.StoredList;
 import org.highwater.state.model.StoredQuery;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +58,9 @@ public final class QueryState {
 
   private final Map<Long, StoredQuery> byNumber = new ConcurrentSkipListMap<>();
   private final Map<RetryKey, Long> byRetryKey = new ConcurrentHashMap<>();
+
+  /** The numbers of the queries that wait for the switches. */
+  private final Set<Long> pending = new ConcurrentSkipListSet<>();
 
   /** The first release's refusals. Later ones are among the {@link Outcomes}. */
   private final Map<RetryKey, Receipt> refused = new LinkedHashMap<>();
@@ -78,6 +86,7 @@ public final class QueryState {
     lists = new PrefixListState(saved.getListsList());
     saved.getRefusedList().forEach(receipt -> refused.put(RetryKey.of(receipt), receipt));
     saved.getQueriesList().forEach(query -> put(StoredQuery.load(query)));
+    pending.addAll(saved.getPendingList());
     replan();
   }
 
@@ -87,6 +96,53 @@ public final class QueryState {
 
   public Optional<StoredQuery> find(long number) {
     return Optional.ofNullable(byNumber.get(number));
+  }
+
+  /** Empty while it is pending, when its first epoch may still move. */
+  public Optional<StoredQuery> findConfirmed(long number) {
+    // In this order, since the log's thread may add it or confirm it in between.
+    return find(number).isEmpty() || isPending(number) ? Optional.empty() : find(number);
+  }
+
+  /**
+   * Whether a saved query still waits for the switches. Until they confirm it, it has no answers.
+   */
+  boolean isPending(long number) {
+    return pending.contains(number);
+  }
+
+  /** Whether some pending query or list waits for no more than this. */
+  public boolean waitsFor(Delivered delivered) {
+    return !queriesDeliveredBy(delivered).isEmpty()
+        || !lists.deliveredBy(delivered.getListsVersion()).isEmpty();
+  }
+
+  private List<StoredQuery> queriesDeliveredBy(Delivered delivered) {
+    return pending.stream()
+        .flatMap(number -> find(number).stream())
+        .filter(query -> query.planned().addedVersion() <= delivered.getPlanVersion())
+        .filter(query -> lists.lastIdUsedBy(query.planned()) <= delivered.getListsVersion())
+        .toList();
+  }
+
+  /**
+   * Fixes the first epochs of what was pending.
+   *
+   * @param queriesFromEpoch the first that no switch had begun when all had the queries
+   * @param listsFromEpoch the first for which all can still be told of a change
+   */
+  void confirm(Delivered delivered, long queriesFromEpoch, long listsFromEpoch, long nowMs) {
+    List<StoredQuery> queries = queriesDeliveredBy(delivered);
+    List<StoredQuery> late =
+        queries.stream().filter(each -> each.planned().firstEpoch() < queriesFromEpoch).toList();
+    List<StoredList> versions = lists.deliveredBy(delivered.getListsVersion());
+    if (!late.isEmpty() || !versions.isEmpty()) {
+      raiseVersion(nowMs);
+      late.forEach(query -> put(query.postponed(queriesFromEpoch)));
+      versions.forEach(list -> lists.start(list, Math.max(list.earliestEpoch(), listsFromEpoch)));
+      replan();
+    }
+    queries.forEach(query -> pending.remove(query.number()));
   }
 
   public Optional<StoredQuery> submittedWith(String owner, String idempotencyKey) {
@@ -154,7 +210,8 @@ public final class QueryState {
    * @param limits null for a command of the first release
    */
   StoredQuery submit(
-      Submit submit, Token token, long firstEpoch, long nowMs, @Nullable SizeLimits limits) {
+      Command command, Token token, long firstEpoch, long nowMs, @Nullable SizeLimits limits) {
+    Submit submit = command.getSubmit();
     Query query = QueryJson.parse(submit.getQueryJson().toByteArray());
     Receipt receipt =
         submit.getReceipt().toBuilder().setOwner(token.getOwner()).setSubmittedAtMs(nowMs).build();
@@ -226,6 +283,9 @@ public final class QueryState {
       limits.requireRoomFor(stored, token);
     }
     version = addedVersion;
+    if (command.getAwaitsSwitches()) {
+      pending.add(number);
+    }
     put(stored);
     // Only now, or a reader could take the new query for a forgotten one.
     lastNumber = number;
@@ -305,9 +365,15 @@ public final class QueryState {
     }
     if (query.isStanding()) {
       raiseVersion(nowMs);
+      if (isPending(number)) {
+        // Nobody has been promised an answer.
+        long firstEpoch = Math.max(query.planned().firstEpoch(), lastEpoch + 1);
+        query = query.postponed(firstEpoch);
+      }
       long notBefore = Math.max(query.planned().firstEpoch() - 1, validFromEpoch);
       query = query.cancelled(Math.max(lastEpoch, notBefore), version, nowMs);
       put(query);
+      pending.remove(number);
       replan();
     }
     return query;
@@ -423,6 +489,7 @@ public final class QueryState {
         .setLastNumber(lastNumber)
         .addAllRefused(refused.values())
         .addAllLists(lists.save())
+        .addAllPending(pending)
         .addAllQueries(byNumber.values().stream().map(StoredQuery::save).toList())
         .build();
   }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Set;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Caller;
@@ -30,6 +31,9 @@ final class RequestApplier {
 
   /** How long a new query's plan has to reach every switch. Chosen by hand: half an epoch. */
   static final long NOTICE_MS = 2_500;
+
+  /** For the first epoch of a list. It is less, so that a prompt delivery postpones nothing. */
+  private static final long LIST_NOTICE_MS = 2_000;
 
   /**
    * The most by which a slow command for a prefix list is moved up to the present. Chosen by hand.
@@ -78,6 +82,17 @@ final class RequestApplier {
    */
   void raiseEnvelopes(Command command) {
     parts.queries.raise(command.getRaiseEnvelopes(), firstEpoch(command), parts.timeMs);
+  }
+
+  /** Nobody asks for this either. One that was held up says too little, and is sent again. */
+  void confirmDelivery(Command command) {
+    if (presentMs(command) == parts.timeMs) {
+      parts.queries.confirm(
+          command.getDelivered(),
+          firstEpoch(command, 2 * TimeBudget.CLOCK_ERROR_MS),
+          firstEpoch(command, LIST_NOTICE_MS),
+          parts.timeMs);
+    }
   }
 
   private Outcome decide(Command command) {
@@ -202,8 +217,7 @@ final class RequestApplier {
     long nowMs = parts.timeMs;
     switch (command.getKindCase()) {
       case SUBMIT -> {
-        return about(
-            parts.queries.submit(command.getSubmit(), token, firstEpoch(command), nowMs, limits));
+        return about(parts.queries.submit(command, token, firstEpoch(command), nowMs, limits));
       }
       case CANCEL -> {
         return about(parts.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
@@ -278,7 +292,8 @@ final class RequestApplier {
             firstEpoch(command),
             presentMs + NOTICE_MS,
             parts.cluster.enrolled().size(),
-            parts.cluster.coordinators()));
+            parts.cluster.coordinators(),
+            command.getAwaitsSwitches()));
     return Outcome.newBuilder()
         .setList(parts.queries.lists().find(name).orElseThrow().head())
         .setListCreated(created)
@@ -318,7 +333,11 @@ final class RequestApplier {
 
   /** The first to start after the notice, and never one that is known to have begun. */
   private long firstEpoch(Command command) {
-    long afterNotice = Epochs.at(presentMs(command) + NOTICE_MS - 1) + 1;
+    return firstEpoch(command, NOTICE_MS);
+  }
+
+  private long firstEpoch(Command command, long noticeMs) {
+    long afterNotice = Epochs.at(presentMs(command) + noticeMs - 1) + 1;
     return Math.max(
         Math.max(afterNotice, parts.answers.highestEpoch() + 2),
         parts.answers.revisions.finalizedBelowEpoch());

@@ -177,6 +177,7 @@ final class StateParts {
             saved.toBuilder()
                 .clearSecrets()
                 .clearRefused()
+                .clearPending()
                 .clearLists()
                 .addAllLists(
                     saved.getListsList().stream()

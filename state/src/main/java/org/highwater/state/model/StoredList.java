@@ -11,8 +11,13 @@ import org.highwater.state.message.SavedList;
  * One version of a prefix list.
  *
  * @param owner who first saved a list of this name
+ * @param earliestEpoch its first epoch, unless the switches are slow to get it
  */
-public record StoredList(ListVersion version, String owner, long savedAtMs) {
+public record StoredList(ListVersion version, String owner, long savedAtMs, long earliestEpoch) {
+  public StoredList with(ListVersion other) {
+    return new StoredList(other, owner, savedAtMs, earliestEpoch);
+  }
+
   public static StoredList load(SavedList saved) {
     PrefixList content = PrefixList.decode(saved.getContent().toByteArray());
     return new StoredList(
@@ -25,7 +30,8 @@ public record StoredList(ListVersion version, String owner, long savedAtMs) {
             saved.getContent().size(),
             content),
         saved.getOwner(),
-        saved.getSavedAtMs());
+        saved.getSavedAtMs(),
+        saved.getEarliestEpoch());
   }
 
   public SavedList save() {
@@ -44,6 +50,7 @@ public record StoredList(ListVersion version, String owner, long savedAtMs) {
         .setLastEpoch(version.lastEpoch())
         .setOwner(owner)
         .setSavedAtMs(savedAtMs)
+        .setEarliestEpoch(earliestEpoch)
         .build();
   }
 }

@@ -12,7 +12,7 @@ import org.highwater.state.message.SavedQuery;
 import org.highwater.wire.codec.PlanCodec;
 
 /**
- * An acknowledged query.
+ * A saved query.
  *
  * @param cancelledAtMs 0 while it stands
  * @param savedBytes the most that it takes in a backup, which is more than it takes in the plan
@@ -80,6 +80,20 @@ public record StoredQuery(
             version),
         receipt,
         nowMs);
+  }
+
+  /** Switches need not be told: it does no harm that they measure it too soon. */
+  public StoredQuery postponed(long firstEpoch) {
+    return new StoredQuery(
+        copy(
+            planned,
+            planned.query(),
+            firstEpoch,
+            planned.lastEpoch(),
+            planned.addedVersion(),
+            planned.changedVersion()),
+        receipt,
+        cancelledAtMs);
   }
 
   public StoredQuery rebased(long firstEpoch, long version) {

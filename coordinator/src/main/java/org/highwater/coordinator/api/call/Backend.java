@@ -1,9 +1,11 @@
 package org.highwater.coordinator.api.call;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
 import org.highwater.consensus.ReplicatedLog;
@@ -15,6 +17,7 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.model.RequestIds;
 import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.NoQuorumException;
 
 /** The rest of the coordinator, as the API uses it. */
@@ -23,6 +26,7 @@ public record Backend(
     ClusterState state,
     ReplicatedLog log,
     CommandSubmitter submitter,
+    DeliveryConfirmer confirmer,
     Fleet fleet,
     Admission admission,
     PrometheusMeterRegistry metrics) {
@@ -31,6 +35,12 @@ public record Backend(
 
   /** Each lost race means that another change got in, at another coordinator or at a first try. */
   private static final int RACES = 200;
+
+  /** Twice the time for which a switch is waited for, and a failover. */
+  private static final Duration DELIVERY = Duration.ofSeconds(6);
+
+  /** A small fleet confirms a change within a few of these. */
+  private static final Duration DELIVERY_POLL = Duration.ofMillis(2);
 
   /**
    * Whether the replicated state has caught up since the start. It may have fallen behind again.
@@ -99,6 +109,29 @@ public record Backend(
           "nothing was saved: this coordinator has yet to hear what traffic the switches have");
     }
     return admission;
+  }
+
+  /**
+   * Blocks until a saved change has reached the switches, or says 503.
+   *
+   * @param read empty until then
+   */
+  public <T> T awaitSwitches(Call call, Supplier<Optional<T>> read) {
+    long endNanos = System.nanoTime() + DELIVERY.toNanos();
+    for (Optional<T> done = read.get(); ; done = read.get()) {
+      if (done.isPresent()) {
+        return done.get();
+      }
+      if (System.nanoTime() - endNanos > 0
+          || !call.clientWaits().getAsBoolean()
+          || Thread.currentThread().isInterrupted()) {
+        throw new Problem(
+            Problem.Kind.UNAVAILABLE,
+            "this was saved, but the switches have yet to confirm it: ask again with the same Idempotency-Key");
+      }
+      confirmer.run();
+      LockSupport.parkNanos(DELIVERY_POLL.toNanos());
+    }
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -21,9 +22,12 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.PrefixListState;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
@@ -34,6 +38,11 @@ import org.highwater.state.model.StoredList;
 public final class PrefixLists {
   /** Of a request: the most prefixes, of IPv6, each with a label of some 100 bytes. */
   public static final int MAX_BYTES = 16 << 20;
+
+  /**
+   * A list whose first epoch is further away takes seconds to send, and no reply waits for that.
+   */
+  private static final long LONGEST_WAITED_FOR_MS = 10_000;
 
   private final Backend backend;
 
@@ -94,9 +103,45 @@ public final class PrefixLists {
         backend.change(
             call,
             Command.newBuilder()
+                .setAwaitsSwitches(true)
                 .setPutList(SavedList.newBuilder().setName(name).setContent(encoded)));
-    return Reply.json(view(outcome.getList(), content))
+    return Reply.json(view(onceAnnounced(call, outcome.getList()), content))
         .withStatus(outcome.getListCreated() ? 201 : 200);
+  }
+
+  /** Waits until the switches have the version and know its first epoch, unless that takes long. */
+  private SavedList onceAnnounced(Call call, SavedList saved) {
+    if (Epochs.startMs(saved.getEarliestEpoch()) - saved.getSavedAtMs() > LONGEST_WAITED_FOR_MS) {
+      return saved;
+    }
+    long firstEpoch = backend.awaitSwitches(call, () -> firstEpochOf(saved));
+    long version = backend.state().catalog().plan().version();
+    backend.awaitSwitches(
+        call,
+        () -> Optional.of(backend.fleet().delivered()).filter(has -> has.planVersion() >= version));
+    return saved.toBuilder().setFirstEpoch(firstEpoch).build();
+  }
+
+  /** A version that was replaced while it was pending has the first epoch of its successor. */
+  private Optional<Long> firstEpochOf(SavedList saved) {
+    Plan plan = backend.state().catalog().plan();
+    if (plan.version() < saved.getId()) {
+      return Optional.empty();
+    }
+    if (saved.getFirstEpoch() != ListVersion.PENDING) {
+      return Optional.of(saved.getFirstEpoch());
+    }
+    Optional<ListVersion> kept =
+        plan.lists().stream()
+            .filter(list -> list.name().equals(saved.getName()) && list.id() >= saved.getId())
+            .findFirst()
+            .filter(
+                list ->
+                    list.id() == saved.getId()
+                        || saved.getEarliestEpoch() >= plan.validFromEpoch());
+    return kept.isEmpty()
+        ? Optional.of(saved.getEarliestEpoch())
+        : kept.filter(list -> !list.isPending()).map(ListVersion::firstEpoch);
   }
 
   private void requireRoomForItsQueries(String name, PrefixList content) {
@@ -184,13 +229,15 @@ public final class PrefixLists {
   }
 
   private ObjectNode view(SavedList list, PrefixList content) {
+    boolean pending = list.getFirstEpoch() == ListVersion.PENDING;
     ObjectNode json =
         Json.object()
             .put("name", list.getName())
             .put("version", list.getNumber())
             .put("owner", list.getOwner())
             .put("saved_at_ms", list.getSavedAtMs())
-            .put("first_epoch", list.getFirstEpoch())
+            .put("first_epoch", pending ? list.getEarliestEpoch() : list.getFirstEpoch())
+            .put("pending", pending)
             .put("prefixes", content.size())
             .put("labels", content.labelCount())
             .put("bytes", content.encoded().remaining());

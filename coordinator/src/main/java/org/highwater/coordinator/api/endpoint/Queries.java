@@ -1,11 +1,13 @@
 package org.highwater.coordinator.api.endpoint;
 
+import java.util.List;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.query.QueryIds;
+import org.highwater.state.machine.QueryState;
 import org.highwater.state.message.Command;
 import org.highwater.state.model.StoredQuery;
 
@@ -33,7 +35,7 @@ final class Queries {
             json -> {
               json.writeStartObject();
               json.writeArrayFieldStart("queries");
-              for (StoredQuery query : backend.state().queries().all()) {
+              for (StoredQuery query : confirmed()) {
                 if ((state == null || state.equals(QueryViews.state(query)))
                     && (owner == null || owner.equals(query.receipt().getOwner()))
                     && (envelope == null
@@ -46,10 +48,20 @@ final class Queries {
             }));
   }
 
+  /** A pending query is not acknowledged, and has no certain first epoch to show. */
+  private List<StoredQuery> confirmed() {
+    QueryState queries = backend.state().queries();
+    return queries.all().stream()
+        .flatMap(query -> queries.findConfirmed(query.number()).stream())
+        .toList();
+  }
+
   Reply show(Call call) {
     backend.catchUp();
-    return Reply.json(
-        QueryViews.current(find(backend, call.pathParameter("id")), backend.admission()));
+    long number = find(backend, call.pathParameter("id")).number();
+    StoredQuery query =
+        backend.awaitSwitches(call, () -> backend.state().queries().findConfirmed(number));
+    return Reply.json(QueryViews.current(query, backend.admission()));
   }
 
   Reply cancel(Call call) {

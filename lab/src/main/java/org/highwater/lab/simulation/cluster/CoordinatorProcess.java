@@ -6,12 +6,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.highwater.aggregation.report.ReportNode;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
@@ -19,7 +21,9 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedMember;
 import org.highwater.state.message.Tick;
+import org.highwater.state.model.StoredQuery;
 import org.highwater.state.submit.AnswerProposer;
+import org.highwater.state.submit.DeliveryConfirmer;
 import org.jspecify.annotations.Nullable;
 
 /** The real report path, state machine and proposals of one coordinator, on a simulated host. */
@@ -40,6 +44,7 @@ public final class CoordinatorProcess {
   private final SplittableRandom random;
   private @Nullable Replica replica;
   private @Nullable ReportNode node;
+  private @Nullable DeliveryConfirmer confirmer;
 
   CoordinatorProcess(
       Host host,
@@ -87,12 +92,16 @@ public final class CoordinatorProcess {
                 new ChunkPool(HELD_BYTES),
                 TimeBudget.DEFAULT),
             metrics);
+    confirmer = new DeliveryConfirmer(fresh.state, fresh, node.fleet());
     network.listen(member().getPeer(), host, node.peers());
     network.listen(member().getSwitches(), host, node.switches());
     host.after(random.nextInt(50, 1_000), () -> consensus.join(host, fresh));
     host.loop(
         () -> {
           requireNonNull(node).tick();
+          if (consensus.leader() == host) {
+            requireNonNull(confirmer).run();
+          }
           return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0L);
         });
     host.after(MAINTENANCE_MS, this::maintain);
@@ -122,6 +131,17 @@ public final class CoordinatorProcess {
       replica
           .append(command.setTimestampMs(timeMs()).build().toByteArray(), Duration.ofMillis(1_500))
           .thenAccept(reply -> host.execute(() -> onReply.accept(reply)));
+    }
+  }
+
+  /** As the API does before its 201. A crash ends the wait. */
+  void awaitSwitches(long query, Consumer<PlannedQuery> onConfirmed) {
+    Optional<StoredQuery> confirmed = requireNonNull(replica).state.queries().findConfirmed(query);
+    if (confirmed.isPresent()) {
+      onConfirmed.accept(confirmed.get().planned());
+    } else {
+      requireNonNull(confirmer).run();
+      host.after(ReportNode.TICK_MS, () -> awaitSwitches(query, onConfirmed));
     }
   }
 

@@ -80,7 +80,7 @@ public final class Operator {
             .setEnvelopeTotal(question.envelope(cluster.traffic.mostRecords()))
             .setEnvelopeBusiestSwitch(question.envelope(cluster.traffic.mostRecordsAtOneSwitch()));
     request(
-        Command.newBuilder().setSubmit(submit),
+        Command.newBuilder().setSubmit(submit).setAwaitsSwitches(true),
         planned -> {
           cluster.seen.acknowledged(question, planned);
           if (temporary) {
@@ -105,11 +105,19 @@ public final class Operator {
     }
     CoordinatorProcess asked =
         cluster.coordinators.get(random.nextInt(cluster.coordinators.size()));
+    Consumer<PlannedQuery> answer =
+        planned -> {
+          if (answered.add(id)) {
+            onSaved.accept(planned);
+          }
+        };
     asked.append(
         command,
         reply -> {
-          if (answered.add(id)) {
-            onSaved.accept(savedIn(reply));
+          if (command.getAwaitsSwitches()) {
+            asked.awaitSwitches(savedIn(reply).number(), answer);
+          } else {
+            answer.accept(savedIn(reply));
           }
         });
     cluster.timeline.after(RETRY_MS, () -> attempt(id, command, onSaved));

@@ -97,10 +97,12 @@ final class LateNotLost implements Invariant {
     return Faults.impair(faults.stream().filter(fault -> fault.kind().kills()).toList(), device);
   }
 
-  /** It measures by the plan that it has, and cannot go back for a query that it hears of later. */
+  /** One that was itself cut off cannot go back for a query that it hears of later. */
   private static boolean wasUninformed(Evidence run, Evidence.Expected expected, Host device) {
     Observations.Asked asked = expected.asked();
-    return !run.faults.during(asked.acknowledgedMs(), Epochs.startMs(expected.epoch())).isEmpty()
+    long startMs = Epochs.startMs(expected.epoch());
+    return Faults.impair(
+            run.faults.during(Math.min(asked.acknowledgedMs(), startMs), startMs), device)
         && run.seen.uplinks.arrivals.stream()
             .anyMatch(
                 arrival ->

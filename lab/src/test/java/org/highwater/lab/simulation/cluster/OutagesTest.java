@@ -124,7 +124,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-3: a list's version takes effect whether or not the switches have it")
   void aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch() {
     assertThat(missingAfterOutage(0, () -> putList("acme"))).isEmpty();
   }
@@ -135,7 +134,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("K-13: a query's first epoch is fixed whether or not the switches have it")
   void aQueryThatWasSavedJustBeforeAnOutageHasEverySwitch() {
     assertThat(missingAfterOutage(0, () -> submit("dst_ip"))).isEmpty();
   }
@@ -343,6 +341,11 @@ class OutagesTest {
     Caller.Builder caller =
         Caller.newBuilder().setRequest("request-" + requests++).setToken(cluster.seen.tokenId());
     cluster.consensus.commit(
-        command.setCaller(caller).setTimestampMs(timeline.nowMs()).build().toByteArray());
+        command
+            .setAwaitsSwitches(true)
+            .setCaller(caller)
+            .setTimestampMs(timeline.nowMs())
+            .build()
+            .toByteArray());
   }
 }

@@ -1,0 +1,138 @@
+package org.highwater.aggregation.ingest;
+
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.list.ListLimits;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.PeerHeartbeat;
+
+/**
+ * How much of the plan has reached the whole fleet. Each home tells the least that its switches
+ * have confirmed, and a version is delivered once such homes cover every switch that lately had
+ * one. A switch that is away or does not confirm is waited for only so long. That time stands still
+ * in an outage of the coordinators, which is no fault of the switch.
+ */
+public final class PlanDelivery {
+  /** Long enough for a switch to change homes, or to connect again after an outage. */
+  private static final int PATIENCE_MS = 2_500;
+
+  private record Due(long version, long atMs) {}
+
+  private record Seen(BitSet switches, long fromMs) {}
+
+  private record Home(BitSet switches, Delivery confirmed) {}
+
+  /** The newest version that has had its time, and those that have not. */
+  private static final class Overdue {
+    final Deque<Due> later = new ArrayDeque<>();
+    long version;
+
+    void advanceTo(long nowMs) {
+      while (!later.isEmpty() && later.element().atMs() <= nowMs) {
+        version = later.remove().version();
+      }
+    }
+  }
+
+  private final Overdue plans = new Overdue();
+  private final Overdue lists = new Overdue();
+  private final Deque<Seen> seen = new ArrayDeque<>();
+  private final Map<String, Home> homes = new HashMap<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private long tickedMs;
+
+  /** Counts only the time in which this node runs, and has a majority. */
+  private long servedMs;
+
+  private volatile Delivery delivered = Delivery.NONE;
+
+  /** Safe for any thread. */
+  public Delivery delivered() {
+    return delivered;
+  }
+
+  void setCatalog(Catalog next) {
+    if (catalog == Catalog.EMPTY) {
+      seen.add(new Seen(next.enrolled().toBitSet(), servedMs));
+    }
+    Plan plan = next.plan();
+    if (plan.version() != catalog.plan().version()) {
+      long bytes =
+          plan.lists().stream()
+              .filter(list -> list.id() > delivered.listsVersion())
+              .mapToLong(ListVersion::bytes)
+              .sum();
+      long sendingMs = ListLimits.sendingMs(bytes, plan.switches(), next.members().size());
+      plans.later.add(new Due(plan.version(), servedMs + PATIENCE_MS));
+      lists.later.add(new Due(plan.version(), servedMs + PATIENCE_MS + sendingMs));
+    }
+    catalog = next;
+  }
+
+  /** Takes any coordinator's word for its switches, this one's too. */
+  public void hear(String coordinator, BitSet switches, PeerHeartbeat heartbeat) {
+    Delivery confirmed = new Delivery(heartbeat.getPlanDelivered(), heartbeat.getListsDelivered());
+    homes.put(coordinator, new Home(switches, confirmed));
+    if (seen.isEmpty() || servedMs - seen.getLast().fromMs() >= TimeBudget.SWITCH_HEARTBEAT_MS) {
+      seen.add(new Seen(new BitSet(), servedMs));
+    }
+    seen.getLast().switches().or(switches);
+  }
+
+  public void tick(long nowMs, boolean hasMajority) {
+    servedMs += hasMajority ? Math.min(nowMs - tickedMs, TimeBudget.PAUSE_TOLERANCE_MS) : 0;
+    tickedMs = nowMs;
+    plans.advanceTo(servedMs);
+    lists.advanceTo(servedMs);
+    while (seen.size() > 1 && servedMs - seen.element().fromMs() > PATIENCE_MS) {
+      seen.remove();
+    }
+    if (!isWhole(delivered)) {
+      BitSet awaited = new BitSet();
+      seen.forEach(each -> awaited.or(each.switches()));
+      awaited.and(catalog.enrolled().toBitSet());
+      delivered =
+          new Delivery(
+              Math.max(plans.version, confirmedBy(awaited, Delivery::planVersion)),
+              Math.max(lists.version, confirmedBy(awaited, Delivery::listsVersion)));
+    }
+  }
+
+  private long confirmedBy(BitSet switches, ToLongFunction<Delivery> part) {
+    ToLongFunction<Home> confirmed = home -> part.applyAsLong(home.confirmed());
+    BitSet rest = (BitSet) switches.clone();
+    long version = catalog.plan().version();
+    for (Home home :
+        homes.values().stream().sorted(Comparator.comparingLong(confirmed).reversed()).toList()) {
+      if (rest.intersects(home.switches())) {
+        rest.andNot(home.switches());
+        version = Math.min(version, confirmed.applyAsLong(home));
+      }
+    }
+    return rest.isEmpty() ? version : 0;
+  }
+
+  boolean isWhole(Delivery delivery) {
+    return Math.min(delivery.planVersion(), delivery.listsVersion()) >= catalog.plan().version();
+  }
+
+  /** The lesser of what some switches have and what one more has, unless its time is up. */
+  Delivery least(Delivery ofOthers, long planVersion, long listsVersion) {
+    boolean lacksPlan = planVersion < ofOthers.planVersion() && planVersion >= plans.version;
+    boolean lacksList = listsVersion < ofOthers.listsVersion() && listsVersion >= lists.version;
+    return lacksPlan || lacksList
+        ? new Delivery(
+            lacksPlan ? planVersion : ofOthers.planVersion(),
+            lacksList && planVersion >= plans.version ? listsVersion : ofOthers.listsVersion())
+        : ofOthers;
+  }
+}

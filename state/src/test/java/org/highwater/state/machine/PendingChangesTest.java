@@ -1,0 +1,126 @@
+package org.highwater.state.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Delivered;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.model.StoredQuery;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A query, or a list's new version, gets its first epoch once the switches have it. */
+class PendingChangesTest {
+  private static final long NOW = Epochs.at(Replica.START_MS);
+
+  private Replica replica;
+
+  @BeforeEach
+  void form(@TempDir Path directory) throws IOException {
+    replica = new Replica(directory).formed(1);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  void aQueryThatIsDeliveredInTimeKeepsItsFirstEpoch() {
+    PlannedQuery query = submit();
+    deliver(query.addedVersion() - 1);
+    assertThat(replica.state.queries().findConfirmed(query.number())).isEmpty();
+
+    replica.nowMs += 4_000;
+    deliver(query.addedVersion());
+    assertThat(confirmed(query)).isEqualTo(query);
+  }
+
+  @Test
+  void oneThatWaitsThroughAnOutageAndASnapshotBeginsAfterIt(@TempDir Path directory)
+      throws IOException {
+    PlannedQuery query = submit();
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+    replica.run(3);
+    assertThat(replica.state.latest(query.number(), query.firstEpoch())).isNull();
+
+    deliver(query.addedVersion());
+    assertThat(confirmed(query).firstEpoch()).isEqualTo(NOW + 4);
+    assertThat(replica.state.firstUnpublishedEpoch(query.number())).isEqualTo(NOW + 4);
+  }
+
+  @Test
+  void aConfirmationThatWasHeldUpFixesNothing() {
+    PlannedQuery query = submit();
+    replica.run(3);
+    replica.nowMs = Replica.START_MS;
+    deliver(query.addedVersion());
+
+    assertThat(replica.state.queries().findConfirmed(query.number())).isEmpty();
+  }
+
+  @Test
+  void oneThatIsCancelledWhileItWaitsIsOwedNoAnswer() {
+    PlannedQuery query = submit();
+    replica.run(3);
+    PlannedQuery cancelled = replica.cancel(query.number());
+
+    assertThat(cancelled.lastEpoch()).isEqualTo(cancelled.firstEpoch() - 1);
+    assertThat(confirmed(query)).isEqualTo(cancelled);
+  }
+
+  @Test
+  void aListKeepsItsVersionUntilTheNewestIsDelivered() {
+    putList("zenith");
+    long replaced = putList("acme");
+    long newest = putList("zulu");
+    replica.run(3);
+    deliver(replaced);
+    assertThat(versionIn(NOW + 100)).isEqualTo(1);
+
+    deliver(newest);
+    assertThat(versionIn(NOW + 3)).isEqualTo(1);
+    assertThat(versionIn(NOW + 4)).isEqualTo(3);
+  }
+
+  private PlannedQuery submit() {
+    Command.Builder submission = replica.submission("", 1_000).setAwaitsSwitches(true);
+    return StoredQuery.load(replica.request(submission).getQuery()).planned();
+  }
+
+  private PlannedQuery confirmed(PlannedQuery query) {
+    return replica.state.queries().findConfirmed(query.number()).orElseThrow().planned();
+  }
+
+  private void deliver(long version) {
+    replica.apply(
+        Command.newBuilder()
+            .setDelivered(Delivered.newBuilder().setPlanVersion(version).setListsVersion(version)));
+  }
+
+  private int versionIn(long epoch) {
+    return replica.state.catalog().plan().list("customers", epoch).map(ListVersion::number).get();
+  }
+
+  private long putList(String label) {
+    PrefixList list = PrefixList.of(Map.of(Prefixes.parse("10.0.0.0/8").orElseThrow(), label));
+    SavedList.Builder saved =
+        SavedList.newBuilder().setName("customers").setContent(ByteString.copyFrom(list.encoded()));
+    return replica
+        .request(Command.newBuilder().setPutList(saved).setAwaitsSwitches(true))
+        .getList()
+        .getId();
+  }
+}
