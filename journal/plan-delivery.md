@@ -1,7 +1,7 @@
 # A query saved at the last moment
 
 **Outcome.** A new query now leaves for the switches at once, from any coordinator, and a switch waits up to 2.5 s to begin an epoch until it knows that its plan is complete. When all coordinators were killed just after a 201, 3 of 80 queries lacked a switch for good, where 41 had.
-A window of about 10 ms remains.
+A window of about 10 ms remained, which [K-13](bugs/K-13-first-epochs-lack-switches.md) later closed.
 
 ## The problem
 

@@ -1,23 +1,28 @@
-# K-13. A new query's first epochs can lack switches for good
-
-**Open.** If the coordinators fail within moments of a 201, the switches never hear of the query. Its answers for the outage are `no_data` or partial, and no revision adds them.
+# K-13. A new query's first epochs could lack switches for good
 
 ## How it showed
 
-Three of 80 queries that were aimed at such a moment had it. In the simulation it happens every time that the coordinators pause as the query is saved.
+If the coordinators failed within moments of a 201, the switches never heard of the query. Its answers for the outage were `no_data` or partial, and no revision added them.
+Three of 80 queries that were aimed at such a moment had it. In the simulation it happened every time that the coordinators paused as the query was saved.
 
 ## Cause
 
-A query's first epoch is fixed when it is saved, whether or not any switch gets the plan.
+A query's first epoch was fixed when it was saved, whether or not any switch got the plan.
 
 ## Fix
 
-None has been tried yet. Hold the 201 until the connected switches have the plan, which costs one round of the fleet. [PF-3](PF-3-outage-after-a-list-change.md) has the same cause.
+Saving takes [two steps](../../docs/protocol.md#the-plan). The query is pending until the switches have confirmed it, with the contents of its lists. A second command then fixes its first epoch, and only then is it acknowledged, listed or answered.
+Holding the 201 alone would not do: a retry after the outage would get a first epoch that no switch had measured.
+
+A switch that does not confirm within 2.5 s of the coordinators' working time is taken to be unhealthy, and is not waited for.
 
 ## Test
 
-`OutagesTest.aQueryThatWasSavedJustBeforeAnOutageHasEverySwitch` is marked as expected to fail. Its control waits 1.5 s before the outage.
+`OutagesTest.aQueryThatWasSavedJustBeforeAnOutageHasEverySwitch` failed before the fix, and the test after it moves the outage through the delivery. `PendingChangesTest`, `PlanDeliveryTest` and `DeliveryTest` cover the state, the waiting and the API.
+The simulation's `PlanArrives` and `LateNotLost`, and `NEW_QUERY` of `lab check`, no longer excuse a query that was saved as the majority fell.
 
 ## Cost
 
-None, since nothing has been changed.
+A submission takes a second commit and a round of the fleet. With 3 coordinators and 5 idle switches on three shared cores, its median went from about 50 ms to about 60 ms (180 submissions each).
+In a fleet of 4,000, one that closely follows another should wait up to 250 ms, which was not measured. For up to 4 s after a switch fails, submissions wait up to 2.5 s.
+The log has the new command `Delivered`, and commands, snapshots, heartbeats and messages to switches have new fields. Earlier entries are applied as before.

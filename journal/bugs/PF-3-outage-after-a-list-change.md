@@ -1,23 +1,30 @@
-# PF-3. An outage just after a list's change leaves its queries without data
+# PF-3. An outage just after a list's change left its queries without data
 
-**Open.** If the majority is lost before the switches have a list's new version, queries that use the list are `no_data`, or lack switches, until it returns. No revision adds them.
+**Open.** Each replacement of a list has a moment, before its reply unless that says `pending`, in which its first epoch is on its way to the switches. If every coordinator that knows it fails just then, the list's queries lack those switches until the outage ends.
 
 ## How it showed
 
 All coordinators were paused 0 to 300 ms after a list was replaced. In one run two were down for six minutes, and 71 epochs in a row were `no_data`.
+The window was as long as the list took to send, which is up to 32 s for 4,000 switches.
 
 ## Cause
 
-A version's first epoch is fixed when it is saved, whether or not any switch gets it. Only a switch's home sends the content, and only when asked.
+A version's first epoch was fixed when it was saved, whether or not any switch got it.
 
 ## Fix
 
-None has been tried yet. Save and send the version first, and commit its first epoch once the connected switches hold it. Let any coordinator send the content.
+A new version is [pending](../../docs/protocol.md#the-plan) until the switches have its content, and the one before stays in force. A second command then fixes its first epoch, which leaves for the switches at once.
+The reply waits until they have confirmed that too. As before, only switches whose seals name an answer's version are in it.
+
+What remains is one commit and one message, whatever the list's size. More rounds would only move it: switches that must all change versions at one epoch, over links that can fail at any moment, face the two generals' problem.
+A switch would have to measure by both versions while it is in doubt, which the budgets do not allow for. That was not tried. Nor was moving the first epoch afterwards to where most switches changed, which would mend the case that none had heard.
 
 ## Test
 
-`OutagesTest.aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch` is marked as expected to fail. Its control waits 1.5 s before the outage.
+`OutagesTest.aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch` failed before the fix. `PendingChangesTest` and `DeliveryTest` cover the state and the API.
+`OutagesTest.aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch` shows the rest, and is marked as expected to fail.
 
 ## Cost
 
-None, since nothing has been changed.
+With 3 coordinators and 5 idle switches on three shared cores, replacing a small list took a median of about 105 ms, where it took about 40 ms. A reply waits up to 3 s for a larger list, and some seconds just after a switch has failed.
+Lists have the new field `pending`. [K-13](K-13-first-epochs-lack-switches.md) has the changes of format.

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -62,6 +63,10 @@ public final class Observations {
 
   public List<Revision> revisions(long query, long epoch) {
     return answers.getOrDefault(new Slot(query, epoch), List.of());
+  }
+
+  Plan plan() {
+    return committed.catalog().plan();
   }
 
   String tokenId() {

@@ -11,6 +11,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.plan.ListVersion;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -20,6 +21,8 @@ import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of healthy switches' reports while three coordinators restart or are away. */
@@ -126,6 +129,8 @@ class OutagesTest {
   @Test
   void aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch() {
     assertThat(missingAfterOutage(0, () -> putList("acme"))).isEmpty();
+    assertThat(cluster.seen.revisions(1, EPOCH + 7).get(0).answer().lists())
+        .containsEntry("customers", 2);
   }
 
   @Test
@@ -136,6 +141,26 @@ class OutagesTest {
   @Test
   void aQueryThatWasSavedJustBeforeAnOutageHasEverySwitch() {
     assertThat(missingAfterOutage(0, () -> submit("dst_ip"))).isEmpty();
+    assertThat(cluster.seen.revisions(2, EPOCH + 6)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 30, 45, 60, 80, 120})
+  void soHasOneThatWasOnItsWayToTheSwitches(int afterMs) {
+    assertThat(missingAfterOutage(afterMs, () -> submit("dst_ip"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("PF-3: the switches may not hear that a list's first epoch has been fixed")
+  void aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch() {
+    Runnable change =
+        () -> {
+          putList("acme");
+          for (int ms = 0; ms < 1_000 && newestList().isPending(); ms++) {
+            timeline.runUntil(timeline.nowMs() + 1);
+          }
+        };
+    assertThat(missingAfterOutage(0, change)).isEmpty();
   }
 
   @Test
@@ -311,6 +336,10 @@ class OutagesTest {
           .filter(to -> to != from)
           .forEach(to -> cluster.network.way(from, to).cuts += by);
     }
+  }
+
+  private ListVersion newestList() {
+    return cluster.seen.plan().newestList("customers").orElseThrow();
   }
 
   private void putList(String label) {

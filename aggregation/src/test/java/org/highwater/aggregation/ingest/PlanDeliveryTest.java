@@ -1,0 +1,79 @@
+package org.highwater.aggregation.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.plan.Plan;
+import org.highwater.wire.message.PeerHeartbeat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Two homes have two switches each, and version 2 of the plan has just been saved. */
+class PlanDeliveryTest {
+  private final PlanDelivery delivery = new PlanDelivery();
+  private long nowMs;
+
+  @BeforeEach
+  void save() {
+    setVersion(1);
+    hear("a", "0-1", 1);
+    hear("b", "2-3", 1);
+    setVersion(2);
+    hear("a", "0-1", 2);
+  }
+
+  @Test
+  void itIsDeliveredWhenEveryHomeSaysSo() {
+    assertThat(deliveredAfter(100, true)).isEqualTo(1);
+    hear("b", "2-3", 2);
+    assertThat(deliveredAfter(100, true)).isEqualTo(2);
+  }
+
+  @Test
+  void switchesThatChangeHomesAreWaitedFor() {
+    hear("b", "", 2);
+    assertThat(deliveredAfter(1_000, true)).isLessThan(2);
+    hear("a", "0-3", 2);
+    assertThat(deliveredAfter(100, true)).isEqualTo(2);
+  }
+
+  @Test
+  void theWaitStandsStillInAnOutageAndThenEnds() {
+    assertThat(deliveredAfter(60_000, false)).isEqualTo(1);
+    nowMs += 60_000;
+    assertThat(deliveredAfter(2_000, true)).isEqualTo(1);
+    assertThat(deliveredAfter(500, true)).isEqualTo(2);
+  }
+
+  @Test
+  void aSwitchThatLetItsTimePassHoldsUpNoLaterVersion() {
+    assertThat(delivery.least(new Delivery(2, 2), 1, 1)).isEqualTo(new Delivery(1, 1));
+    deliveredAfter(2_500, true);
+    setVersion(3);
+    assertThat(delivery.least(new Delivery(3, 3), 1, 1)).isEqualTo(new Delivery(3, 3));
+  }
+
+  private long deliveredAfter(int ms, boolean hasMajority) {
+    for (int passed = 0; passed < ms; passed += 100) {
+      nowMs += 100;
+      delivery.tick(nowMs, hasMajority);
+    }
+    return delivery.delivered().planVersion();
+  }
+
+  private void setVersion(long version) {
+    Plan plan = new Plan(version, 1, 0, 0, 4, List.of());
+    delivery.setCatalog(new Catalog(plan, DeviceSet.parse("0-3"), List.of(), Set.of()));
+  }
+
+  private void hear(String home, String switches, long version) {
+    delivery.hear(
+        home,
+        DeviceSet.parse(switches).toBitSet(),
+        PeerHeartbeat.newBuilder().setPlanDelivered(version).setListsDelivered(version).build());
+  }
+}

@@ -1,0 +1,59 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.api.Node.ADMIN;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.highwater.coordinator.api.Node.Response;
+import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.Test;
+
+/** A query or a list is acknowledged only once the switches have it. */
+class DeliveryTest extends TwoNodes {
+  private static final Delivery EVERYTHING = new Delivery(Long.MAX_VALUE, Long.MAX_VALUE);
+
+  @Test
+  void aQueryIsNeitherAcknowledgedNorListedUntilThen() throws InterruptedException {
+    CompletableFuture<Response> reply = savedButNotDelivered(a::submit);
+    assertThat(b.get("/v1/queries").json().get("queries")).isEmpty();
+    assertThat(reply).isNotDone();
+
+    fleet.nowMs += 20_000;
+    fleet.delivered = EVERYTHING;
+    assertThat(reply.join().number("first_epoch")).isEqualTo(Epochs.at(fleet.nowMs) + 1);
+    assertThat(b.get("/v1/queries").json().get("queries")).hasSize(1);
+  }
+
+  @Test
+  void aListsReplyNamesTheEpochFromWhichItReallyHolds() throws InterruptedException {
+    put("zenith");
+    CompletableFuture<Response> reply = savedButNotDelivered(() -> put("acme"));
+    assertThat(b.get("/v1/lists/customers").json().get("pending").asBoolean()).isTrue();
+    assertThat(reply).isNotDone();
+
+    fleet.nowMs += 20_000;
+    fleet.delivered = EVERYTHING;
+    assertThat(reply.join().number("first_epoch")).isEqualTo(Epochs.at(fleet.nowMs) + 1);
+    assertThat(b.get("/v1/lists/customers").json().get("pending").asBoolean()).isFalse();
+    assertThat(put("acme").json()).isEqualTo(reply.join().json());
+  }
+
+  private CompletableFuture<Response> savedButNotDelivered(Supplier<Response> request)
+      throws InterruptedException {
+    fleet.delivered = Delivery.NONE;
+    long version = a.backend.state().catalog().plan().version();
+    CompletableFuture<Response> reply =
+        CompletableFuture.supplyAsync(request, task -> new Thread(task).start());
+    while (a.backend.state().catalog().plan().version() == version && !reply.isDone()) {
+      Thread.sleep(5);
+    }
+    return reply;
+  }
+
+  private Response put(String label) {
+    String body = "{\"entries\": {\"10.0.0.0/8\": \"" + label + "\"}}";
+    return a.send(ADMIN, "PUT", "/v1/lists/customers", body);
+  }
+}
