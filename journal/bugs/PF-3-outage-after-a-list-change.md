@@ -26,5 +26,5 @@ A switch would have to measure by both versions while it is in doubt, which the 
 
 ## Cost
 
-With 3 coordinators and 5 idle switches on three shared cores, replacing a small list took a median of about 105 ms, where it took about 40 ms. A reply waits up to 3 s for a larger list, and some seconds just after a switch has failed.
+With 3 coordinators and 5 idle switches on three shared cores, replacing a small list took a median of about 105 ms, where it took about 40 ms. A reply waits some seconds for a larger list, and just after a switch has failed.
 Lists have the new field `pending`. [K-13](K-13-first-epochs-lack-switches.md) has the changes of format.

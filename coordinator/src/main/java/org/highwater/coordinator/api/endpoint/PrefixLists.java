@@ -39,10 +39,8 @@ public final class PrefixLists {
   /** Of a request: the most prefixes, of IPv6, each with a label of some 100 bytes. */
   public static final int MAX_BYTES = 16 << 20;
 
-  /**
-   * A list whose first epoch is further away takes seconds to send, and no reply waits for that.
-   */
-  private static final long LONGEST_WAITED_FOR_MS = 10_000;
+  /** No reply waits for a list that takes longer to send. Chosen by hand. */
+  private static final long LONGEST_SENDING_MS = 3_000;
 
   private final Backend backend;
 
@@ -105,13 +103,19 @@ public final class PrefixLists {
             Command.newBuilder()
                 .setAwaitsSwitches(true)
                 .setPutList(SavedList.newBuilder().setName(name).setContent(encoded)));
-    return Reply.json(view(onceAnnounced(call, outcome.getList()), content))
+    return Reply.json(view(onceAnnounced(call, outcome.getList(), encoded.size()), content))
         .withStatus(outcome.getListCreated() ? 201 : 200);
   }
 
   /** Waits until the switches have the version and know its first epoch, unless that takes long. */
-  private SavedList onceAnnounced(Call call, SavedList saved) {
-    if (Epochs.startMs(saved.getEarliestEpoch()) - saved.getSavedAtMs() > LONGEST_WAITED_FOR_MS) {
+  private SavedList onceAnnounced(Call call, SavedList saved, int bytes) {
+    Catalog catalog = backend.state().catalog();
+    long sendingMs =
+        ListLimits.sendingMs(bytes, catalog.plan().switches(), catalog.members().size());
+    // This shows the lists that are queued ahead of it too.
+    long noticeMs = Epochs.startMs(saved.getEarliestEpoch()) - saved.getSavedAtMs();
+    if (sendingMs > LONGEST_SENDING_MS
+        || noticeMs > LONGEST_SENDING_MS + 3 * Epochs.LENGTH_MS / 2) {
       return saved;
     }
     long firstEpoch = backend.awaitSwitches(call, () -> firstEpochOf(saved));
