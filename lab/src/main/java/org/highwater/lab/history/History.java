@@ -211,12 +211,4 @@ public final class History {
               cancel.map(Call::receivedMs).orElse(Long.MAX_VALUE)));
     }
   }
-
-  /** A query can be saved by an attempt whose reply is lost, long before a retry gets the 201. */
-  private static long savedMs(Call first, Call saved) {
-    long statedMs = saved.requiredReply().path("submitted_at_ms").asLong(saved.receivedMs());
-    return saved.equals(first)
-        ? saved.receivedMs()
-        : Math.max(first.sentMs(), Math.min(statedMs, saved.receivedMs()));
-  }
 }
