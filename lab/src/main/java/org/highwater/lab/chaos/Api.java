@@ -17,11 +17,14 @@ import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.history.Recording;
+import org.highwater.lab.history.SavedLists;
 import org.jspecify.annotations.Nullable;
 
 /** Plain HTTP to one named coordinator, with no retries of its own and every call recorded. */
 final class Api {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final String LIST_PATH = "/v1/lists/" + SavedLists.NAME;
 
   private final Target target;
   private final Recording recording;
@@ -44,6 +47,34 @@ final class Api {
   Call cancel(String coordinator, String id) throws InterruptedException {
     HttpRequest.Builder request = request(coordinator, "/v1/queries/" + id).DELETE();
     return call(Ask.CANCEL, coordinator, id, null, request, Api::parse);
+  }
+
+  Call putList(String coordinator, String key, JsonNode body) throws InterruptedException {
+    return change(Ask.PUT_LIST, coordinator, "PUT", LIST_PATH, key, body);
+  }
+
+  Call showList(String coordinator) throws InterruptedException {
+    return call(Ask.SHOW_LIST, coordinator, "", null, request(coordinator, LIST_PATH), Api::parse);
+  }
+
+  Call nameSwitch(String coordinator, String key, JsonNode body) throws InterruptedException {
+    return change(Ask.NAME_SWITCH, coordinator, "PATCH", "/v1/devices", key, body);
+  }
+
+  Call showName(String coordinator) throws InterruptedException {
+    return call(
+        Ask.SHOW_NAME, coordinator, "", null, request(coordinator, "/v1/devices/0"), Api::parse);
+  }
+
+  private Call change(
+      Ask ask, String coordinator, String method, String path, String key, JsonNode body)
+      throws InterruptedException {
+    HttpRequest.Builder request =
+        request(coordinator, path)
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", key)
+            .method(method, HttpRequest.BodyPublishers.ofString(body.toString()));
+    return call(ask, coordinator, key, body, request, Api::parse);
   }
 
   void list(String coordinator) throws InterruptedException {

@@ -168,6 +168,10 @@ public final class Clients implements AutoCloseable {
     return api;
   }
 
+  Operators operators() {
+    return operators;
+  }
+
   Recording recording() {
     return recording;
   }

@@ -27,7 +27,7 @@ final class FaultContext {
   final Cluster cluster;
   final Disks disks;
   final Random random;
-  private final Clients clients;
+  final Clients clients;
   private final RecordFiles files;
   private final int number;
   private final FaultKind kind;

@@ -50,10 +50,15 @@ public enum FaultKind {
   FLAPPING(Needs.ISOLATION, NetworkFaults::flap),
   LOSS(Needs.ISOLATION, s -> NetworkFaults.lose(s, s.anyCoordinator())),
   SWITCH_LOSS(Needs.ISOLATION, s -> NetworkFaults.lose(s, s.thirdOfSwitches())),
-  SLOW_LINK(Needs.ISOLATION, NetworkFaults::throttle);
+  SLOW_LINK(Needs.ISOLATION, NetworkFaults::throttle),
+  LIST_FAILOVER(Needs.ASKING, s -> new ChangeFaults(s).listInAFailover()),
+  LIST_OUTAGE(Needs.ASKING, s -> new ChangeFaults(s).listBeforeAnOutage()),
+  CHANGES_THROUGH_PAUSE(Needs.ASKING, s -> new ChangeFaults(s).changesThroughAPause());
 
   private enum Needs {
     NOTHING,
+    /** To be asked for by name, so that the seeds of runs without it keep their meaning. */
+    ASKING,
     ISOLATION,
     MOUNTS
   }
@@ -90,7 +95,14 @@ public enum FaultKind {
    * @param isolated whether the lab has network namespaces, and so is run by root
    */
   public boolean isPossible(boolean isolated) {
-    return needs == Needs.NOTHING || (isolated && (needs == Needs.ISOLATION || Disks.canMount()));
+    return needs == Needs.NOTHING
+        || needs == Needs.ASKING
+        || (isolated && (needs == Needs.ISOLATION || Disks.canMount()));
+  }
+
+  /** Whether a run that names no kinds has it, where it is possible. */
+  public boolean isUsual() {
+    return needs != Needs.ASKING;
   }
 
   void inject(FaultContext stage) throws IOException, InterruptedException {

@@ -44,8 +44,9 @@ final class Operators {
   private final ExecutorService clients = Executors.newFixedThreadPool(CLIENTS);
   private final Semaphore free = new Semaphore(CLIENTS);
   private long step;
+  private boolean hasExtraQueries;
 
-  private interface Request {
+  interface Request {
     Call send(String coordinator) throws InterruptedException;
   }
 
@@ -78,6 +79,18 @@ final class Operators {
             return null;
           });
     }
+  }
+
+  /** One that is no part of the mix, and stands until the end. */
+  void submitExtra(ObjectNode query) throws InterruptedException {
+    hasExtraQueries = true;
+    if (submit(query).isEmpty()) {
+      throw new IllegalStateException("there is no room for " + query);
+    }
+  }
+
+  boolean hasExtraQueries() {
+    return hasExtraQueries;
   }
 
   /** Returns the last epoch that any query has. */

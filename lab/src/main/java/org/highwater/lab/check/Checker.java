@@ -23,6 +23,7 @@ public final class Checker {
     Conditions conditions = new Conditions(history);
     Findings findings = new Findings();
     new QueryChecks(history, findings).run();
+    new ChangeChecks(history, findings).run();
     new AnswerChecks(history, findings).run(conditions);
     List<EpochChecks.Outcome> outcomes = new EpochChecks(history, conditions, findings).run();
     new ServiceChecks(history, conditions, findings).run();

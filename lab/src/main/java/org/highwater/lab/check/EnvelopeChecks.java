@@ -19,6 +19,7 @@ import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
+import org.highwater.lab.history.SavedLists;
 import org.highwater.lab.oracle.Demand;
 import org.highwater.lab.oracle.Replay;
 import org.highwater.lab.traffic.Workload;
@@ -152,6 +153,7 @@ final class EnvelopeChecks {
   private List<Demand> demands(Replay traffic, long epoch, List<AcknowledgedQuery> queries) {
     return Demand.of(
         traffic,
+        new SavedLists(history)::entries,
         epoch,
         history.run.honest(),
         queries.stream().map(AcknowledgedQuery::query).toList());

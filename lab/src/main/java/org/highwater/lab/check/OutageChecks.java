@@ -3,6 +3,8 @@ package org.highwater.lab.check;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.AcknowledgedQuery;
@@ -32,6 +34,7 @@ final class OutageChecks {
         (epoch, answers) -> {
           checkOverdue(epoch, answers);
           checkNewQueries(epoch, answers);
+          checkQueriesWithLists(epoch, answers);
         });
   }
 
@@ -84,6 +87,34 @@ final class OutageChecks {
           conditions.describe(epoch),
           query.id(),
           query.acknowledgedMs(),
+          absent);
+    }
+  }
+
+  /** Likewise, one that ends up in every other query's answer can only lack the list. */
+  private void checkQueriesWithLists(long epoch, List<PublishedAnswer> answers) {
+    Map<Boolean, List<PublishedAnswer>> byUse =
+        answers.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    answer -> !queryOf(answer).query().effectiveFilter().listNames().isEmpty()));
+    DeviceSet owed =
+        requireNonNull(byUse.get(false)).stream()
+            .map(this::lastContributors)
+            .reduce(DeviceSet::intersect)
+            .orElse(DeviceSet.EMPTY);
+    for (PublishedAnswer answer : requireNonNull(byUse.get(true))) {
+      DeviceSet absent = owed.minus(lastContributors(answer));
+      // A change is made up to two epochs before its first.
+      for (long e = epoch - 2; e <= epoch; e++) {
+        absent = absent.intersect(conditions.healthySwitches(e));
+      }
+      findings.check(
+          Promise.LIST_SWITCHES,
+          absent.isEmpty(),
+          "%s: %s never got %s",
+          conditions.describe(epoch),
+          answer.name,
           absent);
     }
   }

@@ -6,6 +6,8 @@ package org.highwater.lab.check;
  */
 public enum Promise {
   QUERY_KEPT(1, "an acknowledged query or cancel is in every later list, unchanged"),
+  CHANGE_KEPT(
+      1, "the last acknowledged version of a list, and name of a switch, are what is shown"),
   EVERY_EPOCH(1, "a query has an answer for every epoch from first_epoch to last_epoch"),
   LIFETIME(1, "a query has no answer outside those epochs"),
   FIRST_EPOCH(1, "first_epoch starts after the request, at most 10 s after the 201"),
@@ -25,6 +27,8 @@ public enum Promise {
   LATE_REPORTS(2, "a healthy or briefly held switch that is missing appears in a revision in time"),
   EXPORTS(2, "a healthy switch that waits for its router is in a revision within 40 s"),
   NEW_QUERY(2, "in outages too, a new query's first answer gets the switches that older ones get"),
+  LIST_SWITCHES(2, "in outages too, a query with a list gets the switches that the others get"),
+  LIST_EPOCH(3, "an answer is by the version of its list that the replies named for its epoch"),
   BOUND(3, "every key and interval is true to the stated bound, by the exact oracle"),
   FORM(3, "status, missing, threshold, order, widths and times agree with each other"),
   EXACT_TOTAL(4, "total is the exact sum over exactly the contributors"),

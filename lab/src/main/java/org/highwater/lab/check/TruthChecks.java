@@ -16,8 +16,10 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
+import org.highwater.lab.history.SavedLists;
 import org.highwater.lab.oracle.AnswerForm;
 import org.highwater.lab.oracle.Oracle;
+import org.highwater.lab.oracle.Replay;
 import org.highwater.lab.traffic.Workload;
 
 /** Checks every revision against the exact oracle, over exactly the contributors that it lists. */
@@ -25,11 +27,13 @@ final class TruthChecks {
   private final History history;
   private final Conditions conditions;
   private final Findings findings;
+  private final SavedLists lists;
 
   TruthChecks(History history, Conditions conditions, Findings findings) {
     this.history = history;
     this.conditions = conditions;
     this.findings = findings;
+    lists = new SavedLists(history);
   }
 
   /**
@@ -55,7 +59,8 @@ final class TruthChecks {
             .limit(mostEpochs)
             .collect(Collectors.toSet());
 
-    Oracle oracle = Oracle.of(Workload.parse(history.run.workload()));
+    Workload workload = Workload.parse(history.run.workload());
+    Oracle oracle = new Oracle(Replay.of(workload), lists::entries, workload.nominalRecords());
     byEpoch.forEach(
         (epoch, answers) -> {
           List<Oracle.Claim> claims = checkForms(answers);
@@ -78,6 +83,16 @@ final class TruthChecks {
         // The oracle excuses the total of such an answer, and no generated input is sampled.
         if (!answer.sampled().isEmpty()) {
           faults.add("it calls " + answer.sampled() + " sampled");
+        }
+        if (!query.effectiveFilter().listNames().isEmpty()) {
+          int version = lists.versionIn(answer.epoch());
+          findings.check(
+              Promise.LIST_EPOCH,
+              answer.lists().equals(Map.of(SavedLists.NAME, version)),
+              "%s is by %s, and not by version %d",
+              published.name,
+              answer.lists(),
+              version);
         }
         if (answer.status() == Answer.Status.DEGRADED) {
           checkDegraded(published, query, answer);

@@ -53,7 +53,7 @@ final class ChaosCommand implements Callable<Integer> {
       names = "--kinds",
       paramLabel = "KIND",
       split = ",",
-      description = "Such as kill-leader,old-disk; if none, all that are possible.")
+      description = "Such as kill-leader,old-disk; if none, all the usual ones that are possible.")
   List<String> kinds = List.of();
 
   @Option(
@@ -109,7 +109,9 @@ final class ChaosCommand implements Callable<Integer> {
     Workload traffic = Workload.parse(spec);
     List<FaultKind> chosen =
         kinds.isEmpty()
-            ? Stream.of(FaultKind.values()).filter(kind -> kind.isPossible(isolate)).toList()
+            ? Stream.of(FaultKind.values())
+                .filter(kind -> kind.isUsual() && kind.isPossible(isolate))
+                .toList()
             : kinds.stream().map(FaultKind::named).toList();
     Chaos chaos =
         new Chaos(

@@ -30,6 +30,10 @@ public sealed interface Entry {
     FOLLOW(200),
     DEVICES(200),
     READY(200),
+    PUT_LIST(200, 201),
+    SHOW_LIST(200),
+    NAME_SWITCH(200),
+    SHOW_NAME(200),
     MALFORMED(400),
     NO_TOKEN(401);
 
@@ -49,8 +53,9 @@ public sealed interface Entry {
    * A request and its reply.
    *
    * @param subject a submission's name, which is its idempotency key too; a cancelled query's id;
-   *     the {@link AnswerName} that was read; or the reader that follows a stream
-   * @param request a submission's query
+   *     the {@link AnswerName} that was read; or the reader that follows a stream; or another
+   *     change's idempotency key
+   * @param request a submission's query, or a change's body
    * @param status 0 if no reply came
    * @param reply for an answer, its digest; for a list, only the fields that are checked
    */

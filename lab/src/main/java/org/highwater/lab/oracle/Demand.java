@@ -18,11 +18,20 @@ import org.highwater.core.query.Query;
 public record Demand(long total, long busiestSwitch) {
   public static List<Demand> of(
       Replay traffic, long epoch, DeviceSet devices, List<Query> queries) {
+    return of(traffic, ListHistory.NONE, epoch, devices, queries);
+  }
+
+  /** The same, for queries that may use prefix lists. */
+  public static List<Demand> of(
+      Replay traffic, ListHistory history, long epoch, DeviceSet devices, List<Query> queries) {
     if (queries.isEmpty()) {
       return List.of();
     }
     List<long[]> byDevice =
-        devices.stream().parallel().mapToObj(id -> at(traffic, id, epoch, queries)).toList();
+        devices.stream()
+            .parallel()
+            .mapToObj(id -> at(traffic, history, id, epoch, queries))
+            .toList();
     return IntStream.range(0, queries.size())
         .mapToObj(i -> byDevice.stream().mapToLong(amounts -> amounts[i]).summaryStatistics())
         .map(amounts -> new Demand(amounts.getSum(), Math.max(0, amounts.getMax())))

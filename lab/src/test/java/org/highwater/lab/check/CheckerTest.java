@@ -255,6 +255,33 @@ class CheckerTest {
   }
 
   @Test
+  void aChangeThatWasUndone() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    change(Ask.NAME_SWITCH, CLOSE_MS, "{'names': {'0': 'first'}}", "{}");
+    change(Ask.NAME_SWITCH, CLOSE_MS + 10, "{'names': {'0': 'second'}}", "{}");
+    call(Ask.SHOW_NAME, "a", "", CLOSE_MS + 20, 200, "{'devices': [{'name': 'second'}]}");
+    call(Ask.SHOW_NAME, "a", "", CLOSE_MS + 30, 200, "{'devices': [{'name': 'first'}]}");
+    var broken = check().broken();
+    assertThat(broken).containsOnlyKeys(Promise.CHANGE_KEPT);
+    assertThat(broken.get(Promise.CHANGE_KEPT)).hasSize(1);
+  }
+
+  @Test
+  void anAnswerByAFormerListThatLacksASwitch() throws IOException {
+    String list = "{'entries': {'0.0.0.0/0': 'all'}}";
+    change(Ask.PUT_LIST, CLOSE_MS - 15_000, list, "{'version': 1, 'first_epoch': 999}");
+    change(Ask.PUT_LIST, CLOSE_MS - 9_000, list, "{'version': 2, 'first_epoch': 1000}");
+    JsonNode query = json(QUERY.toString().replace("proto", "dst_ip@chaos"));
+    long sentMs = CLOSE_MS - 8_000;
+    JsonNode saved = json(SAVED.replace("q-1", "q-2"));
+    entries.add(new Call(Ask.SUBMIT, "a", "labels", query, sentMs, sentMs + 1, 201, saved));
+    call(Ask.CANCEL, "a", "q-2", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
+    publish(1, ANSWER, 100, 100, 100);
+    publish(2, PARTIAL.replace("'q-1'", "'q-2', 'lists': {'chaos': 1}"), 100, 100, 100);
+    assertThat(check().broken()).containsKeys(Promise.LIST_EPOCH, Promise.LIST_SWITCHES);
+  }
+
+  @Test
   void aGapInAStream() throws IOException {
     publish(1, ANSWER, 100, 100, 100);
     call(Ask.FOLLOW, "a", "roaming", CLOSE_MS, 200, "{}");
@@ -314,6 +341,11 @@ class CheckerTest {
 
   private void call(Ask ask, String at, String subject, long sentMs, int status, String reply) {
     entries.add(new Call(ask, at, subject, QUERY, sentMs, sentMs + 1, status, json(reply)));
+  }
+
+  private void change(Ask ask, long sentMs, String body, String reply) {
+    entries.add(
+        new Call(ask, "a", "key-" + sentMs, json(body), sentMs, sentMs + 1, 200, json(reply)));
   }
 
   private Verdict check() throws IOException {
