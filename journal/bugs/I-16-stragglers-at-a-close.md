@@ -24,7 +24,8 @@ A longer wait would only move the limit, and by under a second if the switch is 
 ## Test
 
 `PipeGapsTest.aRecordThatIsSlightlyOutOfOrderAcrossACloseComesFirst` and `oneThatComesAfterAllThatCanWaitSpoilsItsEpoch` fail without the fix. With it, the first case had 10,200 packets in revision 0 of all five answers.
-`oneThatComesAfterTheSealDoesNotLeaveItsEpochShort` and `disorderThatHasBeenSeenIsWaitedFor` cover the second fix. `norDoesTheFirstOneThatIsASecondLate` is marked as expected to fail.
+`oneThatComesAfterTheSealDoesNotLeaveItsEpochShort` and `disorderThatHasBeenSeenIsWaitedFor` cover the second fix. With it, a real tcpdump was in revision 0 of every epoch, on a busy link and on an idle one.
+`norDoesTheFirstOneThatIsASecondLate` is marked as expected to fail.
 
 ## Cost
 

@@ -21,7 +21,8 @@ No switch can fix the slow link. A report is of use for 30 s after the close, an
 
 ## Test
 
-`ExportGapsTest.aRestartedSwitchIsSoonBackThoughTemplatesAreRare` fails without the fix, and `savedTemplatesAreNotUsedForAnotherRunOfTheProbe` is its control. `aProbeOnASlowLinkIsInEveryEpoch` is marked as expected to fail.
+`ExportGapsTest.aRestartedSwitchIsSoonBackThoughTemplatesAreRare` fails without the fix, and `savedTemplatesAreNotUsedForAnotherRunOfTheProbe` is its control. With the real softflowd and no loop, a switch that was killed and started again was right from 15 s later on, and lacked no template.
+`aProbeOnASlowLinkIsInEveryEpoch` is marked as expected to fail.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # I-19. Packet samples are counted when they arrive
 
-**Open.** sFlow samples that are steadily late, because their agent keeps them for up to the second that sFlow allows or because their way is long, are counted in the epoch of their arrival. When traffic changes, `ok` answers show that so much later. *No fix is possible.*
+**Open.** sFlow samples that are steadily late, because their agent sends them in regular batches or because their way is long, are counted in the epoch of their arrival. When traffic changes, `ok` answers show that so much later. *No fix is possible.*
 
 ## How it showed
 
@@ -18,10 +18,14 @@ A pause of under a second changes no second's promptest moment, and so costs not
 No fix exists for a delay that stays. An agent whose datagrams take 2 s gives the same bytes at the same times as a sound one that started 2 s later, with traffic 2 s later.
 Correcting times by a change that was seen was considered. It would be wrong for good after an agent's uptime had stood still, which looks the same.
 
+Nor does one exist for regular batches. Declaring every batch that follows a close as lost in both epochs was tried, and took out an agent with 100 samples once a second.
+A prompt agent sends the same datagrams when its traffic comes in bursts, and that one is healthy and must be in the answer.
+
 ## Test
 
 In `ExportGapsTest`, `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, `norDoesItAtAnAgentThatCountsWholeSeconds` and `aQueueThatEmptiesSlowlyDoesNotAddToTheSamplesOfAnEpoch` fail without the fix.
-`aPauseWithinAnEpochIsNoChangeOfTheWay` and `anUptimeThatIsCoarseOrDriftsOrWrapsOrStandsStillCostsNoEpoch` are their controls. `samplesThatAreSteadilyLateAreInTheirOwnEpochs` is marked as expected to fail.
+`aPauseWithinAnEpochIsNoChangeOfTheWay` and `anUptimeThatIsCoarseOrDriftsOrWrapsOrStandsStillCostsNoEpoch` are their controls. The real pmacct was in revision 0 of 15 epochs of 15, at 10,000 packets a second and at 300.
+`samplesThatAreSteadilyLateAreInTheirOwnEpochs` is marked as expected to fail.
 
 ## Cost
 

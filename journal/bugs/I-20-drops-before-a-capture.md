@@ -20,7 +20,8 @@ So the stream has the same bytes at the same times as for a link with less traff
 
 ## Test
 
-`PipeGapsTest.norIsOneThatTheWritersSmallerBufferMayNotHold` fails without the fix, and `LiveSourcesIT` reads a real tcpdump's buffer. `dropsBeforeAWriterThatKeepsUpSpoilTheirEpoch` is marked as expected to fail.
+`PipeGapsTest.norIsOneThatTheWritersSmallerBufferMayNotHold` fails without the fix, and `LiveSourcesIT` reads a real tcpdump's buffer. When a real buffer of 1 MB overflowed, that epoch was `missing`, and the others were exact in revision 0.
+`dropsBeforeAWriterThatKeepsUpSpoilTheirEpoch` is marked as expected to fail.
 
 ## Cost
 

@@ -20,7 +20,7 @@ No fix exists for a stream that was never heard or stated: the router's datagram
 ## Test
 
 `ExportGapsTest.aDomainThatHasFallenSilentIsNotTakenToBeIdle` and `aSilentDomainIsNamedUntilItIsBack` failed before the fix. On real processes the switch stayed `missing` for all 80 s.
-`norIsItAfterTheSwitchHasRestarted` had 5,000 of 50,000 bytes in complete epochs, and passes now. `aDomainThatWasNeverHeardIsWaitedForIfTheStreamsAreStated` covers the setting, and `andAlsoIfTheyAreNot` is marked as expected to fail.
+`norIsItAfterTheSwitchHasRestarted` had 5,000 of 50,000 bytes in complete epochs, and passes now. A real switch that was killed and started again while a card was silent stayed `missing`. `aDomainThatWasNeverHeardIsWaitedForIfTheStreamsAreStated` covers the setting, and `andAlsoIfTheyAreNot` is marked as expected to fail.
 
 ## Cost
 

@@ -26,7 +26,7 @@ A second reader found more stalls that left a complete epoch wrong by 20 to 60%:
 - **A queue in front of an sFlow listener that emptied** put 7 s of samples into an epoch. `UptimeLag` spoils the open epoch when the lag behind the agent's uptime changes by over 1.5 s.
 
 A pause of 2 s still passed for chance at an agent with 15 samples a second, and a stricter limit would have taken healthy agents out. So the samples that end a gap over a close are now counted in neither epoch, and declared as lost in both, which puts them in the bound.
-That holds for a gap that is unusual or over 1.25 s, and that began over 250 ms before the close. A shorter wait is one that sFlow allows any agent ([I-19](I-19-samples-have-no-time.md)).
+That holds for the burst after a gap that is unusual, or over 1.25 s and not regular, and that began over 250 ms before the close. A shorter or regular wait cannot be told from a healthy agent's ([I-19](I-19-samples-have-no-time.md)).
 
 ## Test
 
@@ -38,9 +38,9 @@ On real processes, both cases were `missing` in the epochs of the stall. So was 
 A pause of 7 s that ended about 2 s after an export was due is at the limit of what shows. With softflowd's default buffer it was caught in one of two runs, and the other gave two wrong answers. With the documented buffer such pauses lost nothing.
 `lab chaos --live` now stalls one router for 13 s a minute. With `--seed 1 --workload wide,switches=9,load=0.1 --queries 30 --kinds pause-switch,kill-switch,kill-leader --faults 6` the old code broke `BOUND` and `EXACT_TOTAL`, and the new code passed.
 With 15 samples a second, the epoch was complete in 12 of 20 runs, with 49 to 72% of its samples. `aPauseOfAnAgentWithFifteenSamplesASecondSpoilsItsEpochsOrIsInTheirBounds` now holds both epochs to their bounds in all 20.
-`suchAnAgentIsInEveryEpochAndLosesNothingWhileItIsHealthy` is its control.
+`suchAnAgentIsInEveryEpochAndLosesNothingWhileItIsHealthy` and `trafficThatComesInRegularBurstsIsInEveryEpochAndLosesNothing` are its controls.
 
 ## Cost
 
-A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener: in a model of traffic that is on or off for 2 s on average, that cost 6 of 440 epochs. An epoch of flows is now given up after 29 s, and not 28.
-An agent that speaks less often than every 1.25 s has a wider bound and lower estimates, and is `missing` if it sends over about 75 samples at a time.
+A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener: in a model of traffic that is on or off for 2 s on average, that cost 6 of 440 epochs. A later model, with 200 samples a second while on and no datagram while off, lost 272 of 440, and as many without the rule for samples over a close. An epoch of flows is now given up after 29 s, and not 28.
+An agent with irregular gaps of over 1.25 s has a wider bound and lower estimates, and is `missing` if over 150 of an epoch's samples are in doubt.

@@ -19,6 +19,9 @@ final class StallDetector {
   /** That second, and the error that clocks are allowed. */
   private static final int LONGEST_HOLD_MS = 1_250;
 
+  /** Chosen, not measured: a backlog comes at over so many times the stream's usual pace. */
+  private static final int BACKLOG_PACE = 4;
+
   /** Chosen, not measured: how much later than ever a batch may be. */
   private static final int BATCH_JITTER_MS = 500;
 
@@ -69,6 +72,8 @@ final class StallDetector {
   private long heldFromMs;
   private long heldUntilMs = Long.MIN_VALUE;
   private boolean heldSamples;
+  private long heldDatagrams;
+  private double heldPerMs;
 
   // Of the last unusual silence.
   private long silentFromMs = Long.MIN_VALUE;
@@ -103,12 +108,16 @@ final class StallDetector {
     boolean unusual =
         gapsMs.count() >= FEWEST_GAPS
             && (lateBatch || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
-    if ((unusual || (gapMs > LONGEST_HOLD_MS && gapsMs.count() >= FEWEST_GAPS))
+    boolean onBeat = beats >= FEWEST_BEATS && Math.abs(gapMs - gapsMs.get()) <= gapsMs.get() / 10;
+    if ((unusual || (gapMs > LONGEST_HOLD_MS && gapsMs.count() >= FEWEST_GAPS && !onBeat))
         && Epochs.startMs(Epochs.at(nowMs)) - lastMs > SHORTEST_SILENCE_MS) {
       heldFromMs = lastMs;
       heldUntilMs = nowMs + SHORTEST_SILENCE_MS;
       heldSamples = false;
+      heldDatagrams = 0;
+      heldPerMs = gapsMs.valuesPerMs();
     }
+    heldDatagrams++;
     long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
     backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
@@ -135,12 +144,16 @@ final class StallDetector {
 
   /**
    * Takes a sampled packet of the last datagram, and says since when the agent may have held it.
-   * That is its arrival, unless it ends a gap over a close, or follows straight on one.
+   * That is its arrival, unless it ends a gap over a close, or is in a burst that follows one.
    */
   long sampled() {
     samplesInLast++;
-    heldSamples |= lastMs < heldUntilMs;
-    return lastMs < heldUntilMs ? heldFromMs : lastMs;
+    boolean held =
+        lastMs < heldUntilMs
+            && heldDatagrams
+                >= BACKLOG_PACE * heldPerMs * (lastMs + SHORTEST_SILENCE_MS - heldUntilMs);
+    heldSamples |= held;
+    return held ? heldFromMs : lastMs;
   }
 
   private boolean isBeyondChance(long gapMs) {
