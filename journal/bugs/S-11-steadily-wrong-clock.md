@@ -23,7 +23,8 @@ On a local network the difference is about a millisecond.
 
 `ClockStepTest.aLiveSourceContributesOnlyWhileItsClockAgreesWithTheCluster` fails without the fix. `aTraceHasItsOwnTimesAndContributesWhateverTheClock` and `oldNewsAfterAPauseIsNoWrongClock` are its controls.
 In the first case the real switch is now `missing` from every epoch.
-`norDoesItWithAClockThatIsOnlyALittleWorseThanAllowed` failed until the round trip was measured, and the first test now also has clocks that are 260 ms off. `norWithOneThatUnevenWaysHide` is marked as expected to fail.
+`norDoesItWithAClockThatIsOnlyALittleWorseThanAllowed` failed until the round trip was measured, and the first test now also has clocks that are 260 ms off. `SwitchClockTest` covers the home's part.
+Real switches whose clocks were 290 ms ahead or behind were `missing` from every epoch, and those at 220 ms were in every first answer. `norWithOneThatUnevenWaysHide` is marked as expected to fail.
 
 ## Cost
 
