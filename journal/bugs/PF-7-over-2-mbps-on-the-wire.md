@@ -26,7 +26,8 @@ The 20 batches of raw records have a fixed size of 350 kB, and remain part of th
 `KernelSocketsTest`, `HelperThreadsTest`, `CheckerTest` and `ChaosIT` cover the other parts.
 
 The run above was repeated on three cores, with a load average of 73. Its fullest second had 244,121 bytes, of which 61,375 were retransmissions. The record's figures equalled those of `wire_meter.py` for all six switches.
-That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counts bytes that a reset had discarded unsent. Seed 22 of `KnownGapsTest` failed alike. The pacer now keeps such bytes charged too.
+That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counts bytes that a reset had discarded unsent. Seed 22 of `KnownGapsTest` failed alike. So the pacer now keeps two windows, one of what was written and one of what left, and obeys both.
+(With one window for both, a switch that left a narrow link at the close was late, in seed 3 of `TENFOLD_STORM`.)
 
 ## Cost
 

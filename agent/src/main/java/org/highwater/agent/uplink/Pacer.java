@@ -13,10 +13,11 @@ import org.highwater.wire.link.Connection;
  * second left. The window is longer and the limit lower than the budget's, which leaves room for
  * jitter between here and the wire, and for the empty packets that acknowledge what comes down.
  *
- * <p>TCP decides when bytes really leave, and how often. So the pacer follows each socket's {@link
- * Connection.Transmission}. Bytes that wait in a socket keep their room until they have left, and
- * what is sent again is charged again. Reports also leave room for all that is unacknowledged to be
- * sent once more, since nothing can hold a retransmission back but ending the connection.
+ * <p>TCP decides when bytes really leave, and how often. So a second window follows each socket's
+ * {@link Connection.Transmission}. Bytes that wait in a socket keep their room until they have
+ * left, and what is sent again is charged again. Reports also leave room for all that is
+ * unacknowledged to be sent once more, since nothing can hold a retransmission back but ending the
+ * connection.
  */
 public final class Pacer {
   /** A mutual TLS handshake with short certificate chains, and then some. */
@@ -51,13 +52,37 @@ public final class Pacer {
   /** Room for what a stalled socket may send between two polls: a few segments. */
   private static final int LAST_ROOM = 3 * (SEGMENT + SEGMENT_OVERHEAD);
 
+  /** The bytes of the last {@link TimeBudget#UPLINK_WINDOW_MS}. */
+  private static final class Window {
+    private final int[] slices = new int[SLICES];
+    private long slice = Long.MIN_VALUE / 2;
+    private int bytes;
+
+    int bytesAt(long nowMs) {
+      long now = Math.floorDiv(nowMs, SLICE_MS);
+      for (slice = Math.max(slice, now - SLICES); slice < now; ) {
+        int at = Math.floorMod(++slice, SLICES);
+        bytes -= slices[at];
+        slices[at] = 0;
+      }
+      return bytes;
+    }
+
+    void add(int more, long nowMs) {
+      bytesAt(nowMs);
+      addToLast(more);
+    }
+
+    void addToLast(int more) {
+      bytes += more;
+      slices[Math.floorMod(slice, SLICES)] += more;
+    }
+  }
+
   /** What was last seen of one socket. */
   private static final class Followed {
     final Connection connection;
     Connection.Transmission seen = Connection.Transmission.NONE;
-
-    /** When it last took more than a segment. */
-    long filledSlice = Long.MIN_VALUE / 2;
 
     Followed(Connection connection) {
       this.connection = connection;
@@ -69,11 +94,14 @@ public final class Pacer {
   }
 
   private final List<Followed> sockets = new ArrayList<>();
-  private final int[] slices = new int[SLICES];
-  private long slice = Long.MIN_VALUE / 2;
-  private int inWindow;
+
+  /** What the sockets were given. */
+  private final Window written = new Window();
+
+  /** What has left them, with retransmissions. */
+  private final Window left = new Window();
+
   private int lastTaken;
-  private long resentMs = Long.MIN_VALUE / 2;
   private int withheld;
   private long withheldUntilMs;
 
@@ -90,31 +118,32 @@ public final class Pacer {
   /** A switch must be able to reach a standby while its home's socket is sending again in vain. */
   boolean takeForControl(int wireBytes, long nowMs) {
     observe(nowMs);
-    int limit = nowMs - resentMs < TimeBudget.UPLINK_WINDOW_MS ? LIMIT + CONTROL_RESERVE : LIMIT;
-    return take(wireBytes, limit - waiting(), nowMs);
+    int onWire = CEILING - LAST_ROOM - left.bytesAt(nowMs) - waiting();
+    return take(wireBytes, Math.min(LIMIT - written.bytesAt(nowMs), onWire), nowMs);
   }
 
   boolean takeForReports(int wireBytes, long nowMs) {
     observe(nowMs);
     int resend = Math.min(wireBytes, Budgets.UNACKNOWLEDGED_BYTES);
-    return take(wireBytes, Math.min(reportLimit(nowMs), limitWithResends() - resend), nowMs);
+    return take(wireBytes, Math.min(room(nowMs), roomWithResends(nowMs) - resend), nowMs);
   }
 
   /** The longest message of reports that could be taken now. */
   int roomForReports(long nowMs) {
     observe(nowMs);
-    int room =
-        Math.max(0, Math.min(reportLimit(nowMs) - inWindow, (limitWithResends() - inWindow) / 2));
+    int room = Math.max(0, Math.min(room(nowMs), roomWithResends(nowMs) / 2));
     return room - (wireBytes(room) - room);
   }
 
-  private int reportLimit(long nowMs) {
-    return LIMIT - CONTROL_RESERVE - withheld(nowMs) - waiting();
+  private int room(long nowMs) {
+    return Math.min(
+        LIMIT - CONTROL_RESERVE - withheld(nowMs) - written.bytesAt(nowMs),
+        LIMIT - left.bytesAt(nowMs) - waiting());
   }
 
-  /** What may be in the window, with a new message's own resend, if all is to fit once more. */
-  private int limitWithResends() {
-    return CEILING - CONTROL_RESERVE - waiting() - outstanding();
+  /** For a message and its own resend, if all that is outstanding must be sent once more too. */
+  private int roomWithResends(long nowMs) {
+    return CEILING - CONTROL_RESERVE - left.bytesAt(nowMs) - waiting() - outstanding();
   }
 
   private int waiting() {
@@ -143,15 +172,13 @@ public final class Pacer {
    * has more to send. It must then be ended.
    */
   boolean mustEnd(Connection connection, long nowMs) {
-    slide(nowMs);
-    return inWindow > CEILING - LAST_ROOM
+    return left.bytesAt(nowMs) > CEILING - LAST_ROOM
         && sockets.stream()
             .anyMatch(each -> each.connection == connection && each.outstandingBytes() > SEGMENT);
   }
 
   /** Charges what has left the sockets since they were last observed, as if it left now. */
   void observe(long nowMs) {
-    slide(nowMs);
     for (Followed socket : sockets) {
       if (socket.outstandingBytes() > 0) {
         observe(socket, 0, nowMs);
@@ -162,25 +189,17 @@ public final class Pacer {
   private void observe(Followed socket, int writtenBytes, long nowMs) {
     Connection.Transmission before = socket.seen;
     socket.seen = socket.connection.transmission();
-    int left =
+    int gone =
         writtenBytes + withHeaders(before.waitingBytes()) - withHeaders(socket.seen.waitingBytes());
     int resent = withHeaders(socket.seen.resentBytes() - before.resentBytes());
-    resentMs = resent > 0 ? nowMs : resentMs;
-    takeAnyway(Math.max(0, left) + resent, nowMs);
+    left.add(Math.max(0, gone) + resent, nowMs);
   }
 
-  /**
-   * For a connection that has been closed, from which nothing more can leave. What still waited in
-   * it counts as of when it was written, so that the budget also holds for what sockets are given.
-   */
+  /** For a connection that has been closed, from which nothing more can leave. */
   void forget(Connection connection, long nowMs) {
     for (Followed socket : sockets) {
       if (socket.connection == connection) {
         observe(socket, 0, nowMs);
-        int discarded =
-            socket.filledSlice > slice - SLICES ? withHeaders(socket.seen.waitingBytes()) : 0;
-        slices[Math.floorMod(socket.filledSlice, SLICES)] += discarded;
-        inWindow += discarded;
       }
     }
     sockets.removeIf(socket -> socket.connection == connection);
@@ -201,11 +220,11 @@ public final class Pacer {
    * Those that the socket holds back are charged when they leave.
    */
   void written(Connection connection, long nowMs) {
-    slices[Math.floorMod(slice, SLICES)] -= lastTaken;
-    inWindow -= lastTaken;
-    Followed socket = followed(connection);
-    socket.filledSlice = lastTaken > SEGMENT ? Math.floorDiv(nowMs, SLICE_MS) : socket.filledSlice;
-    observe(socket, lastTaken, nowMs);
+    written.addToLast(-lastTaken);
+    left.addToLast(-lastTaken);
+    written.add(lastTaken, nowMs);
+    observe(followed(connection), lastTaken, nowMs);
+    lastTaken = 0;
   }
 
   private Followed followed(Connection connection) {
@@ -223,24 +242,10 @@ public final class Pacer {
     take(wireBytes, Integer.MAX_VALUE, nowMs);
   }
 
-  private void slide(long nowMs) {
-    long now = Math.floorDiv(nowMs, SLICE_MS);
-    for (slice = Math.max(slice, now - SLICES); slice < now; ) {
-      int at = Math.floorMod(++slice, SLICES);
-      inWindow -= slices[at];
-      slices[at] = 0;
-    }
-  }
-
-  private boolean take(int bytes, int limit, long nowMs) {
-    lastTaken = 0;
-    slide(nowMs);
-    if (inWindow + bytes > limit) {
-      return false;
-    }
-    lastTaken = bytes;
-    inWindow += bytes;
-    slices[Math.floorMod(slice, SLICES)] += bytes;
-    return true;
+  private boolean take(int bytes, int room, long nowMs) {
+    lastTaken = bytes > room ? 0 : bytes;
+    written.add(lastTaken, nowMs);
+    left.add(lastTaken, nowMs);
+    return bytes <= room;
   }
 }
