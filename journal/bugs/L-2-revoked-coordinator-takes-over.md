@@ -1,7 +1,7 @@
 # L-2. A revoked coordinator took over the cluster at the next restart
 
-**Open.** A coordinator whose disk is empty or missed a revocation believes the revoked one for as long as it has heard from nobody who knows, and forged entries that it takes meanwhile can replace saved ones.
-Listing the serial number in every coordinator's `tls.revoked` prevents it.
+**Open.** A coordinator that missed a revocation believes the revoked one until it hears from one that knows, and may serve forged data meanwhile. If it restarted, its log is then given up and replaces nothing.
+If it kept running, paused or cut off, forged entries can still replace saved ones. Listing the serial number in every coordinator's `tls.revoked` prevents both.
 
 This is also A-1.
 
@@ -25,19 +25,30 @@ A second reader found two variants, which are fixed. An old disk believed whoeve
 A node now first tries to reach every configured voter, unless enough have answered. And a node that had joined a cluster which the revoked holder formed anew passed that cluster's revocations on, for good.
 Such a history is now disowned like a forced one.
 
-What remains has no fix among the coordinators themselves. Let A restart while B is dead, and let C say that it saw B die. If C is honest, A must go on, or two crashes of three would stop the cluster though a majority is back.
+A node that is empty or old could still be given forged entries under the cluster's own history number, and these then replaced saved ones. It cannot refuse them, as shown below, but it can keep them to itself.
+A node that is admitted without hearing enough of its configured voters now writes down whose word it took, and whom it has not heard (`Reliance`). It exchanges no entry or vote with those, and they ignore its status, until it has heard what they know.
+If one of them shows that a source was revoked and taken out of the log, the node sets its log aside and copies a sound one. If the source is revoked but still a member, the revocation may never have been committed, and either log may hold saved data. The two then stay apart.
+
+**Believing the revoked one meanwhile has no fix.** Let A restart while B is dead, and let C say that it saw B die. If C is honest, A must go on, or two crashes of three would stop the cluster though a majority is back.
 If C was revoked while only B's disk still says so, A must not. A's disk and all that it receives are the same in both cases, since C holds the same key and can send the same bytes.
-Only knowledge from outside tells them apart, which is `tls.revoked`. The same holds for a node that was paused through the revocation: to wait for every voter would let any one of them stop it.
+Only knowledge from outside tells them apart, which is `tls.revoked`.
+
+**A node that kept running** has the same two cases, and no admission at which to write anything down. It was considered, and not built, to keep a reliance whenever a voter is out of reach.
+A follower whose honest leader was revoked just then would give up a sound log, and with three voters the cluster would then need an operator. Its own log cannot excuse it, since the revoked one can put the revocation there too.
+The next step would be to acknowledge a revocation only once every other voter has it, so that an operator knows when `tls.revoked` is needed.
+With five voters, a node also stops relying once it has heard three others, of whom one may be the revoked one.
 
 ## Test
 
 Three cases of `HistoriesIT` in `consensus`, and `aRevokedCoordinatorTakesOverNothingAndARestoreKeepsItsRevocation` in `system-tests`, all on real processes.
 They fail with parts of the fix taken out. The three original cases were run again and showed nothing:
 the forced start, the forged status, and the heartbeat of term 2^63-1. Data directories of 71beb445 refused a revoked coordinator that was forced to start beside them.
+`HistoriesIT.whatARevokedNodeTellsAnOldDiskReplacesNothing` and `norDoesWhatItTellsAnEmptyOne` have forged entries under the same history number, on real processes. Both fail without the reliance.
 `RejoinPolicyTest` has the two variants, and `aDiskThatMissedARevocationIsNotMisledWhileThoseWhoKnowAreDown` is marked as expected to fail.
 
 ## Cost
 
 An empty disk that is not a member of the history waits for most of its configured voters, so after a forced start the lost ones must be started or taken out of its file.
 A start reads the log's entries once more. There is a new file, a new command in the log, and new fields in the status.
+A node that was admitted by a crash record polls ten times a second until it has heard the others, and one that returns waits for that poll. The reliance is one more file, and one more field in the status.
 A node that never heard of a revocation and can reach nobody who did is protected only by `tls.revoked`.

@@ -3,6 +3,7 @@ package org.highwater.consensus.raft;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.transport.MessageKind;
@@ -27,10 +28,16 @@ public final class RaftNode implements AutoCloseable {
   /**
    * @param minLog until it is lowered, this node helps to elect only a log that reaches it
    * @param members whom to know if the disk names nobody
+   * @param mayCall by name, whether a peer may be sent anything now
    */
-  public RaftNode(NodeContext context, long history, LogPosition minLog, RaftMembers members)
+  public RaftNode(
+      NodeContext context,
+      long history,
+      LogPosition minLog,
+      RaftMembers members,
+      Predicate<String> mayCall)
       throws IOException {
-    server = new RatisServer(context, history);
+    server = new RatisServer(context, history, mayCall);
     stateMachine =
         new RatisStateMachine(
             context.replica(), context.disk(), server::announceThrough, server::fail);

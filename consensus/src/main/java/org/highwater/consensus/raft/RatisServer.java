@@ -9,6 +9,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -47,6 +48,7 @@ public final class RatisServer {
 
   private final NodeContext context;
   private final long history;
+  private final Predicate<String> mayCall;
   private final RaftPeerId id;
   private final ClientId client = ClientId.randomId();
   private final AtomicLong lastCall = new AtomicLong();
@@ -56,7 +58,8 @@ public final class RatisServer {
   /** Ratis is built from parts that need this object, so this is filled in by {@link #start}. */
   private final CompletableFuture<RaftServer.Division> built = new CompletableFuture<>();
 
-  RatisServer(NodeContext context, long history) {
+  RatisServer(NodeContext context, long history, Predicate<String> mayCall) {
+    this.mayCall = mayCall;
     this.context = context;
     this.history = history;
     this.id = RaftPeerId.valueOf(name());
@@ -111,7 +114,9 @@ public final class RatisServer {
 
   /** Calls another coordinator, within this server's history. */
   CompletableFuture<byte[]> callPeer(String peer, MessageKind kind, byte[] body) {
-    return context.links().call(peer, kind, history, body);
+    return mayCall.test(peer)
+        ? context.links().call(peer, kind, history, body)
+        : CompletableFuture.failedFuture(new IOException(peer + " has yet to be heard"));
   }
 
   CompletableFuture<RaftClientReply> submit(byte[] command) throws IOException {

@@ -45,6 +45,12 @@ public final class DurabilityMarkSender {
     }
   }
 
+  /** For a node that gives up a forged log. Nothing is sent until it inherits marks again. */
+  public synchronized void forget() {
+    latest = DurabilityMark.NONE;
+    inherited = false;
+  }
+
   public synchronized DurabilityMark latest() {
     return latest;
   }

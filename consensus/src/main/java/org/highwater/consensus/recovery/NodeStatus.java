@@ -13,6 +13,7 @@ import java.util.Set;
  * @param bootstrapping an operator asked it to form a cluster, and it has not yet seen one at work
  * @param revoked the serial numbers of the certificates that it knows to be revoked
  * @param applied the index of the last entry that it has applied, if it is recovered
+ * @param unheard those for whom this status does not count yet, by its {@link Reliance}
  */
 public record NodeStatus(
     String name,
@@ -27,7 +28,8 @@ public record NodeStatus(
     List<CrashRecord> crashes,
     Lineage lineage,
     Set<BigInteger> revoked,
-    long applied) {
+    long applied,
+    Set<String> unheard) {
 
   /** A peer's status may lack parts, or contradict itself. */
   public NodeStatus {
@@ -35,6 +37,7 @@ public record NodeStatus(
       lineage = Lineage.inferred(history, last);
     }
     revoked = revoked == null ? Set.of() : Set.copyOf(revoked);
+    unheard = unheard == null ? Set.of() : Set.copyOf(unheard);
   }
 
   /** This node, if its disk counts for nothing. */
@@ -52,7 +55,8 @@ public record NodeStatus(
         List.of(),
         Lineage.NONE,
         Set.of(),
-        -1);
+        -1,
+        Set.of());
   }
 
   /** Every start goes through these, since a node cannot tell that its disk is old. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,9 +19,14 @@ import java.util.stream.Stream;
  * @param absences what is known of the others
  * @param history the one that the node which asked belongs in, by {@link HistoryChoice}
  * @param lineage what that node is to record if it has to join that history
+ * @param believed the replies of the others present, and of those that have yet to hear this node
  */
 public record StatusPoll(
-    Map<String, NodeStatus> present, Map<String, Absence> absences, long history, Lineage lineage) {
+    Map<String, NodeStatus> present,
+    Map<String, Absence> absences,
+    long history,
+    Lineage lineage,
+    List<Reply> believed) {
 
   /** A status, and the serial number of the certificate that it came with. */
   public record Reply(BigInteger serial, NodeStatus status) {}
@@ -31,6 +37,8 @@ public record StatusPoll(
     REFUSING,
     /** The last attempt to connect failed in another way. */
     OUT_OF_REACH,
+    /** It answers, but has to hear this node before its word counts here. */
+    NOT_YET_COUNTED,
     /** Someone knows that its certificate is revoked, or one that its history came through. */
     DISTRUSTED
   }
@@ -46,11 +54,17 @@ public record StatusPoll(
       Map<String, Absence> known) {
     long usual = heldByMost(self, replies, configuredVoters);
     List<Reply> heard = replies.stream().filter(reply -> !accuses(self, reply, usual)).toList();
-    List<Reply> believed =
+    // One that has yet to hear this node may have been told anything: see Reliance.
+    Predicate<Reply> counts = reply -> !reply.status().unheard().contains(self.name());
+    List<Reply> trusted =
         heard.stream()
             .filter(
-                reply -> heard.stream().noneMatch(other -> accuses(other.status(), reply, usual)))
+                reply ->
+                    heard.stream()
+                        .filter(counts)
+                        .noneMatch(other -> accuses(other.status(), reply, usual)))
             .toList();
+    List<Reply> believed = trusted.stream().filter(counts).toList();
     NodeStatus own =
         believed.stream().anyMatch(reply -> disowns(reply.status(), self, usual))
             ? self.withoutLog()
@@ -59,6 +73,7 @@ public record StatusPoll(
     believed.forEach(reply -> present.put(reply.status().name(), reply.status()));
     Map<String, Absence> absences = new HashMap<>(known);
     replies.forEach(reply -> absences.put(reply.status().name(), Absence.DISTRUSTED));
+    trusted.forEach(reply -> absences.put(reply.status().name(), Absence.NOT_YET_COUNTED));
     absences.keySet().removeAll(present.keySet());
     long history = HistoryChoice.of(own, configuredVoters, present.values());
     Lineage lineage =
@@ -69,7 +84,7 @@ public record StatusPoll(
                     .thenComparing(reply -> reply.status().lineage().sources().size()))
             .map(reply -> reply.status().lineage().through(reply.serial()))
             .orElse(own.lineage());
-    return new StatusPoll(present, absences, history, lineage);
+    return new StatusPoll(present, absences, history, lineage, trusted);
   }
 
   /** The history that most of the configured voters say they are in, or 0. */

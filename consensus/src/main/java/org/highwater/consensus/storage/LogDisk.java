@@ -11,9 +11,13 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -30,6 +34,7 @@ import org.apache.ratis.util.ProtoUtils;
 import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.recovery.Reliance;
 import org.highwater.core.time.Clock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +45,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * log/history                          the format of these files, and the number of their history
  * log/lineage                          that history's cluster and sources
+ * log/reliance                         whose word this log rests on, if that may be too few
  * log/GROUP/current/raft-meta          term and vote
  * log/GROUP/current/raft-meta.conf     members
  * log/GROUP/current/log_*              entries
@@ -67,6 +73,9 @@ public final class LogDisk {
   private static final Pattern HISTORY_LINE = Pattern.compile("format (\\d+) history (\\d+)");
   private static final Pattern LINEAGE_LINE =
       Pattern.compile("cluster (\\d+) sources([ \\p{XDigit}]*)");
+  private static final Pattern RELIANCE_LINE =
+      Pattern.compile("(?:unheard|source (\\p{XDigit}+)) (.+)");
+  private static final String RELIANCE = "reliance";
   private static final int MAX_SET_ASIDE = 3;
   private static final String SET_ASIDE = "set-aside";
   private static final String DRAFT = "log.draft";
@@ -196,6 +205,7 @@ public final class LogDisk {
     }
     Snapshots.Snapshot snapshot = snapshots.latest().orElseThrow();
     snapshots.verify(snapshot);
+    reliance();
     Properties meta = new Properties();
     try (Reader in = Files.newBufferedReader(current.resolve("raft-meta"))) {
       meta.load(in);
@@ -275,6 +285,39 @@ public final class LogDisk {
             .filter(serial -> !serial.isEmpty())
             .map(serial -> new BigInteger(serial, 16))
             .collect(Collectors.toSet()));
+  }
+
+  /** Of the log on this disk. */
+  public Reliance reliance() throws IOException {
+    Map<BigInteger, String> sources = new HashMap<>();
+    Set<String> unheard = new HashSet<>();
+    if (Files.notExists(root.resolve(RELIANCE))) {
+      return Reliance.NONE;
+    }
+    for (String text : Files.readAllLines(root.resolve(RELIANCE))) {
+      Matcher line = RELIANCE_LINE.matcher(text);
+      if (!line.matches()) {
+        throw new IOException("it does not say whose word it rests on");
+      } else if (line.group(1) == null) {
+        unheard.add(line.group(2));
+      } else {
+        sources.put(new BigInteger(line.group(1), 16), line.group(2));
+      }
+    }
+    return new Reliance(sources, unheard);
+  }
+
+  public void save(Reliance reliance) throws IOException {
+    StringBuilder lines = new StringBuilder();
+    reliance
+        .sources()
+        .forEach((serial, name) -> lines.append("source %x %s\n".formatted(serial, name)));
+    reliance.unheard().forEach(name -> lines.append("unheard " + name + "\n"));
+    if (lines.isEmpty()) {
+      DurableFiles.delete(root.resolve(RELIANCE));
+    } else {
+      DurableFiles.write(root.resolve(RELIANCE), lines.toString().getBytes(UTF_8));
+    }
   }
 
   private Optional<Matcher> historyLine() {

@@ -132,11 +132,31 @@ final class RaftSupervisor {
     } else if (watching != null && watching.isDone()) {
       StatusPoll poll = watching.finish(configured.voters().keySet());
       watching = null;
-      nextWatchMs = context.clock().monotonicMs() + WATCH_GAP_MS;
-      if (poll.history() != recovery.contents().history()) {
+      // A voter that this node has yet to hear is waiting for that.
+      int gapMs = recovery.reliance().unheard().isEmpty() ? WATCH_GAP_MS : POLL_GAP_MS;
+      nextWatchMs = context.clock().monotonicMs() + gapMs;
+      if (keepsLog(poll) && poll.history() != recovery.contents().history()) {
         leaveHistory();
       }
     }
+  }
+
+  /** Hears those that this node went on without, and gives up its log if they refute it. */
+  private boolean keepsLog(StatusPoll poll) throws IOException {
+    long history = recovery.contents().history();
+    if (recovery.reliance().isRefutedBy(poll, history)) {
+      stop();
+      recovery.giveUpLog();
+      inspected = false;
+      return false;
+    }
+    recovery.rely(recovery.reliance().after(poll, name, history, configured.voters().keySet()));
+    return true;
+  }
+
+  /** Whether Raft's messages may pass between this node and that one. Safe for any thread. */
+  boolean mayTalkTo(String peer) {
+    return !recovery.reliance().unheard().contains(peer);
   }
 
   private void leaveHistory() throws IOException {
@@ -155,7 +175,9 @@ final class RaftSupervisor {
   }
 
   private void onPoll(StatusPoll poll) throws IOException {
-    if (context.bootstrap().overriding()) {
+    if (!keepsLog(poll)) {
+      waitReason = "a log that it can believe";
+    } else if (context.bootstrap().overriding()) {
       override(poll);
     } else if (recovery.stage() != Stage.WAITING
         && poll.history() != recovery.contents().history()) {
@@ -182,6 +204,8 @@ final class RaftSupervisor {
     if (refusal.isPresent()) {
       LOG.error("Ignoring the request to force or restore: {}", refusal.get());
       context.bootstrap().clear();
+    } else if (poll.absences().containsValue(StatusPoll.Absence.NOT_YET_COUNTED)) {
+      waitReason = "a coordinator that went on without this one to hear from it, or to be stopped";
     } else if (context.links().hadTimeToConnect()) {
       stop();
       bootstrapper.override();
@@ -197,7 +221,7 @@ final class RaftSupervisor {
   /** Called again with each poll until caught up, since later evidence may free its vote. */
   private void admit(StartDecision.Admit decision, StatusPoll poll) throws IOException {
     if (node == null) {
-      start(decision.minLog(), recovery.admit(decision, poll));
+      start(decision.minLog(), recovery.admit(decision, poll, configured.voters().keySet()));
     }
     if (!decision.minLog().equals(LogPosition.BEYOND)) {
       context.marks().inherit(decision.history(), decision.term(), decision.minLog());
@@ -210,7 +234,7 @@ final class RaftSupervisor {
     inspected = false;
     waitReason = "a leader";
     context.disk().dropUnfinishedTransfers();
-    node = new RaftNode(context, recovery.contents().history(), minLog, members);
+    node = new RaftNode(context, recovery.contents().history(), minLog, members, this::mayTalkTo);
     maintenance = new RaftMaintenance(node, context.clock());
     barrier = null;
   }

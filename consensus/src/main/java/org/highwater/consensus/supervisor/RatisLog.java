@@ -280,13 +280,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
   }
 
-  private CompletableFuture<byte[]> serve(MessageKind kind, long history, byte[] body) {
+  private CompletableFuture<byte[]> serve(
+      String peer, MessageKind kind, long history, byte[] body) {
     RaftNode node = supervisor.node();
     if (kind == MessageKind.STATUS) {
       // Not on the socket's thread: the log's lock may be held while it waits for the disk.
       return CompletableFuture.supplyAsync(supervisor::status, callbacks).thenCompose(this::answer);
     }
-    return node != null && node.server().history() == history
+    return node != null && node.server().history() == history && supervisor.mayTalkTo(peer)
         ? node.call(node.server().name(), kind, body)
         : CompletableFuture.failedFuture(new IOException("not taking part in that history"));
   }

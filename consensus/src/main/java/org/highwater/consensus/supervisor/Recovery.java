@@ -14,6 +14,7 @@ import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.NodeStatus.Stage;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.recovery.Reliance;
 import org.highwater.consensus.recovery.StartDecision;
 import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.consensus.storage.DiskContents;
@@ -41,6 +42,8 @@ final class Recovery {
   private volatile DiskContents contents;
 
   private volatile Lineage lineage = Lineage.NONE;
+  private volatile Reliance reliance = Reliance.NONE;
+
   private long mayPollMs;
   private long inspectedMs;
 
@@ -82,6 +85,7 @@ final class Recovery {
 
   private void hold(DiskContents found) throws IOException {
     lineage = context.disk().lineage(found.history(), found.last());
+    reliance = found.last().equals(LogPosition.NONE) ? Reliance.NONE : context.disk().reliance();
     context.replica().belongTo(lineage.cluster());
     contents = found;
     inspectedMs = context.clock().monotonicMs();
@@ -118,7 +122,8 @@ final class Recovery {
   }
 
   /** Prepares the disk, and gives the members that Ratis is to know if the disk names none. */
-  RaftMembers admit(StartDecision.Admit decision, StatusPoll poll) throws IOException {
+  RaftMembers admit(StartDecision.Admit decision, StatusPoll poll, Set<String> configuredVoters)
+      throws IOException {
     if (requireNonNull(poll.present().get(name)).history() != contents.history()) {
       LOG.warn("This node's history came through a revoked certificate, and is given up");
       context.replica().discard();
@@ -137,6 +142,7 @@ final class Recovery {
       context.disk().reset(poll.lineage());
       hold(new DiskContents(decision.history(), 0, LogPosition.NONE, RaftMembers.NONE));
     }
+    rely(reliance.admittedBy(poll, name, configuredVoters));
     // Only now: beside the old history, a later one's revocations would speak against that one.
     learn(poll.revoked());
     context.revoked().save();
@@ -144,6 +150,30 @@ final class Recovery {
     LOG.info("Joining in term {}; this disk reaches {}", decision.term(), contents.last());
     stage = Stage.ADMITTED;
     return membersToKnow(known);
+  }
+
+  Reliance reliance() {
+    return reliance;
+  }
+
+  void rely(Reliance next) throws IOException {
+    if (!next.equals(reliance)) {
+      context.disk().save(next);
+      reliance = next;
+    }
+  }
+
+  /** Sets aside a log that may be forged, and forgets all that came with it. */
+  void giveUpLog() throws IOException {
+    LOG.warn("This node went on with a coordinator that was revoked, and gives up its log");
+    startOver();
+    context.replica().discard();
+    context.crashes().forget();
+    context.marks().forget();
+    context.revoked().forget();
+    context.revoked().save();
+    context.disk().reset(lineage);
+    hold(DiskContents.EMPTY);
   }
 
   /**
@@ -179,6 +209,7 @@ final class Recovery {
    */
   @Nullable NodeStatus status(DiskContents held, boolean inTouch) {
     // In this order, so that these are never from a later history than the one reported.
+    Set<String> unheard = reliance.unheard();
     Set<BigInteger> revoked = context.revoked().all();
     Lineage origin = lineage;
     if (origin.history() != held.history()) {
@@ -200,6 +231,7 @@ final class Recovery {
         context.crashes().records(held.members()),
         origin,
         revoked,
-        hasMarks ? context.replica().applied() : -1);
+        hasMarks ? context.replica().applied() : -1,
+        unheard);
   }
 }

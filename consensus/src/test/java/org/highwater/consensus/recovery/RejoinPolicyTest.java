@@ -294,7 +294,8 @@ class RejoinPolicyTest {
         one.crashes(),
         lineage,
         Arrays.stream(revoked).map(RejoinPolicyTest::serial).collect(Collectors.toSet()),
-        applied);
+        applied,
+        Set.of());
   }
 
   private static LogPosition at(long index) {
@@ -319,7 +320,8 @@ class RejoinPolicyTest {
         List.of(),
         Lineage.NONE,
         Set.of(),
-        -1);
+        -1,
+        Set.of());
   }
 
   private static NodeStatus serving(String name, long history, RaftMembers members) {
@@ -336,7 +338,8 @@ class RejoinPolicyTest {
         List.of(),
         new Lineage(history, history, Set.of()),
         Set.of(),
-        5);
+        5,
+        Set.of());
   }
 
   private static NodeStatus starting(String name, long index) {
@@ -367,6 +370,7 @@ class RejoinPolicyTest {
         List.of(seen),
         new Lineage(history, history, Set.of()),
         Set.of(),
-        -1);
+        -1,
+        Set.of());
   }
 }

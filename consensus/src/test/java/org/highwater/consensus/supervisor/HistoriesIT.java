@@ -92,6 +92,72 @@ class HistoriesIT {
   }
 
   @Test
+  void whatARevokedNodeTellsAnOldDiskReplacesNothing() throws Exception {
+    assertForgedEntriesReplaceNothing(false);
+  }
+
+  @Test
+  void norDoesWhatItTellsAnEmptyOne() throws Exception {
+    assertForgedEntriesReplaceNothing(true);
+  }
+
+  /**
+   * The revoked node's lies are made by running the cluster again from copies of its disks. It then
+   * says that it saw the sound node die, and has later entries under the same history number.
+   */
+  private void assertForgedEntriesReplaceNothing(boolean emptied) throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      List<Node> all = List.copyOf(cluster.nodes);
+      Node sound = cluster.nodes.get(0);
+      Node misled = cluster.nodes.get(1);
+      Node revoked = cluster.nodes.remove(2);
+      try {
+        all.forEach(Node::kill);
+        Path soundBefore = sound.copyDisk();
+        Path misledBefore = misled.copyDisk();
+        startAll(all);
+        revoked.kill();
+        revoke(cluster, revoked);
+        cluster.write(sound, 5, 0);
+        all.forEach(Node::kill);
+        Path saved = sound.copyDisk();
+
+        sound.swapDisk(soundBefore);
+        misled.swapDisk(misledBefore);
+        startAll(all);
+        sound.kill();
+        misled.kill();
+        if (emptied) {
+          misled.wipe();
+        }
+        misled.start();
+        for (int i = 0; i < 20; i++) {
+          misled.append("forged", 0, Cluster.PATIENCE_MS).join();
+        }
+        // It must remember across a restart whose word it took.
+        misled.kill();
+        misled.start();
+        awaitInTouch(List.of(misled));
+        revoked.kill();
+
+        sound.swapDisk(saved);
+        sound.start();
+        cluster.assertNothingLost();
+        assertThat(misled.read()).doesNotContain("forged");
+      } finally {
+        revoked.kill();
+      }
+    }
+  }
+
+  private static void startAll(List<Node> nodes) throws Exception {
+    for (Node node : nodes) {
+      node.start();
+    }
+    awaitInTouch(nodes);
+  }
+
+  @Test
   void aRevokedVoterComesBackWithANewCertificate() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node renewed = cluster.nodes.get(2);

@@ -84,10 +84,12 @@ class MembershipChangesTest {
                         List.of(),
                         Lineage.NONE,
                         Set.of(),
-                        -1))
+                        -1,
+                        Set.of()))
             .collect(Collectors.toMap(NodeStatus::name, status -> status)),
         Map.of(),
         1,
-        Lineage.NONE);
+        Lineage.NONE,
+        List.of());
   }
 }

@@ -62,7 +62,7 @@ class LinksTest implements LinkServer.PeerObserver {
         new LinkServer(
             new InetSocketAddress("0.0.0.0", port),
             PeerAuthorizer.of(coordinator("server"), revoked::contains),
-            (kind, history, body) -> {
+            (peer, kind, history, body) -> {
               served.incrementAndGet();
               return CompletableFuture.completedFuture(body);
             },
