@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -75,6 +76,13 @@ final class Api {
             .header("Idempotency-Key", key)
             .method(method, HttpRequest.BodyPublishers.ofString(body.toString()));
     return call(ask, coordinator, key, body, request, Api::parse);
+  }
+
+  Call revoke(String coordinator, BigInteger serial) throws InterruptedException {
+    String hex = serial.toString(16);
+    HttpRequest.Builder request =
+        request(coordinator, "/v1/revocations/" + hex).PUT(HttpRequest.BodyPublishers.noBody());
+    return call(Ask.REVOKE, coordinator, hex, null, request, Api::parse);
   }
 
   void list(String coordinator) throws InterruptedException {

@@ -164,6 +164,10 @@ public final class Clients implements AutoCloseable {
     recording.close();
   }
 
+  Operators operators() {
+    return operators;
+  }
+
   Api api() {
     return api;
   }

@@ -53,6 +53,10 @@ final class FaultContext {
     this.random = new Random(seed);
   }
 
+  Operators operators() {
+    return clients.operators();
+  }
+
   List<String> coordinators() {
     return cluster.coordinators().stream().map(LabProcess::name).toList();
   }
@@ -142,10 +146,20 @@ final class FaultContext {
 
   /** Returns false if the cluster does not recover, which the checker then reports. */
   boolean awaitRecovery() throws IOException, InterruptedException {
+    return awaitReady(coordinators(), this::reviveCrashed);
+  }
+
+  /** While others are still down. If these do not get ready, the checker reports that. */
+  void awaitReady(List<String> names) throws IOException, InterruptedException {
+    awaitReady(names, () -> {});
+  }
+
+  private boolean awaitReady(List<String> names, Action meanwhile)
+      throws IOException, InterruptedException {
     long limitMs = System.currentTimeMillis() + RECOVERY_LIMIT_MS;
-    for (String coordinator : coordinators()) {
+    for (String coordinator : names) {
       do {
-        reviveCrashed();
+        meanwhile.run();
         if (System.currentTimeMillis() > limitMs) {
           return false;
         }

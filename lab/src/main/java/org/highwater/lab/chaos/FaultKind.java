@@ -53,7 +53,9 @@ public enum FaultKind {
   SLOW_LINK(Needs.ISOLATION, NetworkFaults::throttle),
   LIST_FAILOVER(Needs.ASKING, s -> new ChangeFaults(s).listInAFailover()),
   LIST_OUTAGE(Needs.ASKING, s -> new ChangeFaults(s).listBeforeAnOutage()),
-  CHANGES_THROUGH_PAUSE(Needs.ASKING, s -> new ChangeFaults(s).changesThroughAPause());
+  CHANGES_THROUGH_PAUSE(Needs.ASKING, s -> new ChangeFaults(s).changesThroughAPause()),
+  FORCED_START(Needs.ASKING, HistoryFaults::forceStart),
+  REVOKED_COORDINATOR(Needs.ASKING, HistoryFaults::runRevoked);
 
   private enum Needs {
     NOTHING,

@@ -1,6 +1,7 @@
 package org.highwater.lab.chaos;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,10 @@ final class Operators {
       """
       {"key": ["src_ip", "src_port"], "measure": {"distinct": ["dst_ip", "dst_port"]},
        "threshold": {"absolute": 20}, "epsilon": 0.001}""";
+
+  private static final String CHEAP =
+      """
+      {"name": "lost", "key": ["proto"], "measure": "packets", "threshold": {"share": 0.5}, "epsilon": 0.5}""";
 
   private final Api api;
   private final List<String> coordinators;
@@ -91,6 +96,27 @@ final class Operators {
 
   boolean hasExtraQueries() {
     return hasExtraQueries;
+  }
+
+  /** Returns when no request is under way. Churn begins none until it is released. */
+  void holdChurn() throws InterruptedException {
+    // Taken one at a time, since churn does not queue for them.
+    for (int held = 0; held < CLIENTS; held++) {
+      free.acquire();
+    }
+  }
+
+  void releaseChurn() {
+    free.release(CLIENTS);
+  }
+
+  /** A query that a forced start is about to lose, and that is therefore never cancelled. */
+  void submitToBeLost() throws InterruptedException {
+    submit((ObjectNode) Api.parse(CHEAP)).ifPresent(standing::remove);
+  }
+
+  void revoke(BigInteger serial) throws InterruptedException {
+    retryUntilDefinite(coordinator -> api.revoke(coordinator, serial));
   }
 
   /** Returns the last epoch that any query has. */

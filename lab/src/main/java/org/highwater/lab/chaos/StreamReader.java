@@ -10,6 +10,8 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.highwater.lab.history.AnswerName;
 import org.highwater.lab.history.Entry.Ask;
@@ -33,6 +35,11 @@ final class StreamReader {
   private final Consumer<AnswerName> listener;
   private @Nullable String lastEventId;
   private volatile long events;
+
+  /** After a forced start it must read from the beginning again, and passes over these. */
+  private final Set<Long> seen = new HashSet<>();
+
+  private boolean repeating;
 
   StreamReader(
       String name,
@@ -103,6 +110,11 @@ final class StreamReader {
             System.currentTimeMillis(),
             status,
             reply));
+    if (status == 410) {
+      lastEventId = null;
+      events = 0;
+      repeating = true;
+    }
     return status == 200;
   }
 
@@ -112,7 +124,9 @@ final class StreamReader {
     BufferedReader lines = new BufferedReader(new InputStreamReader(stream, UTF_8), 1 << 16);
     String id = "";
     String data = null;
-    for (String line = lines.readLine(); line != null && goOn.holds(); line = lines.readLine()) {
+    for (String line = lines.readLine();
+        line != null && (repeating || goOn.holds());
+        line = lines.readLine()) {
       if (Thread.interrupted()) {
         throw new InterruptedException();
       } else if (line.startsWith("id:")) {
@@ -124,7 +138,11 @@ final class StreamReader {
       } else if (line.isEmpty() && data != null) {
         long atMs = System.currentTimeMillis();
         long digest = recording.keep(data);
-        recording.add(new Sighting(name, coordinator, atMs, id, digest));
+        boolean isNew = seen.add(digest);
+        repeating &= !isNew;
+        if (!repeating) {
+          recording.add(new Sighting(name, coordinator, atMs, id, digest));
+        }
         lastEventId = id;
         data = null;
         events = events + 1;

@@ -91,7 +91,7 @@ final class AnswerChecks {
           && read.receivedMs() < known.closeMs() + QueryChecks.RETENTION_MS) {
         findings.check(
             Promise.NO_FALSE_404,
-            read.status() != 404 && read.status() != 410,
+            read.status() != 404 && (read.status() != 410 || history.mayBeLost(known.firstReadMs)),
             "%s said %d for %s at %d, %d ms after it was read elsewhere",
             read.coordinator(),
             read.status(),
@@ -115,6 +115,7 @@ final class AnswerChecks {
   private void checkStreams() {
     List<Sighting> longest =
         history.streams.values().stream()
+            .map(this::withoutLost)
             .max(Comparator.comparingInt(List::size))
             .orElse(List.of());
     Set<Long> digests = new HashSet<>();
@@ -133,8 +134,20 @@ final class AnswerChecks {
       }
     }
     for (String reader : history.attempts(Ask.FOLLOW).keySet()) {
-      checkStream(reader, history.streams.getOrDefault(reader, List.of()), longest, owed);
+      checkStream(
+          reader, withoutLost(history.streams.getOrDefault(reader, List.of())), longest, owed);
     }
+  }
+
+  /** A reader that was behind at a forced start never gets these. */
+  private List<Sighting> withoutLost(List<Sighting> stream) {
+    return stream.stream()
+        .filter(
+            seen -> {
+              PublishedAnswer answer = history.answer(seen.digest());
+              return answer == null || !history.mayBeLost(answer.firstReadMs);
+            })
+        .toList();
   }
 
   private void checkStream(String reader, List<Sighting> stream, List<Sighting> longest, int owed) {

@@ -115,7 +115,7 @@ final class EnvelopeChecks {
               list.sentMs(),
               known.envelope());
         }
-        if (!covers(known.envelope(), envelope)) {
+        if (!covers(known.envelope(), envelope) && !history.mayBeLost(list.receivedMs())) {
           largest.put(id, new Known(envelope, list.receivedMs()));
         }
       }

@@ -51,7 +51,7 @@ final class MajorityChecks {
               .contains(read.coordinator())) {
         findings.check(
             Promise.READABLE,
-            read.status() == 200,
+            read.status() == 200 || (read.status() == 410 && history.mayBeLost(known.firstReadMs)),
             "%s said %d for %s at %d",
             read.coordinator(),
             read.status(),

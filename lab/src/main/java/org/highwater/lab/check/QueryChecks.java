@@ -132,6 +132,7 @@ final class QueryChecks {
     }
     for (AcknowledgedQuery query : history.queries.values()) {
       if (query.acknowledgedMs() < list.sentMs()
+          && !history.mayBeLost(query.acknowledgedMs())
           && list.receivedMs() - RETENTION_MS < query.cancelledMs()) {
         JsonNode found = listed.get(query.id());
         findings.check(

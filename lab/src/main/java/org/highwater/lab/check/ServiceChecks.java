@@ -60,11 +60,13 @@ final class ServiceChecks {
         call.status() < 400
             || (call.reply() != null
                 && call.requiredReply().path("status").asInt() == call.status());
+    boolean isPositionLost =
+        call.ask() == Ask.FOLLOW && call.status() == 410 && history.wasForcedBefore(call.sentMs());
     boolean namesField =
         call.status() != 400 || (explained && call.requiredReply().hasNonNull("field"));
     findings.check(
         Promise.REPLIES,
-        call.ask().allows(call.status()) && explained && namesField,
+        (call.ask().allows(call.status()) || isPositionLost) && explained && namesField,
         "%s answered %s %s at %d with %d %s",
         call.coordinator(),
         call.ask(),

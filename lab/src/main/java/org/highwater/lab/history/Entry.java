@@ -25,6 +25,7 @@ public sealed interface Entry {
   enum Ask {
     SUBMIT(201, 422),
     CANCEL(200, 404),
+    REVOKE(200),
     LIST(200),
     READ(200, 404, 410),
     FOLLOW(200),

@@ -39,6 +39,12 @@ public final class History {
   /** Answers and revisions that would be due later than this before the end are not demanded. */
   private static final long LAST_WAIT_MS = Epochs.DEADLINE_MS;
 
+  /** How far a follower's disk may trail what clients have read. Chosen by judgement. */
+  private static final long FOLLOWER_LAG_MS = 1_000;
+
+  /** A new history answers no epoch that starts sooner than this after it began. */
+  private static final long NOTICE_MS = 2_500;
+
   public final Run run;
   public final List<Fault> faults;
   public final Map<String, AcknowledgedQuery> queries = new LinkedHashMap<>();
@@ -111,10 +117,36 @@ public final class History {
     NavigableMap<Long, List<AnswerName>> due = new TreeMap<>();
     for (AcknowledgedQuery query : queries.values()) {
       for (long e = query.firstEpoch(); e <= Math.min(query.lastEpoch(), lastEpoch()); e++) {
-        due.computeIfAbsent(e, none -> new ArrayList<>()).add(new AnswerName(query.id(), e, 0));
+        if (!mayBeClosed(e) && !mayBeLost(query.acknowledgedMs())) {
+          due.computeIfAbsent(e, none -> new ArrayList<>()).add(new AnswerName(query.id(), e, 0));
+        }
       }
     }
     return due;
+  }
+
+  /** Whether what was acknowledged or first read at this time may be lost to a forced start. */
+  public boolean mayBeLost(long atMs) {
+    return forcedStarts()
+        .anyMatch(fault -> atMs >= fault.startMs() - FOLLOWER_LAG_MS && atMs <= fault.endMs());
+  }
+
+  /** Whether a forced start had begun by this time, after which a stream may not resume. */
+  public boolean wasForcedBefore(long atMs) {
+    return forcedStarts().anyMatch(fault -> fault.startMs() <= atMs);
+  }
+
+  /** Whether a forced start may have closed the epoch without its answers. */
+  private boolean mayBeClosed(long epoch) {
+    return forcedStarts()
+        .anyMatch(
+            fault ->
+                Epochs.closeMs(epoch) + Epochs.DEADLINE_MS >= fault.startMs() - FOLLOWER_LAG_MS
+                    && Epochs.startMs(epoch) <= fault.endMs() + NOTICE_MS);
+  }
+
+  private Stream<Fault> forcedStarts() {
+    return faults.stream().filter(fault -> fault.kind().equals("forced-start"));
   }
 
   long lastEpoch() {

@@ -33,6 +33,34 @@ class ChaosIT {
   }
 
   @Test
+  void aForcedStartLosesOnlyWhatItsDiskLacked() throws Exception {
+    assertSavedStateHoldsThrough(FaultKind.FORCED_START);
+  }
+
+  @Test
+  void aRevokedCoordinatorThatStillRunsChangesNothing() throws Exception {
+    assertSavedStateHoldsThrough(FaultKind.REVOKED_COORDINATOR);
+  }
+
+  private void assertSavedStateHoldsThrough(FaultKind kind) throws Exception {
+    Workload traffic = Workload.of(Profile.DEMO, 1).withSwitches(2).withLoad(0.25);
+    Chaos chaos = new Chaos(directory, 1, 3, traffic, 2, 25, List.of(kind), 1, false, false, false);
+
+    Verdict verdict = Checker.check(chaos.run(line -> {}), Integer.MAX_VALUE);
+
+    assertThat(verdict.broken())
+        .as(verdict.report())
+        .doesNotContainKeys(
+            Promise.QUERY_KEPT,
+            Promise.EVERY_EPOCH,
+            Promise.FINAL,
+            Promise.NO_FALSE_404,
+            Promise.STREAM,
+            Promise.BOUND,
+            Promise.RECOVERY);
+  }
+
+  @Test
   void anIsolatedSwitchIsMeasuredAtItsInterface() throws Exception {
     String needs = "[ $(id -u) = 0 ] && command -v ip && command -v nft && command -v tcpdump";
     assumeTrue(

@@ -1,0 +1,97 @@
+package org.highwater.lab.chaos;
+
+import static java.util.Objects.requireNonNull;
+import static org.highwater.lab.chaos.ProcessFaults.names;
+
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.highwater.consensus.raft.BootstrapRequests;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.core.time.Epochs;
+import org.highwater.identity.Authority;
+import org.highwater.identity.NodeCertificate;
+import org.highwater.lab.history.Fault.Forgetful;
+
+/** Coordinators that are forced to begin a history of their own, rightly or not. */
+final class HistoryFaults {
+  /** For a forced coordinator to start and serve, on a busy machine. */
+  private static final long START_MS = 15_000;
+
+  private HistoryFaults() {}
+
+  /**
+   * A follower misses a query and some answers, and is forced to start once the others are dead.
+   * The operators make no other change meanwhile, so that the checker need excuse no other loss.
+   */
+  static void forceStart(FaultContext stage) throws IOException, InterruptedException {
+    List<String> forced = stage.follower();
+    List<String> others = stage.others(stage.coordinators(), forced);
+    stage.operators().holdChurn();
+    Thread.sleep(Epochs.LENGTH_MS);
+    stage.aim();
+    stage.impair(
+        forced,
+        Forgetful.NO,
+        () -> {
+          stage.cluster.kill(names(forced));
+          stage.operators().submitToBeLost();
+          Thread.sleep(2 * Epochs.LENGTH_MS);
+          stage.impair(
+              others,
+              Forgetful.NO,
+              () -> {
+                stage.cluster.kill(names(others));
+                force(stage, forced.get(0));
+                stage.awaitReady(forced);
+                stage.cluster.restart(names(others));
+              });
+        });
+    stage.operators().releaseChurn();
+  }
+
+  /**
+   * A follower is revoked, and then forced to start, so that it claims the latest history. Another
+   * restarts beside it. It may tell clients anything, so its API is out of their reach meanwhile.
+   */
+  static void runRevoked(FaultContext stage) throws IOException, InterruptedException {
+    List<String> order = stage.leaderFirst();
+    String revoked = order.get(1);
+    List<String> honest = order.subList(2, 3);
+    List<String> command = stage.cluster.process(revoked).command();
+    Path file = Path.of(command.get(command.indexOf("--config") + 1));
+    String configuration = Files.readString(file);
+    CoordinatorConfig config = CoordinatorConfig.load(file);
+    Path certificate = config.tls().certificate();
+    stage.aim();
+    stage.impair(
+        List.of(revoked),
+        Forgetful.NO,
+        () -> {
+          stage.cluster.kill(revoked);
+          stage.operators().revoke(NodeCertificate.read(certificate).identity().serial());
+          String port = ":" + config.api().listen().getPort();
+          try (ServerSocket free = new ServerSocket(0)) {
+            String moved = "$1:" + free.getLocalPort();
+            Files.writeString(file, configuration.replaceFirst("(listen: \\S+)" + port, moved));
+          }
+          force(stage, revoked);
+          Thread.sleep(START_MS);
+          stage.impair(honest, Forgetful.NO, () -> stage.cluster.restart(names(honest)));
+          stage.awaitReady(honest);
+          Thread.sleep(2 * Epochs.LENGTH_MS);
+          stage.cluster.wipe(revoked);
+          Files.writeString(file, configuration);
+          Authority.load(stage.cluster.directory().resolve("tls")).rotate(certificate);
+          stage.cluster.restart(revoked);
+        });
+  }
+
+  private static void force(FaultContext stage, String name) throws IOException {
+    String disk = requireNonNull(stage.cluster.process(name).dataDir());
+    new BootstrapRequests(Path.of(disk)).forceStart();
+    stage.cluster.restart(name);
+  }
+}
