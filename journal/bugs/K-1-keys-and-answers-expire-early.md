@@ -1,6 +1,6 @@
 # K-1. Idempotency keys, refusals and answers expired early
 
-**Open.** If a disk is too small for an hour of answers, the oldest answers and stream positions still go early once it is about to fill, and reading them gives a 410. Idempotency keys and refusals always last the hour.
+**Open.** Many revisions or far more keys than were reserved can still outgrow a small disk's room for an hour of answers. The oldest answers and stream positions then go early once the disk is about to fill, and reading them gives a 410. Idempotency keys and refusals always last the hour.
 
 ## How it showed
 
@@ -21,14 +21,17 @@ At that point no rule of retention can keep the promises. Every acknowledged que
 The other choice, to drop nothing, was tried on a real coordinator with 30 queries, whose disk was filled from outside while its store was under the limit. Old answers stayed readable, but it published no new one and said 503 for the 90 s that it was watched.
 Answers expire by entries of the log, so waiting out the hour would not free it either. That loses all traffic until an operator adds room, where dropping loses the oldest answers, so dropping stays.
 
-Refusing queries would make the case rarer, but cannot end it. An answer may list more keys than its query reserved, each revision is another whole answer, and other programs can take the room after a query was acknowledged.
-A full fix would reserve the disk in advance, and bound admission, spare keys and revisions by it. That was not built. An epoch's answers are limited to about 20 MB before compression, so an hour takes at most about 15 GB, and as much for each round of revisions.
+Admission now refuses what the disk cannot keep. The budget `answer_keys` is at most what half of the disk holds for an hour, at 100 bytes a key, and the envelopes of an idle network shrink with it. That binds on disks of under 29 GB.
+
+It cannot end the case. An answer may list more keys than its query reserved, as the contract asks of spare capacity. Each revision is another whole answer, and late switches can cause dozens in an epoch. And all the epochs of an outage, however long, are published together and kept for an hour from then.
+To reserve for thirty revisions of every answer would refuse nearly everything on a common disk, and nothing can be reserved for an outage of any length. The next step would be to give spare keys only while the disk has room.
 
 ## Test
 
 `IdempotencyKeysTest` and `RetentionTest.theDefaultLimitLeavesTheHourWhileTheDiskHasRoom` are new. Each case fails with the fix switched off.
+`AdmissionPolicyTest.keysThatASmallDiskCannotKeepAreRefused` and `RetentionTest.admissionIsToldWhatHalfOfTheDiskKeepsForTheHour` cover the budget.
 `RetentionTest.answersLastTheHourOnADiskThatIsTooSmallForThem` shows what remains. The early drop itself was not run on a real disk.
 
 ## Cost
 
-Keys take about 250 bytes of memory each, by calculation, and are in each snapshot. An owner who makes over 10,000 keyed changes or refused submissions in the retention period gets a 429. The store can take seven eighths of the disk. Ticks and snapshots have new fields.
+Keys take about 250 bytes of memory each, by calculation, and are in each snapshot. An owner who makes over 10,000 keyed changes or refused submissions in the retention period gets a 429. On a disk of under 29 GB, fewer keys are admitted. The store can take seven eighths of the disk. Ticks and snapshots have new fields.

@@ -14,6 +14,7 @@ import org.highwater.core.time.TimeBudget;
  * @param mergeReportsPerSecond what one coordinator can receive, replicate and merge
  * @param trustedSwitches are believed even if they claim far more traffic than any other
  * @param mergeThreads how many each coordinator merges on
+ * @param keysOnDisk how many listed keys an epoch the disk can keep for as long as is promised
  */
 public record AdmissionSettings(
     double headroom,
@@ -21,7 +22,8 @@ public record AdmissionSettings(
     long mergeReportsPerSecond,
     DeviceSet trustedSwitches,
     TimeBudget timeBudget,
-    int mergeThreads) {
+    int mergeThreads,
+    long keysOnDisk) {
   /**
    * Half of eight cores, at the 100 ns that a report costs a coordinator in all
    * (journal/sharded-merge.md).
@@ -31,6 +33,35 @@ public record AdmissionSettings(
   /** Traffic entering the whole network, and its busiest switch. */
   public record ExpectedLoad(double totalBitsPerSecond, double busiestBitsPerSecond) {
     public static final ExpectedLoad NONE = new ExpectedLoad(0, 0);
+  }
+
+  /** For a disk that is large enough. */
+  public AdmissionSettings(
+      double headroom,
+      ExpectedLoad expectedLoad,
+      long mergeReportsPerSecond,
+      DeviceSet trustedSwitches,
+      TimeBudget timeBudget,
+      int mergeThreads) {
+    this(
+        headroom,
+        expectedLoad,
+        mergeReportsPerSecond,
+        trustedSwitches,
+        timeBudget,
+        mergeThreads,
+        Long.MAX_VALUE);
+  }
+
+  public AdmissionSettings withKeysOnDisk(long keys) {
+    return new AdmissionSettings(
+        headroom,
+        expectedLoad,
+        mergeReportsPerSecond,
+        trustedSwitches,
+        timeBudget,
+        mergeThreads,
+        keys);
   }
 
   /** For coordinators of eight cores, on the default network. */

@@ -8,7 +8,11 @@ import org.highwater.wire.frame.PairPacker;
 
 /** How much of each budget may be reserved. */
 public record BudgetLimits(
-    long mergeReportsPerSecond, long reportsWithinDeadline, int coordinators, int switches) {
+    long mergeReportsPerSecond,
+    long reportsWithinDeadline,
+    int coordinators,
+    int switches,
+    long keysOnDisk) {
   /**
    * Of each budget, this part is kept for cheap queries. It is room for about 130 of the mix's sums
    * on a busy uplink.
@@ -69,7 +73,7 @@ public record BudgetLimits(
       case UPLINK -> Budgets.REPORT_BYTES_PER_EPOCH;
       case CLOSING_BURST -> Budgets.CLOSING_BYTES;
       case MERGE -> mergeReports();
-      case ANSWER_KEYS -> ANSWER_KEYS;
+      case ANSWER_KEYS -> Math.max(1, Math.min(ANSWER_KEYS, keysOnDisk));
       case PLAN_ENTRIES -> PLAN_ENTRIES;
       case PROCESSOR -> PROCESSOR_MICROS;
       case ACCURACY -> 0;

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
 import org.highwater.consensus.LogSettings;
@@ -129,7 +130,19 @@ public final class Coordinator implements AutoCloseable {
     RatisLog log = owned(RatisLog.start(logSettings(), state, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
-    Admission admission = owned(Admission.start(config.admission(), fleet, state::catalog));
+    long retentionMs = config.retentionSeconds() * 1000L;
+    File disk = config.dataDir().toFile();
+    Retention retention =
+        config.retentionMegabytes() > 0
+            ? new Retention(
+                retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
+            : Retention.onDisk(
+                retentionMs,
+                Files.getFileStore(config.dataDir()).getTotalSpace(),
+                disk::getUsableSpace,
+                store::sizeOnDisk);
+    AdmissionSettings settings = config.admission().withKeysOnDisk(retention.keysPerEpoch());
+    Admission admission = owned(Admission.start(settings, fleet, state::catalog));
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
@@ -142,17 +155,6 @@ public final class Coordinator implements AutoCloseable {
 
     owned(new PeriodicGc());
 
-    long retentionMs = config.retentionSeconds() * 1000L;
-    File disk = config.dataDir().toFile();
-    Retention retention =
-        config.retentionMegabytes() > 0
-            ? new Retention(
-                retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
-            : Retention.onDisk(
-                retentionMs,
-                Files.getFileStore(config.dataDir()).getTotalSpace(),
-                disk::getUsableSpace,
-                store::sizeOnDisk);
     PeriodicCommands periodicCommands =
         new PeriodicCommands(
             config,

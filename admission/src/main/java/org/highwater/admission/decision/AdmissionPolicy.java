@@ -226,7 +226,8 @@ public final class AdmissionPolicy {
         settings.mergeReportsPerSecond(),
         settings.reportsWithinDeadline(catalog.members()),
         catalog.members().size(),
-        catalog.enrolled().size());
+        catalog.enrolled().size(),
+        settings.keysOnDisk());
   }
 
   private static long highest(TrafficSnapshot snapshot, ToLongFunction<TrafficStats> amount) {

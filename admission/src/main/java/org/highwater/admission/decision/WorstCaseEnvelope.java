@@ -51,7 +51,8 @@ final class WorstCaseEnvelope {
     int place = others + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
     double part = 1 / (HARMONIC_SUM * place);
     Envelope counted = countable(query, model, limits, standing, part);
-    double keys = Math.min(ListingCutoff.MAX_KEYS, part * KeyAllowance.KEYS_OF_ENVELOPES);
+    long keysOfEnvelopes = Math.min(KeyAllowance.KEYS_OF_ENVELOPES, limits.keysOnDisk());
+    double keys = Math.min(ListingCutoff.MAX_KEYS, part * keysOfEnvelopes);
     double listed = Math.floor(listable(query, keys));
     // Its spread stays, since switches choose their way of counting by that.
     return counted.loweredTo(listed, listed);

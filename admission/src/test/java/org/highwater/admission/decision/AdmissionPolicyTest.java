@@ -23,6 +23,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
 
 class AdmissionPolicyTest {
@@ -189,6 +190,22 @@ class AdmissionPolicyTest {
     assertThat(refused).isInstanceOf(Verdict.Refused.class);
     assertThat(((Verdict.Refused) refused).budget()).isEqualTo(Budget.MERGE);
     assertThat(onLinksOf(1_000_000).submit(heavy("", 0.1))).as("a cheap query").isTrue();
+  }
+
+  @Test
+  void keysThatASmallDiskCannotKeepAreRefused() {
+    Query query = QueryText.parse("SELECT src_ip HAVING SUM(packets) > 20 WITHIN 10%");
+    AdmissionSettings settings = AdmissionSettings.withHeadroom(2);
+    long keys = new TestNetwork(settings).carry(20_000).assess(query).cost().answerKeys();
+
+    assertThat(new TestNetwork(settings.withKeysOnDisk(2 * keys)).carry(20_000).submit(query))
+        .isTrue();
+    TestNetwork small = new TestNetwork(settings.withKeysOnDisk(keys / 2)).carry(20_000);
+    assertThat(((Verdict.Refused) small.assess(query)).budget()).isEqualTo(Budget.ANSWER_KEYS);
+    assertThat(
+            new TestNetwork(settings.withKeysOnDisk(900)).assess(query).envelope().mostKeys(query))
+        .as("on an idle network")
+        .isBetween(1.0, 100.0);
   }
 
   private static TestNetwork onLinksOf(long bitsPerSecond) {

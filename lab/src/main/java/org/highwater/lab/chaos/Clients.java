@@ -164,10 +164,6 @@ public final class Clients implements AutoCloseable {
     recording.close();
   }
 
-  Operators operators() {
-    return operators;
-  }
-
   Api api() {
     return api;
   }

@@ -29,15 +29,19 @@ public final class Retention {
    */
   private static final long MIN_FREE_BYTES = 1 << 30;
 
+  /** A key's JSON takes about this. What compression saves is left for all else in the store. */
+  private static final int BYTES_A_KEY = 100;
+
   private final long configuredMs;
   private final long maxBytes;
   private final DoubleSupplier storedBytes;
   private final LongSupplier shortestMs;
+  private final boolean isChosen;
   private long warnedMs;
 
   /** With a limit that an operator chose. */
   public Retention(long configuredMs, long maxBytes, DoubleSupplier storedBytes) {
-    this(configuredMs, maxBytes, storedBytes, () -> MIN_MS);
+    this(configuredMs, maxBytes, storedBytes, () -> MIN_MS, true);
   }
 
   /** With the default limit, which is half of the disk. */
@@ -48,15 +52,30 @@ public final class Retention {
         configuredMs,
         diskBytes / 2,
         storedBytes,
-        () -> freeBytes.getAsLong() < minFreeBytes ? MIN_MS : PROMISED_MS);
+        () -> freeBytes.getAsLong() < minFreeBytes ? MIN_MS : PROMISED_MS,
+        false);
   }
 
   private Retention(
-      long configuredMs, long maxBytes, DoubleSupplier storedBytes, LongSupplier shortestMs) {
+      long configuredMs,
+      long maxBytes,
+      DoubleSupplier storedBytes,
+      LongSupplier shortestMs,
+      boolean isChosen) {
+    this.isChosen = isChosen;
     this.shortestMs = shortestMs;
     this.configuredMs = configuredMs;
     this.maxBytes = maxBytes;
     this.storedBytes = storedBytes;
+  }
+
+  /**
+   * How many listed keys an epoch admission may reserve, so that the store stays under its default
+   * limit for the promised time. A limit that an operator chose is kept by dropping answers.
+   */
+  public long keysPerEpoch() {
+    long epochs = Math.min(configuredMs, PROMISED_MS) / Epochs.LENGTH_MS;
+    return isChosen ? Long.MAX_VALUE : maxBytes / epochs / BYTES_A_KEY;
   }
 
   public long ms(long oldestEpoch, long nowMs) {

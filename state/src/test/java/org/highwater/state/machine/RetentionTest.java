@@ -46,9 +46,16 @@ class RetentionTest {
     assertThat(keptMs(5, 600_000)).isLessThan(600_000);
   }
 
+  @Test
+  void admissionIsToldWhatHalfOfTheDiskKeepsForTheHour() {
+    assertThat(Retention.onDisk(24 * HOUR_MS, 1_440_000_000, () -> 0, () -> 0).keysPerEpoch())
+        .isEqualTo(10_000);
+    assertThat(new Retention(HOUR_MS, 1 << 20, () -> 0).keysPerEpoch()).isEqualTo(Long.MAX_VALUE);
+  }
+
   /** It passes once the store cannot grow so fast, and the case above then goes. */
   @Test
-  @ExpectedToFail("K-1: admission does not know how many answers the disk can hold")
+  @ExpectedToFail("K-1: revisions and keys beyond the reservations can still outgrow the disk")
   void answersLastTheHourOnADiskThatIsTooSmallForThem() {
     assertThat(keptMs(5, 600_000)).isGreaterThanOrEqualTo(HOUR_MS);
   }
