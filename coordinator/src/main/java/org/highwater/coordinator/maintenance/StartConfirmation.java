@@ -33,6 +33,12 @@ public final class StartConfirmation implements Runnable {
    */
   private static final long HEARING_MS = 2_000;
 
+  /**
+   * Beyond this, answers by the cluster's time could have no contributor, so waiting costs nothing.
+   * Three voters are believed all the same, as they are at any other time.
+   */
+  private static final long MAX_AHEAD_MS = 60_000;
+
   private static final long WARNING_GAP_MS = 10_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -81,7 +87,12 @@ public final class StartConfirmation implements Runnable {
       return;
     }
     long clusterMs = fleet.clusterTimeMs();
-    long beganMs = seenMs + Math.max(clusterMs - now, median(others, clock.unixMs() - now));
+    long medianMs = now + median(others, clock.unixMs() - now);
+    if (clusterMs - medianMs > MAX_AHEAD_MS && log.voters().size() < 3) {
+      warn("its clock, which most others put %d ms ahead".formatted(clusterMs - medianMs), now);
+      return;
+    }
+    long beganMs = Math.max(clusterMs, medianMs) - (now - seenMs);
     if (clusterMs < beganMs) {
       warn(
           "its clock, which most others put at least %d ms behind".formatted(beganMs - clusterMs),
@@ -91,7 +102,9 @@ public final class StartConfirmation implements Runnable {
     ConfirmStart.Builder confirm =
         ConfirmStart.newBuilder()
             .setBeganMs(start.getBeganMs())
-            .setWasSlow(beganMs - start.getBeganMs() > ClusterState.START_TOLERANCE_MS);
+            .setWasWrong(
+                beganMs - start.getBeganMs() > ClusterState.START_TOLERANCE_MS
+                    || start.getBeganMs() > clusterMs);
     Command command =
         Command.newBuilder().setTimestampMs(clusterMs).setConfirmStart(confirm).build();
     pending = log.append(command.toByteArray(), TIMEOUT);

@@ -47,6 +47,26 @@ class StartConfirmationTest extends TwoNodes {
   }
 
   @Test
+  void aFastClockDropsNoAnswerAndClosesNoEpochThatIsStillToCome() {
+    a.submit();
+    long oldestEpoch = a.backend.state().answers().oldestEpoch();
+    fleet.nowMs += DAY_MS;
+    a.backend.state().beginHistory(fleet.nowMs);
+    StartConfirmation confirmation = confirmation();
+    run(confirmation, 60, List.of(-DAY_MS, -DAY_MS));
+    passEpochs(2);
+    assertThat(a.proposals.awaitsClocks()).isTrue();
+    assertThat(a.backend.state().answers().oldestEpoch()).isEqualTo(oldestEpoch);
+
+    fleet.nowMs -= DAY_MS;
+    run(confirmation(), 3, List.of(0L, 0L));
+    long firstEpoch = a.backend.state().firstUnpublishedEpoch();
+    assertThat(firstEpoch - Epochs.at(fleet.nowMs)).isBetween(0L, 2L);
+    assertThat(a.get("/v1/queries/q-1/answers/" + (firstEpoch - 1)).status()).isEqualTo(410);
+    assertThat(a.get("/v1/queries/q-1/answers/" + firstEpoch).status()).isEqualTo(404);
+  }
+
+  @Test
   void aBackupThatIsRestoredIntoASmallClusterWaitsToo() throws IOException {
     a.submit();
     String backup = a.get("/v1/backup").raw().body();
@@ -70,6 +90,10 @@ class StartConfirmationTest extends TwoNodes {
   private StartConfirmation forceAStart() {
     a.submit();
     a.backend.state().beginHistory(fleet.nowMs);
+    return confirmation();
+  }
+
+  private StartConfirmation confirmation() {
     StartConfirmation confirmation =
         new StartConfirmation(
             a.backend.state(), a.log(), fleet, () -> true, Clock.of(() -> fleet.nowMs));

@@ -117,6 +117,8 @@ public final class AnswerState {
   public long firstEpochAfter(long query, long position) {
     return lostFor(query)
         .filter(gap -> gap.getPosition() <= position)
+        // The last may yet be shortened.
+        .filter(gap -> unconfirmed == null || gap.getNextEpoch() <= highestEpoch)
         .mapToLong(LostEpochs::getNextEpoch)
         .max()
         .orElse(0);
@@ -343,6 +345,18 @@ public final class AnswerState {
     plan.queries().stream()
         .filter(query -> query.number() <= lastQuery)
         .forEach(query -> revisions.skipTo(query, epoch));
+  }
+
+  /**
+   * Undoes the closing of epochs that are still to come, by a start whose clock was ahead. Returns
+   * whether there were any.
+   */
+  boolean reopenFrom(long epoch) {
+    long first = Math.max(epoch, highestEpoch + 1);
+    lost.replaceAll(
+        gap -> gap.toBuilder().setNextEpoch(Math.min(first, gap.getNextEpoch())).build());
+    oldestEpoch = Math.min(oldestEpoch, first);
+    return revisions.reopenFrom(first);
   }
 
   void confirm() {

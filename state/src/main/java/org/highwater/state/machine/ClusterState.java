@@ -280,7 +280,9 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public synchronized void beginHistory(long unixMs) {
     if (parts.isFormed()) {
-      parts.answers.beginHistory(parts.leaveLostHistory(unixMs), unixMs);
+      long firstEpoch = parts.leaveLostHistory(unixMs);
+      // With no query there is nothing to publish again, and so no need to trust the clock.
+      parts.answers.beginHistory(parts.queries.plan().queries().isEmpty() ? 0 : firstEpoch, unixMs);
       parts.answers.awaitConfirmation(parts.queries.plan(), unixMs);
       // The lost history may have dismissed a node that knows the secrets.
       parts.queries.rotation.expose();

@@ -97,6 +97,13 @@ final class Revisions {
     firstUnpublished.put(query.number(), Math.max(epoch, firstUnpublishedEpoch(query)));
   }
 
+  /** For epochs that have no answer. Returns whether any of them was finalized. */
+  boolean reopenFrom(long epoch) {
+    boolean wasFinalized = epoch < finalizedBelowEpoch;
+    finalizedBelowEpoch = Math.min(finalizedBelowEpoch, epoch);
+    return wasFinalized;
+  }
+
   void finalizeBelow(long epoch) {
     finalizedBelowEpoch = Math.max(finalizedBelowEpoch, epoch);
     byEpoch.headMap(finalizedBelowEpoch).clear();

@@ -98,6 +98,10 @@ final class StateParts {
   }
 
   void tick(long nowMs, Tick tick) {
+    if (answers.unconfirmedStart().isPresent()) {
+      // The one clock may be far ahead, and nothing is being added.
+      return;
+    }
     answers.finalizeEpochs(queries.plan(), nowMs, tick.getFirstRevisableEpoch());
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     answers.expire(nowMs - tick.getRetentionMs());
@@ -143,8 +147,12 @@ final class StateParts {
     if (start == null || start.getBeganMs() != confirm.getBeganMs()) {
       return;
     }
-    if (confirm.getWasSlow()) {
+    if (confirm.getWasWrong()) {
       long firstEpoch = leaveLostHistory(nowMs);
+      if (answers.reopenFrom(firstEpoch)) {
+        // The secret that the start called for would begin only with the epochs that it left open.
+        queries.rotation.expose();
+      }
       answers.extendLostEpochs(queries.plan(), start.getLastQuery(), firstEpoch);
     }
     answers.confirm();

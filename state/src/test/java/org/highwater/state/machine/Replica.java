@@ -134,11 +134,11 @@ public final class Replica implements AutoCloseable {
   }
 
   /** Of the forced start or the restore that waits for it. */
-  void confirmStart(boolean wasSlow) {
+  void confirmStart(boolean wasWrong) {
     long beganMs = state.answers().unconfirmedStart().orElseThrow().getBeganMs();
     apply(
         Command.newBuilder()
-            .setConfirmStart(ConfirmStart.newBuilder().setBeganMs(beganMs).setWasSlow(wasSlow)));
+            .setConfirmStart(ConfirmStart.newBuilder().setBeganMs(beganMs).setWasWrong(wasWrong)));
   }
 
   void tick() {

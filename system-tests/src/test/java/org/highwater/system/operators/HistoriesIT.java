@@ -97,8 +97,17 @@ class HistoriesIT {
 
   @Test
   void andAnswersGoOnOnceTheOthersOutvoteThatClock() throws Exception {
+    assertAnswersGoOnWithTheOthers(86_400_000);
+  }
+
+  @Test
+  void asTheyDoAfterAFastOne() throws Exception {
+    assertAnswersGoOnWithTheOthers(-86_400_000);
+  }
+
+  private void assertAnswersGoOnWithTheOthers(long behindMs) throws Exception {
     String standing = add(a, "standing").path("id").asText();
-    long lost = loseAnAnswerAndForceWithClockBehind(standing, 86_400_000);
+    long lost = loseAnAnswerAndForceWithClockBehind(standing, behindMs);
 
     cluster.restart(a.name(), b.name());
     await(
