@@ -292,7 +292,6 @@ public final class Meter {
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
     reporter.observe(elapsedMs, backlogBytes);
-    network.observe(elapsedMs);
     retune();
     if (flushesEarly && elapsedMs >= sums.earlyFlushDueMs() && elapsedMs < Epochs.LENGTH_MS) {
       preAggregation.end(rules);

@@ -10,10 +10,12 @@ import java.util.function.IntToDoubleFunction;
  */
 public final class LoadShedding {
   /**
-   * The measurements that are degraded first keep this fraction of a budget between them, whatever
-   * the others take, so that their answers still say something. Chosen by judgement.
+   * The measurements that are degraded first keep this fraction of a budget between them, so that their answers still say something. Chosen by judgement.
    */
   public static final double MIN_PART = 0.15;
+
+  /** What sums keep of that, if otherwise one inside its envelope would be degraded. */
+  public static final double LAST_PART = 0.02;
 
   /**
    * A measurement that is already degraded counts as this many times its size, so that degrading it

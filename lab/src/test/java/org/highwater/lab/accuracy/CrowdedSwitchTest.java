@@ -50,6 +50,38 @@ class CrowdedSwitchTest {
   }
 
   /**
+   * The switch runs short before either query has left its envelope. The one that stays inside has
+   * overrun its reservation, as happens where a storm makes a light switch busy.
+   */
+  @Test
+  void theOneOnItsWayOutOfItsEnvelopeGivesWayFirst() {
+    SplittableRandom random = new SplittableRandom(1);
+    int records = 6 * RECORDS;
+    List<Row> rows =
+        Stream.generate(() -> Row.v4(random.nextLong(15_000), random.nextLong(1L << 32), 100))
+            .limit(records)
+            .toList();
+    Query inside = query("src_ip", "'packets'", 100);
+    Query beyond = query("dst_ip", "'packets'");
+    Envelope overrun = new Envelope(records, records).withReservation(100, 100_000, false);
+    Envelope tooSmall =
+        new Envelope(0.8 * records, 0.8 * records).withReservation(64_000, 1_000_000, false);
+
+    List<Answer> answers =
+        Pipeline.run(
+                List.of(inside, beyond),
+                query -> query == inside ? overrun : tooSmall,
+                List.of(rows),
+                0,
+                1)
+            .answers();
+
+    assertThat(answers)
+        .extracting(Answer::status)
+        .containsExactly(Answer.Status.OK, Answer.Status.DEGRADED);
+  }
+
+  /**
    * Small packets with random addresses exhaust a switch's counters while they add few bytes. Its
    * declared error is then as large as a liar's, but leaving it out would hide the flood.
    */

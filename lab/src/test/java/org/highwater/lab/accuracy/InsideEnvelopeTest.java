@@ -55,6 +55,9 @@ class InsideEnvelopeTest {
   private int switches;
   private long epoch = EPOCH;
 
+  /** Of an epoch's records. The others come evenly. */
+  private double firstStepPart = 1.0 / STEPS;
+
   @Test
   void theSameTrafficIsAnsweredAsAsked() {
     admit(4, this::fewSources, sourcesAboveAShare());
@@ -105,6 +108,28 @@ class InsideEnvelopeTest {
                             : Row.v4(anyAddress(), anyAddress(), random.nextInt(40, 160)));
 
     assertThat(degradedInside(flooded, 4)).isEmpty();
+  }
+
+  /** The storm goes on for a tenth of its last epoch, whose pairs are 86% of the envelope. */
+  @Test
+  void theEpochInWhichAStormEndsIsAnsweredAsAsked() {
+    admit(
+        1,
+        id -> scans(20_000),
+        IntStream.range(3, 9)
+            .mapToObj(
+                "SELECT src_ip WHERE src_port < %d HAVING COUNT(DISTINCT dst_ip) > 200 WITHIN 30%%"
+                    ::formatted));
+    run(id -> scans(300_000), 1);
+    run(id -> scans(300_000), 1);
+    firstStepPart = 30_000 / 34_500.0;
+
+    assertThat(admitted).isNotEmpty();
+    assertThat(degradedInside(id -> scans(34_500), 1)).isEmpty();
+  }
+
+  private List<Row> scans(int count) {
+    return rows(count, () -> Row.v4(random.nextLong(1 << 14) * 65_537, anyAddress(), 60));
   }
 
   private List<Row> fewSources(int id) {
@@ -181,6 +206,12 @@ class InsideEnvelopeTest {
         && answer.traffic().busiestSwitch() <= envelope.busiestSwitch();
   }
 
+  /** How many of so many records come before the step. */
+  private int before(int step, int records) {
+    double part = firstStepPart + (1 - firstStepPart) * (step - 1) / (STEPS - 1);
+    return step == 0 ? 0 : (int) Math.round(part * records);
+  }
+
   /** One epoch, at whose close all but the first so many switches die. */
   private void run(IntFunction<List<Row>> traffic, int survivors) {
     Catalog catalog = catalog();
@@ -197,7 +228,7 @@ class InsideEnvelopeTest {
         int size = rows.get(id).size();
         meter.tune(tuning);
         Pipeline.measure(
-            meter, rows.get(id).subList(step * size / STEPS, (step + 1) * size / STEPS), null);
+            meter, rows.get(id).subList(before(step, size), before(step + 1, size)), null);
         meter.observe(elapsedMs, 0);
         Progress progress = meter.progress(elapsedMs);
         if (progress != null) {

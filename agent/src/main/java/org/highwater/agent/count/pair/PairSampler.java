@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.CounterBudget;
-import org.highwater.agent.count.account.EnvelopeMonitor;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.CompiledPlan;
@@ -69,7 +68,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private final TrafficTotals totals;
   private final ReportWriter writer;
   private final PairThrottle throttle;
-  private final EnvelopeMonitor envelopes;
   private final ToLongFunction<Boolean> closingBytes;
   private final SplittableRandom random;
 
@@ -117,8 +115,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     this.writer = writer;
     this.random = random;
     throttle = new PairThrottle(writer);
-    // The estimator reads low, which is margin enough.
-    envelopes = new EnvelopeMonitor(cardinalities::used, this::matchedRecords, 1);
   }
 
   /**
@@ -137,7 +133,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     progressPairs = new float[slots.length];
     progressReports = 0;
     throttle.open(slots.length);
-    envelopes.open(previousSlot);
     cardinalities.open(slots);
     budget.setAside(cardinalities.counters());
     slotSalt = random.nextLong();
@@ -294,7 +289,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   @Override
   public double envelopePart(int slot) {
-    return envelopes.part(slot, writer.elapsedMs());
+    return cardinalities.used(slot);
   }
 
   @Override
@@ -386,7 +381,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         writer.report(id(slot), block, levels[slot], summary);
       }
     }
-    envelopes.close();
   }
 
   private long matchedRecords(int slot) {

@@ -75,6 +75,9 @@ final class ErrorBudget {
   /** How many times {@link #degrade} has doubled the error budget in this epoch. */
   private byte[] doublings = {};
 
+  /** See {@link #settleForEnvelopes}. */
+  private boolean[] settled = {};
+
   ErrorBudget(TrafficTotals totals, NetworkVolumeEstimate network) {
     this.totals = totals;
     this.network = network;
@@ -88,6 +91,28 @@ final class ErrorBudget {
     evictionThresholds = new long[slots.length];
     highestThresholdCodes = new byte[slots.length];
     doublings = new byte[slots.length];
+    settled = new boolean[slots.length];
+  }
+
+  /**
+   * When traffic surges, an absolute threshold gets less error budget than its envelope allows, so
+   * that it stays accurate beyond that. Nothing was reserved for what this costs. So before anything
+   * inside its envelope is degraded, those that have overrun their reservation give it up.
+   *
+   * @param amounts the counters or uplink bytes that each slot takes
+   * @param reserved picks the same resource from a reservation
+   * @return whether any error budget has grown
+   */
+  boolean settleForEnvelopes(int[] amounts, ToLongFunction<Reservation> reserved) {
+    boolean grown = false;
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (amounts[slot] > reserved.applyAsLong(slots[slot].reserved())) {
+        double before = totalBudget(slot);
+        settled[slot] = true;
+        grown |= totalBudget(slot) > before;
+      }
+    }
+    return grown;
   }
 
   /**
@@ -107,17 +132,24 @@ final class ErrorBudget {
    * setting their amounts to 0.
    *
    * @param amounts the counters or uplink bytes that each slot takes; changed in place
-   * @param budget the switch's limit on that resource, not an error budget
-   * @return how much the other measurements can give up and still keep {@link
-   *     LoadShedding#MIN_PART} of that limit; 0 or less if they can give nothing
+   * @return what the others hold
    */
-  long spareThoseInside(int[] amounts, long budget) {
+  long spareThoseInside(int[] amounts) {
+    return spare(network::envelopePart, amounts);
+  }
+
+  /** The same for those that would also stay inside if their traffic went on as it has. */
+  long spareThoseLikelyInside(int[] amounts, int elapsedMs) {
+    return spare(slot -> network.likelyEnvelopePart(slot, elapsedMs), amounts);
+  }
+
+  private static long spare(IntToDoubleFunction envelopePart, int[] amounts) {
     long heldBeyondEnvelope = 0;
     for (int slot = 0; slot < amounts.length; slot++) {
-      amounts[slot] = network.envelopePart(slot) > 1 ? amounts[slot] : 0;
+      amounts[slot] = envelopePart.applyAsDouble(slot) > 1 ? amounts[slot] : 0;
       heldBeyondEnvelope += amounts[slot];
     }
-    return heldBeyondEnvelope - (long) (LoadShedding.MIN_PART * budget);
+    return heldBeyondEnvelope;
   }
 
   /**
@@ -202,7 +234,7 @@ final class ErrorBudget {
 
   /** The error budget so far, spent or not, with any doublings. */
   private double totalBudget(int slot) {
-    double errorBudget = network.earnedErrorBudget(slot);
+    double errorBudget = network.earnedErrorBudget(slot, settled[slot]);
     if (doublings[slot] > 0) {
       // Doubling a tiny budget would free nothing for a long time. So start from at least the
       // traffic for each counter.

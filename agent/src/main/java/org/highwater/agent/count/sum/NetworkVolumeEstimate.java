@@ -1,6 +1,5 @@
 package org.highwater.agent.count.sum;
 
-import org.highwater.agent.count.account.EnvelopeMonitor;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  *       switch's part of an absolute threshold's error budget is its own traffic over this.
  * </ul>
  *
- * <p>In each epoch, call {@link #open} first, and then {@link #observe}, {@link #tell} and {@link
+ * <p>In each epoch, call {@link #open} first, and then {@link #tell} and {@link
  * #hear} in any order. A {@code slot} is a measurement's index in the plan, and indexes every
  * array. <em>Matching</em> traffic is what passes its filter. A {@code code} is an amount in one
  * byte, by {@link LogScale}. "Why admitted queries stay within their epsilon" in docs/accuracy.md
@@ -65,12 +64,6 @@ public final class NetworkVolumeEstimate {
   private static final int FAST_RECORDS = 2_000_000;
 
   /**
-   * A few large records can make an extrapolated rate this many times too high. Chosen by
-   * judgement.
-   */
-  private static final double PACE_ERROR = 1.15;
-
-  /**
    * If this switch's input is sampled, and a query was admitted without allowing for that, the
    * switch uses only this part of its error budget. The router's sampling may need the rest. Chosen
    * by judgement.
@@ -85,7 +78,6 @@ public final class NetworkVolumeEstimate {
   private static final double FLOODED_PART = 1 - 1 / (2 * FORECAST_HEADROOM);
 
   final BudgetTransfer transfer;
-  final EnvelopeMonitor envelopes;
 
   private final TrafficTotals own;
 
@@ -132,7 +124,6 @@ public final class NetworkVolumeEstimate {
 
   private long sentPackets;
   private long[] sentMatched = {};
-  private int elapsedMs;
   private int firstProgressMs;
 
   /** How far the epoch had come by the last tuning. */
@@ -146,9 +137,6 @@ public final class NetworkVolumeEstimate {
   public NetworkVolumeEstimate(TrafficTotals own) {
     this.own = own;
     transfer = new BudgetTransfer(own);
-    envelopes =
-        new EnvelopeMonitor(
-            this::envelopeUsed, slot -> own.matched(compiled.sums[slot]), PACE_ERROR);
   }
 
   /**
@@ -179,7 +167,6 @@ public final class NetworkVolumeEstimate {
     ownLastEpochRecords = own.records;
     presuming = false;
     transfer.open();
-    envelopes.open(previousSlot);
     forecastCodes = forecasts;
     atLeastCodes = new byte[slots];
     sentMatched = new long[slots];
@@ -190,7 +177,6 @@ public final class NetworkVolumeEstimate {
     packetsAtLeast = 0;
     sentBytes = 0;
     sentPackets = 0;
-    elapsedMs = 0;
     firstProgressMs = Epochs.LENGTH_MS;
     tuningIncludesUs = false;
     lastTuningMs = Epochs.LENGTH_MS;
@@ -232,11 +218,6 @@ public final class NetworkVolumeEstimate {
   /** Whether it has sent any progress in this epoch. */
   public boolean hasTold() {
     return firstProgressMs < Epochs.LENGTH_MS;
-  }
-
-  /** Notes how much of the epoch has passed. */
-  public void observe(int nowElapsedMs) {
-    elapsedMs = nowElapsedMs;
   }
 
   /**
@@ -296,44 +277,52 @@ public final class NetworkVolumeEstimate {
   }
 
   /**
-   * Returns the fraction of its envelope that the measurement uses, at this switch or in the
-   * network, whichever is more. Above 1 it is beyond its envelope, and is among the first to be
-   * degraded.
+   * Returns the fraction of its envelope that the measurement has used in this epoch, at this
+   * switch or in the network, whichever is more. Above 1 it is beyond its envelope, and is among
+   * the first to be degraded. Neither its pace nor the last epoch is evidence, since the traffic
+   * may stop at any moment. It takes the widest envelope among the measurement's queries, since
+   * degrading it degrades them all.
    */
   double envelopePart(int slot) {
-    return Math.max(envelopes.part(slot, elapsedMs), networkEnvelopePart(slot));
-  }
-
-  /**
-   * The rule of {@link EnvelopeMonitor}, for the network's traffic: it takes the traffic so far, or
-   * else the last epoch's as far as the present rate bears that out.
-   */
-  private double networkEnvelopePart(int slot) {
     SumSlot sum = compiled.sums[slot];
-    double widest = 1;
-    for (ErrorBudgetAllocator allocator : sum.allowances()) {
-      widest = Math.max(widest, allocator.envelope().total());
-    }
-    long soFar = value(atLeastCodes[slot]);
-    long before = value(lastEpochAtLeastCodes[slot]);
-    if (sum.filter() == compiled.unfiltered) {
-      soFar = sum.countsBytes() ? bytesAtLeast : packetsAtLeast;
-      before = sum.countsBytes() ? lastEpochBytesAtLeast : lastEpochPacketsAtLeast;
-    }
-    double pace = soFar * Epochs.forecastFactor(lastTuningMs);
-    return Math.max(soFar, presuming ? 0 : Math.min(before, pace)) / widest;
+    return partOfEnvelope(sum, own.matched(sum), heardOfNetwork(slot));
   }
 
   /**
-   * The fraction of the envelope for one switch that is used so far. It takes the widest envelope
-   * among the measurement's queries, since degrading it degrades them all.
+   * The fraction that it will use if its traffic goes on as it has. That proves nothing. The last
+   * epoch stands in for the network's traffic until coordinators have answered.
    */
-  private double envelopeUsed(int slot) {
-    double widest = 1;
-    for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
-      widest = Math.max(widest, allocator.envelope().busiestSwitch());
+  double likelyEnvelopePart(int slot, int elapsedMs) {
+    SumSlot sum = compiled.sums[slot];
+    double inAll = heardOfNetwork(slot) * Epochs.forecastFactor(lastTuningMs);
+    return partOfEnvelope(
+        sum,
+        own.matched(sum) * Epochs.forecastFactor(elapsedMs),
+        Math.max(inAll, tuningIncludesUs ? 0 : heardLastEpoch(slot)));
+  }
+
+  /** A lower bound on the network's matching traffic so far; 0 if that is only presumed. */
+  private long heardOfNetwork(int slot) {
+    SumSlot sum = compiled.sums[slot];
+    long whole = sum.countsBytes() ? bytesAtLeast : packetsAtLeast;
+    long soFar = sum.filter() == compiled.unfiltered ? whole : value(atLeastCodes[slot]);
+    return presuming && soFar <= heardLastEpoch(slot) / PRESUMED_ONE_IN ? 0 : soFar;
+  }
+
+  private long heardLastEpoch(int slot) {
+    SumSlot sum = compiled.sums[slot];
+    long whole = sum.countsBytes() ? lastEpochBytesAtLeast : lastEpochPacketsAtLeast;
+    return sum.filter() == compiled.unfiltered ? whole : value(lastEpochAtLeastCodes[slot]);
+  }
+
+  private static double partOfEnvelope(SumSlot sum, double atThisSwitch, double inAll) {
+    double busiestSwitch = 1;
+    double total = 1;
+    for (ErrorBudgetAllocator allocator : sum.allowances()) {
+      busiestSwitch = Math.max(busiestSwitch, allocator.envelope().busiestSwitch());
+      total = Math.max(total, allocator.envelope().total());
     }
-    return own.matched(compiled.sums[slot]) / widest;
+    return Math.max(atThisSwitch / busiestSwitch, inAll / total);
   }
 
   /**
@@ -343,8 +332,11 @@ public final class NetworkVolumeEstimate {
    * <p>If T is a share, that needs only the switch's own traffic. If T is absolute, the part is its
    * own matching traffic over the network's, which is not known yet. Most of this method finds a
    * high estimate of that, {@code expected}, since a low one would have all switches overspend.
+   *
+   * @param onlyForEnvelope whether to take the envelope for that estimate. The query then costs
+   *     what admission reserved, and keeps its epsilon while it is inside, but perhaps not beyond
    */
-  double earnedErrorBudget(int slot) {
+  double earnedErrorBudget(int slot, boolean onlyForEnvelope) {
     SumSlot sum = compiled.sums[slot];
     double matched = own.matched(sum);
     // The forecast is taken to cover twice what the coordinators know of this switch. Any more may
@@ -365,7 +357,10 @@ public final class NetworkVolumeEstimate {
       // A switch that is short of counters adds no headroom to a forecast inside the envelope.
       boolean inside =
           transfer.borrows() && forecast <= FORECAST_ERROR * allocator.envelope().total();
-      double expected = Math.max(inside ? forecast : FORECAST_HEADROOM * forecast, beyondForecast);
+      double expected =
+          onlyForEnvelope
+              ? 0
+              : Math.max(inside ? forecast : FORECAST_HEADROOM * forecast, beyondForecast);
       if (matched > allocator.envelope().total()) {
         expected = Math.max(expected, matched / FLOODED_PART);
       }

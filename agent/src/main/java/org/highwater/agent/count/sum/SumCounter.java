@@ -369,7 +369,6 @@ public final class SumCounter {
       evictor.absorbOnly();
     }
     reports.close(thresholds, network.switches());
-    network.envelopes.close();
     budget.holdEntries(0);
     resume();
   }

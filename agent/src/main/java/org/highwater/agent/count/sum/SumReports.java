@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.ReportWriter;
@@ -107,11 +108,24 @@ final class SumReports {
     long[] quanta = closingQuanta(roomy ? FEW_ENTRIES : 0);
     long least = (long) (LoadShedding.MIN_PART * Budgets.CLOSING_BYTES);
     long room = Math.max(least, reporter.ownRoom());
-    fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes, room));
-    fit(quanta, room, this::keepOverruns);
+    long fair = (long) (LoadShedding.MIN_PART * room);
+    fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes) - fair);
+    settleForEnvelopes(quanta, room);
+    long last = (long) (LoadShedding.LAST_PART * room);
+    fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes) - last);
     // Room was kept for the others, by an estimate. They are a little late rather than coarse.
+    fit(quanta, room + least, this::keepOverruns);
     fit(quanta, room + least, bytes -> Long.MAX_VALUE);
     roundAndReport(quanta, thresholds);
+  }
+
+  private void settleForEnvelopes(long[] quanta, long allowedBytes) {
+    int[] bytes = new int[slots.length];
+    if (2 * roughBytes(quanta) > allowedBytes
+        && expectBytes(quanta, 1, bytes) > allowedBytes
+        && errorBudget.settleForEnvelopes(bytes, Reservation::uplinkBytes)) {
+      Arrays.setAll(quanta, slot -> quanta[slot] == 0 ? 0 : errorBudget.quantum(slot, 1));
+    }
   }
 
   /** What the close would report now. */

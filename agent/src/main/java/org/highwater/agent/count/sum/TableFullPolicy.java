@@ -1,8 +1,10 @@
 package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
+import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.plan.Reservation;
 
 /**
@@ -11,9 +13,10 @@ import org.highwater.core.plan.Reservation;
  * <ol>
  *   <li>it reports measurements early, while the uplink keeps up with that;
  *   <li>it degrades those that are beyond their envelope;
+ *   <li>it stops spending on accuracy beyond the envelopes, where that overruns a reservation;
  *   <li>it reports early as far as the switch's own limit allows, since late is better than coarse;
- *   <li>it degrades any, as the switch would otherwise miss the answer, and first those that have
- *       overrun their reservation.
+ *   <li>it degrades any, as the switch would otherwise miss the answer: first those that are on
+ *       their way out of their envelope, and then those that have overrun their reservation.
  * </ol>
  */
 final class TableFullPolicy {
@@ -69,25 +72,37 @@ final class TableFullPolicy {
     }
     long kept = reports.closingBytes(false) + reporter.pairBytesToCome();
     reportEarly(target, reporter.room() - kept, reporter.idleRoom());
-    degrade(target, true);
+    long fair = (long) (LoadShedding.MIN_PART * target);
+    degrade(target, each -> errorBudget.spareThoseInside(each) - fair);
+    if (evictor.counters() > target
+        && errorBudget.settleForEnvelopes(countersBySlot(), Reservation::counters)) {
+      evictor.evict(true);
+    }
     reportEarly(target, reporter.ownRoom() - kept, Long.MAX_VALUE);
-    degrade(target, false);
+    long last = (long) (LoadShedding.LAST_PART * target);
+    degrade(target, each -> errorBudget.spareThoseLikelyInside(each, reporter.elapsedMs()) - last);
+    degrade(target, each -> Long.MAX_VALUE);
+  }
+
+  private int[] countersBySlot() {
+    int[] each = new int[slots.length];
+    Arrays.setAll(each, slot -> tables.entriesOf(slot) + evictor.countMinCounters(slot));
+    return each;
   }
 
   /**
    * Doubles the error budget of those furthest over their reservation, which frees up to half of
    * each.
+   *
+   * @param spare sets the counters of the slots that are spared to 0, and returns how many the
+   *     others can give up
    */
-  private void degrade(int target, boolean onlyBeyondEnvelope) {
+  private void degrade(int target, ToLongFunction<int[]> spare) {
     while (evictor.counters() > target) {
-      int[] each = new int[slots.length];
-      Arrays.setAll(each, slot -> tables.entriesOf(slot) + evictor.countMinCounters(slot));
-      long wanted = (long) evictor.counters() - target;
-      if (onlyBeyondEnvelope) {
-        wanted = Math.min(wanted, errorBudget.spareThoseInside(each, target));
-        if (wanted <= 0) {
-          return;
-        }
+      int[] each = countersBySlot();
+      long wanted = Math.min((long) evictor.counters() - target, spare.applyAsLong(each));
+      if (wanted <= 0) {
+        return;
       }
       while (wanted > 0) {
         int slot = errorBudget.nextToDegrade(each, Reservation::counters);
