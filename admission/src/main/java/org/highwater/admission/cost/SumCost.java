@@ -75,6 +75,19 @@ final class SumCost {
   /** The most that was then left at a close of {@code kestrel} was 82% of what this charges. */
   private static final double LEFT_BY_EARLY_FLUSH = 0.75;
 
+  /**
+   * Times the margin, the counters for each local threshold's worth of a flood: the count-min
+   * filter's cells, and the keys that find theirs full. Fitted to floods of forged sources at two
+   * switches, where the margin is 2 (journal/bugs/Q-8-other-shape-inside-the-envelope.md).
+   */
+  private static final double FLOOD_COUNTERS_OF_PACKETS = 0.25;
+
+  /** Cells of bytes have more bits. */
+  private static final double FLOOD_COUNTERS_OF_BYTES = 0.38;
+
+  /** The filter absorbs a flood once the local threshold is so many of the usual records. */
+  private static final double ABSORBS_FROM = 2;
+
   /** A rounded count is a variable-length integer, mostly of one byte. */
   private static final double COUNT_BYTES = 1.3;
 
@@ -208,6 +221,38 @@ final class SumCost {
     boolean flushesEarly = enrolled >= EARLY_FLUSH_FLEET && quantum > 1.5 * localThreshold;
     load.closingBytes[at] = load.uplinkBytes[at] * (flushesEarly ? LEFT_BY_EARLY_FLUSH : 1);
     load.mergeReports += (reports + summaries) * matching.multiplicity[at];
+    boolean samples =
+        evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold
+            && !allocator.standsAlone(enrolled);
+    if (orLess && !samples) {
+      addFlood(at, load, localThreshold);
+    }
+  }
+
+  /**
+   * Raises the load to what a flood takes: the envelope's traffic, in which every packet has a key
+   * of its own. Packets that outweigh the local threshold are each reported, and since their keys
+   * do not come back, that can be done early and takes no counters. Lighter ones take cells.
+   *
+   * <p>No flood matches all filters at once, so a query is charged by the root of its part of the
+   * records. A switch that evicts by sampling is not charged. It has so little of the network's
+   * traffic that the error of a flood there hardly shows in an answer.
+   */
+  private void addFlood(int at, SwitchLoads load, double localThreshold) {
+    double mass = matching.mass[at] * growth;
+    double keys =
+        Math.min(matching.keyDomain, mass / Math.max(matching.floodPacket, localThreshold));
+    double floodCounters =
+        matching.floodPacket > 1 ? FLOOD_COUNTERS_OF_BYTES : FLOOD_COUNTERS_OF_PACKETS;
+    boolean absorbsSmall = localThreshold > matching.floodPacket;
+    boolean absorbsUsual = localThreshold > ABSORBS_FROM * matching.mass[at] / matching.draws[at];
+    double counters = absorbsSmall ? margin * floodCounters * keys : 0;
+    double bytes = absorbsUsual ? 0 : keys * (matching.keyBytes + COUNT_BYTES);
+    load.floodCounters = Math.max(load.floodCounters, counters);
+    load.floodBytes = Math.max(load.floodBytes, bytes);
+    double part = Math.min(1, Math.sqrt(matching.draws[at] / matching.snapshot.records[at]));
+    load.counters[at] = Math.max(load.counters[at], part * counters);
+    load.uplinkBytes[at] = Math.max(load.uplinkBytes[at], part * bytes);
   }
 
   /**

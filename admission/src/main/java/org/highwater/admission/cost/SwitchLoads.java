@@ -31,6 +31,11 @@ public final class SwitchLoads {
   public double answerKeys;
   double planEntries;
 
+  /** Of one query's load: the most that a flood of its own traffic takes at any switch. */
+  public double floodCounters;
+
+  public double floodBytes;
+
   private boolean priced = true;
 
   SwitchLoads(TrafficSnapshot snapshot) {

@@ -490,6 +490,20 @@ final class AdmissionCheck {
           limits.of(Budget.COUNTERS),
           "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
     }
+    if (alone.floodCounters > usable * limits.of(Budget.COUNTERS)) {
+      return Shortage.of(
+          Budget.COUNTERS,
+          alone.floodCounters,
+          limits.of(Budget.COUNTERS),
+          "A flood of forged keys inside its envelope would need %,.0f counters on one switch, and there are %,.0f.");
+    }
+    if (alone.floodBytes > usable * limits.of(Budget.UPLINK)) {
+      return Shortage.of(
+          Budget.UPLINK,
+          alone.floodBytes,
+          limits.of(Budget.UPLINK),
+          "A flood of forged keys inside its envelope would need %,.0f report bytes an epoch from one switch, and there are %,.0f.");
+    }
     if (added.answerKeys > usable * ListingCutoff.MAX_KEYS) {
       return Shortage.of(
           Budget.ANSWER_KEYS,

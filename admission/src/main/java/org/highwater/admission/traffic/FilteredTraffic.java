@@ -44,6 +44,9 @@ public final class FilteredTraffic {
   /** However many rows match, the flows that they missed may carry this part of the traffic. */
   private static final double MIN_MISSED = 0.6;
 
+  /** A bare TCP segment over IPv4. */
+  private static final double FLOOD_PACKET_BYTES = 40;
+
   public final TrafficSnapshot snapshot;
 
   /** The relative standard error of the sum of the draws; 0 if switches have counted them. */
@@ -94,6 +97,12 @@ public final class FilteredTraffic {
 
   public final double keyBytes;
 
+  /** How many different keys one switch could see. */
+  public final double keyDomain;
+
+  /** What the smallest packet of a flood adds to the measure. */
+  public final double floodPacket;
+
   /** The part of its records that are IPv6. */
   public final double v6Share;
 
@@ -137,6 +146,8 @@ public final class FilteredTraffic {
                 v6Share)
             : keys;
     keyBytes = key.bytes(v6Share);
+    keyDomain = key.domain(v6Share);
+    floodPacket = measurement.measure().kind() == Measure.Kind.BYTES ? FLOOD_PACKET_BYTES : 1;
     distinctAt = key.isAddressesOnly() ? snapshot.addressPairs : snapshot.flows;
     double[] drawSums = snapshot.groups.sums(switchDraws);
     multiplicity = new double[draws.length];

@@ -298,6 +298,7 @@ public final class Meter {
       sums.flushEarly();
       frames.flush();
     }
+    sums.watchClose();
   }
 
   /** Leaves all sums to the close, so that the lab can measure what reporting in advance buys. */

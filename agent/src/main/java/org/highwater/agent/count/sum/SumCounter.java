@@ -68,6 +68,9 @@ public final class SumCounter {
   /** The flow cache may stay if evicting brings them down to this part. Chosen by judgement. */
   private static final double KEEP_CACHE_BELOW = 0.6;
 
+  /** The closing reports are estimated this often. The uplink sends a fifth of them meanwhile. */
+  private static final int CLOSE_CHECK_MS = 250;
+
   private final CounterBudget budget;
   private final NetworkVolumeEstimate network;
   private final ReportWriter reporter;
@@ -99,6 +102,7 @@ public final class SumCounter {
   private int evictAtRoom;
   private int needed;
   private int evictionPasses;
+  private int nextCloseCheckMs;
 
   public SumCounter(
       CounterBudget budget,
@@ -176,6 +180,7 @@ public final class SumCounter {
     evictAtRoom = 0;
     needed = 0;
     evictionPasses = 0;
+    nextCloseCheckMs = CLOSE_CHECK_MS;
     resume();
   }
 
@@ -358,6 +363,21 @@ public final class SumCounter {
     budget.holdEntries(evictor.counters());
     earlyFlush.make(tables, slots.length, network.switches());
     budget.holdEntries(evictor.counters());
+    resume();
+  }
+
+  /** Reports early what has grown too large to leave after the close. */
+  public void watchClose() {
+    if (reporter.elapsedMs() < nextCloseCheckMs || reporter.remainingMs() <= 0) {
+      return;
+    }
+    nextCloseCheckMs = reporter.elapsedMs() + CLOSE_CHECK_MS;
+    stop();
+    if (overflow.isCloseCrowded()) {
+      runEvictionPass();
+      overflow.relieveClose();
+      budget.holdEntries(evictor.counters());
+    }
     resume();
   }
 

@@ -110,11 +110,12 @@ final class SumReports {
     long room = Math.max(least, reporter.ownRoom());
     long fair = (long) (LoadShedding.MIN_PART * room);
     fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes) - fair);
-    settleForEnvelopes(quanta, room);
-    long last = (long) (LoadShedding.LAST_PART * room);
-    fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes) - last);
     // Room was kept for the others, by an estimate. They are a little late rather than coarse.
-    fit(quanta, room + least, this::keepOverruns);
+    long late = Math.max(room, reporter.ownRoom() + least);
+    long last = (long) (LoadShedding.LAST_PART * room);
+    settleForEnvelopes(quanta, late);
+    fit(quanta, late, bytes -> errorBudget.spareThoseInside(bytes) - last);
+    fit(quanta, late, this::keepOverruns);
     fit(quanta, room + least, bytes -> Long.MAX_VALUE);
     roundAndReport(quanta, thresholds);
   }
@@ -126,6 +127,28 @@ final class SumReports {
         && errorBudget.settleForEnvelopes(bytes, Reservation::uplinkBytes)) {
       Arrays.setAll(quanta, slot -> quanta[slot] == 0 ? 0 : errorBudget.quantum(slot, 1));
     }
+  }
+
+  /** About the most that the entries could take, found without looking at any. */
+  long unroundedBytes() {
+    long bytes = 0;
+    int longestV6 = 0;
+    for (int slot = 0; slot < slots.length; slot++) {
+      KeyLayout key = slots[slot].key();
+      bytes += (long) tables.entriesOf(slot) * (key.bytes(false) + 2);
+      longestV6 = Math.max(longestV6, key.bytes(true) - key.bytes(false));
+    }
+    for (SumTable table : tables) {
+      bytes += table.isV4() ? 0 : (long) table.size() * longestV6;
+    }
+    return bytes;
+  }
+
+  /** By slot, roughly what the close would report now. */
+  int[] closingBytesBySlot() {
+    int[] bytes = new int[slots.length];
+    expectBytes(closingQuanta(0), ESTIMATE_STRIDE, bytes);
+    return bytes;
   }
 
   /** What the close would report now. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.plan.SumSlot;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.plan.Reservation;
 
@@ -84,6 +85,34 @@ final class TableFullPolicy {
     degrade(target, each -> Long.MAX_VALUE);
   }
 
+  /**
+   * Whether the sums would need over half of the uplink that is left before the close, besides all
+   * that may leave after it. A table can hold several times that, and a flood fills it.
+   */
+  boolean isCloseCrowded() {
+    long room = reporter.roomUntilClose() - reporter.pairBytesToCome();
+    long allowed = Budgets.CLOSING_BYTES + room / 2;
+    return room > 0 && reports.unroundedBytes() > allowed && reports.closingBytes(false) > allowed;
+  }
+
+  /** Reports the largest sums early, until the others take half of the close. */
+  void relieveClose() {
+    int[] bytes = reports.closingBytesBySlot();
+    long closing = Arrays.stream(bytes).asLongStream().sum();
+    long room = reporter.roomUntilClose() - reporter.pairBytesToCome();
+    long[] quanta = new long[slots.length];
+    long chosen = 0;
+    while (closing - chosen > Budgets.CLOSING_BYTES / 2 && chosen < room) {
+      int slot = LoadShedding.next(slots.length, some -> bytes[some], unused -> false);
+      quanta[slot] = earlyQuantum(slot);
+      chosen += bytes[slot];
+      bytes[slot] = 0;
+    }
+    if (chosen > 0) {
+      reports.reportEarly(quanta);
+    }
+  }
+
   private int[] countersBySlot() {
     int[] each = new int[slots.length];
     Arrays.setAll(each, slot -> tables.entriesOf(slot) + evictor.countMinCounters(slot));
@@ -130,13 +159,22 @@ final class TableFullPolicy {
         // hold.
         break;
       }
-      quanta[slot] = errorBudget.earlyQuantum(slot);
+      quanta[slot] = earlyQuantum(slot);
       bytes += more;
       wanted -= tables.entriesOf(slot);
     }
     if (bytes > 0) {
       reports.reportEarly(quanta);
     }
+  }
+
+  /**
+   * A sum that could evict nothing is reported exactly. Rounding would drop no key either, and the
+   * error budget that it took would keep the local threshold from ever passing a flood's packets.
+   */
+  private long earlyQuantum(int slot) {
+    long quantum = errorBudget.earlyQuantum(slot);
+    return quantum > 0 && removed[slot] == 0 ? 1 : quantum;
   }
 
   /** Reporting early frees the most counters for a byte where entries come slowly and stay. */
