@@ -77,7 +77,7 @@ public final class CostModel {
       new SumCost(new ErrorBudgetAllocator(query, envelope), matching, growth, wholeGrowth, orLess)
           .addTo(load, enrolled);
     }
-    CpuCost.add(load, query, envelope, matching, sampled);
+    CpuCost.add(load, query, envelope, matching, sampled, wholeGrowth);
     if (growth < 1) {
       // Processor time is that of today's traffic, which is beyond the envelope.
       Arrays.setAll(load.processorMicros, at -> growth * load.processorMicros[at]);

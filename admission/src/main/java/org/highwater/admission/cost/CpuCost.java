@@ -96,12 +96,20 @@ public final class CpuCost {
     return envelope;
   }
 
-  /** What switches do with no query at all. */
-  static void addReading(SwitchLoads load, TrafficSnapshot snapshot) {
+  /**
+   * What switches do for every record, whatever it matches: read it, and find so many labels. A
+   * switch finds each address's label in each list once, however many queries use it.
+   *
+   * @param growth how many times today's traffic to assume
+   */
+  static SwitchLoads ofEveryRecord(TrafficSnapshot snapshot, int labels, double growth) {
+    SwitchLoads load = new SwitchLoads(snapshot);
     for (int at : snapshot.places) {
-      double records = measuredRecords(snapshot, at);
-      charge(load, at, snapshot.helpers[at], READ_RECORD * records, TAKE_RECORD * records);
+      double records = measuredRecords(snapshot, at) * snapshot.recordGrowth(at, growth);
+      double sharedNs = (READ_RECORD + labels * LOOK_UP_LABEL) * records;
+      charge(load, at, snapshot.helpers[at], sharedNs, TAKE_RECORD * records);
     }
+    return load;
   }
 
   private static void charge(
@@ -109,23 +117,6 @@ public final class CpuCost {
     double allNs = (helpers > 0 ? SHARING : 1) * (sharedNs + serialNs);
     load.processorMicros[at] += allNs / (helpers + 1) / 1e3;
     load.serialMicros[at] += (helpers > 0 ? SERIAL_SHARING : 1) * serialNs / 1e3;
-  }
-
-  /**
-   * What it takes to find so many labels of every record. A switch finds each address's label in
-   * each list once, however many queries use it.
-   */
-  public static SwitchLoads ofLabels(TrafficSnapshot snapshot, int labels) {
-    SwitchLoads load = new SwitchLoads(snapshot);
-    for (int at : snapshot.places) {
-      charge(
-          load,
-          at,
-          snapshot.helpers[at],
-          labels * LOOK_UP_LABEL * measuredRecords(snapshot, at),
-          0);
-    }
-    return load;
   }
 
   /** The labels that these queries need of every record. */
@@ -152,13 +143,16 @@ public final class CpuCost {
 
   /**
    * @param probability of sampling a pair, for a distinct count
+   * @param growth how many times today's traffic to assume. The work is taken to grow as much,
+   *     which is too much for a share
    */
   static void add(
       SwitchLoads load,
       Query query,
       Envelope envelope,
       FilteredTraffic matching,
-      double probability) {
+      double probability,
+      double growth) {
     TrafficSnapshot snapshot = matching.snapshot;
     boolean distinct = query.measure().isDistinct();
     boolean filtered = !query.effectiveFilter().onAnyDevice().equals(Filter.ALL);
@@ -172,18 +166,24 @@ public final class CpuCost {
           matchingRecords(matching, at, distinct ? snapshot.flows[at] : snapshot.records[at]);
       double selecting = filtered ? TRY_FILTER * all : 0;
       int helpers = snapshot.helpers[at];
+      double times = snapshot.recordGrowth(at, growth);
       if (distinct) {
         double serial =
             probability
                 * (LOOK_UP_PAIR * records + REPORT_PAIR * Math.min(matching.mass[at], records));
-        charge(load, at, helpers, selecting + hashing * records, serial);
+        charge(load, at, helpers, times * (selecting + hashing * records), times * serial);
         continue;
       }
-      double updates = updates(query, matching, at, recordThreshold);
+      double updates = times * updates(query, matching, at, recordThreshold);
       if (unfiltered) {
-        charge(load, at, helpers, SAMPLE_RECORD * records + UPDATE_UNFILTERED * updates, 0);
+        charge(load, at, helpers, times * SAMPLE_RECORD * records + UPDATE_UNFILTERED * updates, 0);
       } else {
-        charge(load, at, helpers, selecting + OFFER_RECORD * records, UPDATE_TABLE * updates);
+        charge(
+            load,
+            at,
+            helpers,
+            times * (selecting + OFFER_RECORD * records),
+            UPDATE_TABLE * updates);
       }
     }
   }

@@ -95,8 +95,7 @@ public final class Reservations {
     Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
     Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(snapshot.epoch));
     ReservedCapacity promised = nothing.copy();
-    CpuCost.addReading(promised.all(), snapshot);
-    promised.add(CpuCost.ofLabels(snapshot, labelsOf(standing).size()), false, 1);
+    promised.add(empty.ofEveryRecord(standing, Set.of(), 1), false, 1);
     ReservedCapacity held = promised.copy();
     SwitchLoads expected = none.copy();
     SwitchLoads expectedInside = none.copy();
@@ -130,10 +129,6 @@ public final class Reservations {
     Map<Long, List<PlannedQuery>> standing = group(other, Reservations::isStanding);
     ReservedCapacity newPromised = modelledPromised.copy();
     ReservedCapacity newHeld = modelledHeld.copy();
-    SwitchLoads moreLabels =
-        CpuCost.ofLabels(snapshot, labelsOf(standing).size() - labelsOf(byMeasurement).size());
-    newPromised.add(moreLabels, false, 1);
-    newHeld.add(moreLabels, false, 1);
     List<String> changedLists =
         other.lists().stream()
             .map(ListVersion::name)
@@ -142,6 +137,12 @@ public final class Reservations {
     Reservations costing =
         new Reservations(
             model, filteredTraffic, other, standing, newPromised, newHeld, error, errorInside);
+    SwitchLoads moreReading =
+        costing
+            .ofEveryRecord(standing, Set.of(), 1)
+            .add(ofEveryRecord(byMeasurement, Set.of(), 1), -1);
+    newPromised.add(moreReading, false, 1);
+    newHeld.add(moreReading, false, 1);
     for (long id : union(standing, byMeasurement)) {
       List<PlannedQuery> before = byMeasurement.getOrDefault(id, List.of());
       List<PlannedQuery> after = standing.getOrDefault(id, List.of());
@@ -169,12 +170,30 @@ public final class Reservations {
     return byMeasurement.size();
   }
 
-  /** How many of the labels that a query needs no standing query has switches look up yet. */
-  public int newLabelsOf(Query query) {
-    Set<KeyPart> labels = CpuCost.labelsOf(Stream.of(query));
-    return labels.isEmpty()
-        ? 0
-        : (int) labels.stream().filter(Predicate.not(labelsOf(byMeasurement)::contains)).count();
+  /**
+   * What a new query adds to the work for every record: labels that no standing query has switches
+   * look up, and the records by which its headroom passes all their envelopes.
+   */
+  public SwitchLoads addedForEveryRecord(Query query) {
+    return ofEveryRecord(byMeasurement, CpuCost.labelsOf(Stream.of(query)), snapshot.growth)
+        .add(ofEveryRecord(byMeasurement, Set.of(), 1), -1);
+  }
+
+  /** At the widest of these queries' envelopes, or at so many times today's traffic if more. */
+  private SwitchLoads ofEveryRecord(
+      Map<Long, List<PlannedQuery>> standing, Set<KeyPart> moreLabels, double leastGrowth) {
+    if (snapshot.isIdle()) {
+      return new SwitchLoads(snapshot);
+    }
+    double growth = leastGrowth;
+    for (List<PlannedQuery> sharing : standing.values()) {
+      if (growth < snapshot.growth) {
+        growth = Math.max(growth, widestGrowth(sharing));
+      }
+    }
+    Set<KeyPart> labels = new HashSet<>(labelsOf(standing));
+    labels.addAll(moreLabels);
+    return CpuCost.ofEveryRecord(snapshot, labels.size(), growth);
   }
 
   private static boolean usesAny(List<PlannedQuery> sharing, List<String> lists) {
@@ -250,10 +269,12 @@ public final class Reservations {
     return requireNonNull(load);
   }
 
-  /** About how many keys the query's answers would list at its envelope. */
+  /** About how many keys the query's answers could list inside its envelope. */
   public double listedKeys(PlannedQuery query) {
     List<PlannedQuery> alone = List.of(query);
-    return promisedAt(alone, widestGrowth(alone)).answerKeys;
+    return Math.max(
+        promisedAt(alone, widestGrowth(alone)).answerKeys,
+        matching(query.measurement()).mostListedKeys(query.query(), query.envelope()));
   }
 
   private SwitchLoads today(List<PlannedQuery> sharing) {

@@ -83,6 +83,7 @@ final class AdmissionCheck {
   /** What is promised to those; null if there are none. */
   private final @Nullable SwitchLoads shared;
 
+  private final SwitchLoads forEveryRecord;
   private final CostModel model;
   private final PairSampling sampling;
 
@@ -139,10 +140,8 @@ final class AdmissionCheck {
     ownMeasurement =
         given == null && shared != null && !isPlanFull() && weight(alone) < weight(joined);
     added = ownMeasurement ? alone : joined;
-    int newLabels = standing.newLabelsOf(query);
-    if (newLabels > 0) {
-      added.add(CpuCost.ofLabels(snapshot, newLabels), 1);
-    }
+    forEveryRecord = like != null ? like.forEveryRecord : standing.addedForEveryRecord(query);
+    added.add(forEveryRecord, 1);
   }
 
   /**
@@ -510,6 +509,14 @@ final class AdmissionCheck {
           added.answerKeys,
           ListingCutoff.MAX_KEYS,
           "Its answers would list about %,.0f keys, and one answer can list %,.0f.");
+    }
+    double mostKeys = matching.mostListedKeys(query, envelope);
+    if (mostKeys > usable * ListingCutoff.MAX_KEYS) {
+      return Shortage.of(
+          Budget.ANSWER_KEYS,
+          mostKeys,
+          ListingCutoff.MAX_KEYS,
+          "Traffic inside its envelope could bring %,.0f keys to its threshold, and one answer can list %,.0f.");
     }
     return null;
   }

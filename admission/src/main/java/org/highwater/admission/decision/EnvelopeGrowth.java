@@ -15,6 +15,7 @@ import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.cost.SwitchLoads;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
@@ -126,6 +127,8 @@ final class EnvelopeGrowth {
       Reservations after = standing.with(replaced(standing.plan, planned, wanted));
       if ((wanted.total() > planned.envelope().total()
               || wanted.busiestSwitch() > planned.envelope().busiestSwitch())
+          && standing.matching(planned.measurement()).mostListedKeys(planned.query(), wanted)
+              <= ListingCutoff.MAX_KEYS
           && (takesOnlyPlentifulRoom(standing, after, limits)
               || (!confirmed.contains(planned.number())
                   && wouldBeAdmitted(planned, wanted, standing, model, limits)))) {

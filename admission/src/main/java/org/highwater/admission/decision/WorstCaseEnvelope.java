@@ -4,6 +4,7 @@ import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.traffic.KeyFields;
+import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.ListingCutoff;
@@ -26,9 +27,6 @@ final class WorstCaseEnvelope {
 
   /** Beside real traffic, which needs the room, the first query is taken for a later one. */
   private static final int FIRST_BESIDE_TRAFFIC = 64;
-
-  /** Five seconds of a 100 Gbps link. */
-  private static final double LINK_BYTES = 62.5e9;
 
   private static final double SMALLEST_PACKET_BYTES = 20;
 
@@ -84,7 +82,7 @@ final class WorstCaseEnvelope {
       return everywhere(entries / sampling.reportedPart(level), switches);
     }
     double smallest = Envelope.smallestPacket(query);
-    double link = LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
+    double link = TrafficSnapshot.LINK_BYTES * smallest / SMALLEST_PACKET_BYTES;
     // Switches would take a wider spread for a promise that no one of them will stand out.
     int spread = Math.min(switches, ErrorBudgetAllocator.THIN_SPREAD);
     Envelope exact = everywhere(entries * smallest, spread);

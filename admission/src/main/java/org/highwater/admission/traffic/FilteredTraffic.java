@@ -11,6 +11,7 @@ import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,8 @@ public final class FilteredTraffic {
   /** How many different keys one switch could see. */
   public final double keyDomain;
 
+  private final double networkKeyDomain;
+
   /** What the smallest packet of a flood adds to the measure. */
   public final double floodPacket;
 
@@ -146,7 +149,9 @@ public final class FilteredTraffic {
                 v6Share)
             : keys;
     keyBytes = key.bytes(v6Share);
-    keyDomain = key.domain(v6Share);
+    keyDomain = key.domainWithin(filter);
+    networkKeyDomain =
+        new KeyFields(measurement.key(), lists, snapshot.switchesIn(filter)).domainWithin(filter);
     floodPacket = measurement.measure().kind() == Measure.Kind.BYTES ? FLOOD_PACKET_BYTES : 1;
     distinctAt = key.isAddressesOnly() ? snapshot.addressPairs : snapshot.flows;
     double[] drawSums = snapshot.groups.sums(switchDraws);
@@ -228,6 +233,24 @@ public final class FilteredTraffic {
     }
     return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
         .withSpread(busiest > 0 ? total / busiest : 1);
+  }
+
+  /**
+   * The most keys that traffic inside the envelope can have an answer of a sum list. A share of the
+   * total is taken of today's total. It is 0 for a distinct count, whose worst case is not
+   * reserved: the envelope of one that is sure to be wanted can have room for ten times what an
+   * answer lists.
+   */
+  public double mostListedKeys(Query query, Envelope envelope) {
+    if (query.measure().isDistinct() || total <= 0) {
+      return 0;
+    }
+    double keys = envelope.mostKeys(query);
+    if (query.threshold().basis() == Threshold.Basis.TOTAL) {
+      double leastListed = (1 - query.epsilon()) * query.threshold().value() * wholeTotal;
+      keys = Math.min(keys, envelope.total() / leastListed);
+    }
+    return Math.min(networkKeyDomain, keys);
   }
 
   /** A filter that picks one-packet flows has more of the sampled flows than of the records. */

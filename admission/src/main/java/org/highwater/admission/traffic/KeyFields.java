@@ -9,7 +9,10 @@ import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Range;
 import org.highwater.wire.frame.KeyLayout;
 
 /** The fields that a key, or a pair of key and item, is made of. */
@@ -94,6 +97,44 @@ public final class KeyFields {
     int v6Bits = parts.stream().mapToInt(KeyPart::v6Length).sum();
     double v4 = Math.scalb(1.0, fixedBits + Long.bitCount(layout.v4Mask));
     return wideDomain * (hasAddress && v6Share > 0 ? v4 + Math.scalb(1.0, fixedBits + v6Bits) : v4);
+  }
+
+  /** How many values can pass the filter at most, in both families. */
+  double domainWithin(Filter filter) {
+    double v4 = 1;
+    double v6 = (layout.headerMask & Header.V6) != 0 ? 1 : 0;
+    for (KeyPart part : parts) {
+      v4 *= part.isInHeader() ? values(part, filter, false) : 1;
+      v6 *= part.isInHeader() ? values(part, filter, true) : 1;
+    }
+    return Math.min(domain(1), wideDomain * (v4 + v6));
+  }
+
+  private static double values(KeyPart part, Filter filter, boolean v6) {
+    int length = v6 ? part.v6Length() : part.v4Length();
+    return switch (part.field()) {
+      case SRC_IP -> networks(filter.srcIp(), length, v6);
+      case DST_IP -> networks(filter.dstIp(), length, v6);
+      case SRC_PORT -> numbers(filter.srcPort(), 1 << 16);
+      case DST_PORT -> numbers(filter.dstPort(), 1 << 16);
+      case PROTO -> numbers(filter.proto(), 1 << 8);
+      case DEVICE, IN_IF -> 1;
+    };
+  }
+
+  private static double networks(List<Prefix> allowed, int length, boolean v6) {
+    return allowed.isEmpty()
+        ? Math.scalb(1.0, length)
+        : allowed.stream()
+            .filter(prefix -> prefix.v6() == v6)
+            .mapToDouble(prefix -> Math.scalb(1.0, Math.max(0, length - prefix.length())))
+            .sum();
+  }
+
+  private static double numbers(List<Range> allowed, int all) {
+    return allowed.isEmpty()
+        ? all
+        : allowed.stream().mapToDouble(range -> range.high() - range.low() + 1).sum();
   }
 
   /** Whether a switch has at most one such key for each pair of addresses. */

@@ -33,6 +33,9 @@ public final class TrafficSnapshot {
   /** Keeps one pass over a sample to a fraction of a millisecond. */
   private static final int MAX_ROWS = 1 << 17;
 
+  /** Five seconds of a 100 Gbps link. */
+  public static final double LINK_BYTES = 62.5e9;
+
   /** Of the newest statistics message; -1 if the network is idle. */
   public final long epoch;
 
@@ -83,6 +86,9 @@ public final class TrafficSnapshot {
   /** What all of this is multiplied by to give the traffic that admission assumes. */
   public final double growth;
 
+  /** The headroom, as far as the place's traffic can grow before it fills a link. */
+  private final double[] mostRecordGrowth;
+
   public final KeyCompressionEstimate packing;
 
   private final Map<Double, TransferRates> transferRatesByGrowth = new ConcurrentHashMap<>();
@@ -132,6 +138,15 @@ public final class TrafficSnapshot {
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
+    mostRecordGrowth =
+        Arrays.stream(groups.highest(switchBytes))
+            .map(bytes -> Math.min(settings.headroom(), LINK_BYTES / Math.max(1, bytes)))
+            .toArray();
+  }
+
+  /** How many times today's records a switch must have time for, if traffic grows so many times. */
+  public double recordGrowth(int place, double times) {
+    return Math.max(1, Math.min(times, mostRecordGrowth[place]));
   }
 
   private double[] bySwitch(ToDoubleFunction<SwitchPeaks> figure) {

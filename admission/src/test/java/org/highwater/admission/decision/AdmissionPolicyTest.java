@@ -121,10 +121,12 @@ class AdmissionPolicyTest {
     Query bytes = query("'key':['dst_ip@half'],'measure':'bytes'," + rest);
     Query packets = query("'key':['dst_ip@half'],'measure':'packets'," + rest);
     assertThat(network.submit(query("'key':['dst_ip'],'measure':'bytes'," + rest))).isFalse();
+    // The first query also pays for reading the records of the headroom.
+    assertThat(network.submit(query("'key':['proto'],'measure':'bytes'," + rest))).isTrue();
     long first = network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()];
     assertThat(network.submit(bytes)).isTrue();
     assertThat(first - network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()])
-        .isBetween(24_000L, 26_000L);
+        .isBetween(2 * 24_000L, 2 * 26_000L);
     Query everyPair = query("'key':['device','dst_ip@half'],'measure':'bytes'," + rest);
     assertThat(network.assess(everyPair).cost().toArray()[Budget.ANSWER_KEYS.ordinal()])
         .isBetween(30L, 34L);

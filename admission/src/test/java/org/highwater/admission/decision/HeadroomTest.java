@@ -84,7 +84,6 @@ class HeadroomTest {
   }
 
   @Test
-  @ExpectedToFail("K-16: processor time is reserved for the present traffic, not for the envelope")
   void aSwitchHasTheProcessorTimeForTrafficInsideTheEnvelopes() {
     long records = 30_000_000;
     TestNetwork network = new TestNetwork().carry(records);
@@ -99,6 +98,21 @@ class HeadroomTest {
 
     assertThat(network.use(Budget.PROCESSOR).reserved())
         .isLessThanOrEqualTo(network.use(Budget.PROCESSOR).limit());
+  }
+
+  /** The link is full of large packets. Half as large, twice as many fit it and the envelope. */
+  @Test
+  @ExpectedToFail("K-16: a full link has no processor time reserved for smaller packets")
+  void aFullLinkHasTheProcessorTimeForTwiceThePackets() {
+    long records = 62_500_000;
+    TestNetwork network = new TestNetwork().carry(records);
+
+    if (network.submit(PACKETS)) {
+      assertThat(network.envelope().busiestSwitch()).isGreaterThan(1.9 * records);
+      network.carry(records * 19 / 10);
+      assertThat(network.use(Budget.PROCESSOR).reserved())
+          .isLessThanOrEqualTo(network.use(Budget.PROCESSOR).limit());
+    }
   }
 
   private static TrafficStats delayed(TrafficStats stats) {

@@ -168,6 +168,11 @@ public class ErrorBudgetAllocator {
     return switches <= SMALL_FLEET || (isShareOfMatched() && envelope.spread() <= FEW_SWITCHES);
   }
 
+  /** The most keys that a switch keeps above its local threshold, for a share that stands alone. */
+  public double mostKeysAlone() {
+    return 1 / slackFor(budgetPart * epsilon * threshold.value());
+  }
+
   /** What to price variance by, so that the answer stays within epsilon if switches fail. */
   public double surviving(double thresholdAtLeast, int switches) {
     return isAbsolute() || standsAlone(switches)

@@ -13,7 +13,7 @@ public enum Budget {
   ANSWER_KEYS("listed keys an epoch"),
   /** A query is one entry, and so is each prefix and range of its filter. */
   PLAN_ENTRIES("entries in the plan"),
-  /** A switch measures on one core. Costed at its present traffic, without headroom. */
+  /** A switch measures on one core. Costed with headroom, up to a full link. */
   PROCESSOR("microseconds an epoch on one switch's core"),
   /** No budget could buy what is asked: the switches' input or the method rules it out. */
   ACCURACY("epsilon");

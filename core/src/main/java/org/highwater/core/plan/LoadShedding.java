@@ -10,7 +10,8 @@ import java.util.function.IntToDoubleFunction;
  */
 public final class LoadShedding {
   /**
-   * The measurements that are degraded first keep this fraction of a budget between them, so that their answers still say something. Chosen by judgement.
+   * The measurements that are degraded first keep this fraction of a budget between them, so that
+   * their answers still say something. Chosen by judgement.
    */
   public static final double MIN_PART = 0.15;
 

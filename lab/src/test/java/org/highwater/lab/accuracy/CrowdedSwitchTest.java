@@ -83,10 +83,11 @@ class CrowdedSwitchTest {
 
   /**
    * Small packets with random addresses exhaust a switch's counters while they add few bytes. Its
-   * declared error is then as large as a liar's, but leaving it out would hide the flood.
+   * declared error is then as large as a liar's, but leaving it out would hide the flood. Admission
+   * refuses an envelope that has room for so many keys ({@link InsideEnvelopeTest}).
    */
   @Test
-  void aFloodInsideTheEnvelopeIsListedAndItsSwitchContributes() {
+  void aFloodBeyondTheEnvelopeIsListedAndItsSwitchContributes() {
     SplittableRandom random = new SplittableRandom(1);
     long victim = 0x0a000001;
     List<Row> calm =
@@ -97,10 +98,10 @@ class CrowdedSwitchTest {
       flooded.add(Row.v4(random.nextLong(1L << 32), destination, random.nextInt(40, 160)));
     }
     Query query = query("dst_ip", "'bytes'", 1_000).withEpsilon(0.1);
-    Envelope twiceCalm = new Envelope(8 * 1_500.0 * RECORDS, 2 * 1_500.0 * RECORDS);
+    Envelope onlyCalm = new Envelope(4 * 1_500.0 * RECORDS, 1_500.0 * RECORDS);
 
     Answer answer =
-        Pipeline.run(List.of(query), unused -> twiceCalm, List.of(flooded, calm, calm, calm), 0, 1)
+        Pipeline.run(List.of(query), unused -> onlyCalm, List.of(flooded, calm, calm, calm), 0, 1)
             .answers()
             .get(0);
 

@@ -20,6 +20,8 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
@@ -55,6 +57,9 @@ class InsideEnvelopeTest {
   private int switches;
   private long epoch = EPOCH;
 
+  /** Routers sample one packet in so many. */
+  private int inputRate = 1;
+
   /** Of an epoch's records. The others come evenly. */
   private double firstStepPart = 1.0 / STEPS;
 
@@ -67,32 +72,118 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Q-8: only the keys of today's traffic are reserved")
   void theSamePacketsFromForgedSourcesAreAnsweredAsAsked() {
     admit(4, this::fewSources, sourcesAboveAShare());
 
+    assertThat(admitted).isNotEmpty();
     assertThat(degradedInside(id -> rows(20_000, () -> Row.v4(anyAddress(), 7, 500)), 4)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("Q-9: switches of a large fleet count on each other's traffic")
+  void aFloodOfSmallPacketsThatFillsTheEnvelopeIsAnsweredAsAsked() {
+    IntFunction<List<Row>> calm = id -> rows(20_000, () -> Row.v4(random.nextLong(200), 7, 1_000));
+    admit(2, calm, withOwnFilters("SUM(bytes) > 100000 WITHIN 10%"));
+    Supplier<Row> small = () -> Row.v4(anyAddress(), 7, random.nextInt(40, 160));
+
+    assertThat(admitted).hasSizeGreaterThan(10);
+    assertThat(degradedInside(id -> id > 0 ? calm.apply(id) : rows(380_000, small), 2)).isEmpty();
+  }
+
+  /** The keys fit the counters, but their reports do not fit the close. */
+  @Test
+  void aFloodOfLongKeysIsReportedBeforeTheClose() {
+    admit(
+        1,
+        id -> rows(20_000, () -> v6(random.nextLong(200))),
+        Stream.of("SELECT src_ip HAVING SUM(packets) > 2.5 WITHIN 10%"));
+
+    assertThat(admitted).isNotEmpty();
+    assertThat(degradedInside(id -> rows(38_000, () -> v6(random.nextLong())), 1)).isEmpty();
+  }
+
+  /** Every key is just above the local threshold, which costs more than keys that come once. */
+  @Test
+  @ExpectedToFail("Q-8: the most expensive shape of traffic is not reserved")
+  void aBotnetOfTheMostExpensiveSizeIsAnsweredAsAsked() {
+    admit(1, id -> rows(100_000, () -> v6(random.nextLong(200))), sourcesAboveAShare());
+    long[] bots = random.longs(12_000).toArray();
+
+    assertThat(degradedInside(id -> rows(190_000, () -> v6(bots[random.nextInt(12_000)])), 1))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Q-8: a query is charged only where its traffic enters today")
+  void customersThatAllMoveToOneSwitchAreAnsweredAsAsked() {
+    IntFunction<Row> ofCustomer = id -> Row.v4(((id + 1L) << 24) + random.nextInt(1 << 20), 7, 500);
+    String form =
+        "SELECT src_ip WHERE src_ip = %d.0.0.0/8 AND src_port < %d"
+            + " HAVING SUM(packets) > 0.2%% OF matched WITHIN 5%%";
+    admit(
+        16,
+        id -> rows(4_000, () -> ofCustomer.apply(id)),
+        IntStream.range(0, 128).mapToObj(n -> form.formatted(1 + n % 16, 3 + n / 16)));
+
+    assertThat(
+            degradedInside(
+                id -> rows(id > 0 ? 0 : 100_000, () -> ofCustomer.apply(random.nextInt(16))), 16))
+        .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("K-12: a query is not assessed again when a router begins to sample")
+  void aRouterThatBeginsToSampleDegradesNothing() {
+    admit(4, this::fewSources, Stream.of("SELECT src_ip HAVING SUM(packets) > 1000 WITHIN 10%"));
+    inputRate = 1_000;
+
+    assertThat(degradedInside(id -> samples(20), 4)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Q-9: too few samples cannot tell a share, whatever a switch does")
+  void aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked() {
+    inputRate = 1_000;
+    admit(1, id -> samples(50_000), Stream.of("SELECT src_ip HAVING SUM(packets) > 5% WITHIN 40%"));
+
+    assertThat(degradedInside(id -> samples(1_000), 1)).isEmpty();
+  }
+
+  private List<Row> samples(int count) {
+    long header = Header.of(false, 1, 2, 17, 0);
+    return rows(
+        count, () -> new Row(0, random.nextLong(10), 0, 7, header, inputRate, 500L * inputRate));
+  }
+
+  private static Row v6(long source) {
+    return new Row(source, source, 0, 7, Header.of(true, 1, 2, 17, 0), 1, 500);
+  }
+
+  @Test
   void sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost() {
+    loseMostOfALargeFleet(
+        Stream.of("src_ip", "dst_ip/24")
+            .map(key -> "SELECT " + key + " HAVING SUM(bytes) > 0.5% WITHIN 10%"));
+  }
+
+  @Test
+  @ExpectedToFail("Q-9: under a full plan, switches of a large fleet count on each other's traffic")
+  void soAreSharesThatLeaveNothingSpare() {
+    loseMostOfALargeFleet(withOwnFilters("SUM(bytes) > 0.5% WITHIN 10%").limit(30));
+  }
+
+  private void loseMostOfALargeFleet(Stream<String> queries) {
     IntFunction<List<Row>> calm =
         id ->
             rows(
                 id < 20 ? 1_000 : 8_000,
                 () -> Row.v4(anyAddress(), anyAddress(), random.nextInt(40, 1_500)));
-    admit(
-        120,
-        calm,
-        Stream.of("src_ip", "dst_ip/24")
-            .map(key -> "SELECT " + key + " HAVING SUM(bytes) > 0.5% WITHIN 10%"));
+    admit(120, calm, queries);
 
+    assertThat(admitted).isNotEmpty();
     assertThat(degradedInside(calm, 20)).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("K-12: an envelope limits bytes, and counters are spent on keys")
   void aFloodOfSmallPacketsThatAddsFewBytesIsAnsweredAsAsked() {
     IntFunction<List<Row>> calm = id -> rows(100_000, () -> Row.v4(1, random.nextLong(10), 1_500));
     admit(4, calm, Stream.of("SELECT dst_ip HAVING SUM(bytes) > 1000 WITHIN 10%"));
@@ -136,11 +227,14 @@ class InsideEnvelopeTest {
     return rows(20_000, () -> Row.v4(((id + 1L) << 24) + random.nextInt(200), 7, 500));
   }
 
-  /** Each has a filter of its own, which all traffic passes. */
   private static Stream<String> sourcesAboveAShare() {
+    return withOwnFilters("SUM(packets) > 0.1% WITHIN 5%");
+  }
+
+  /** Each has a filter of its own, which all traffic passes. */
+  private static Stream<String> withOwnFilters(String condition) {
     return IntStream.range(3, 103)
-        .mapToObj(
-            n -> "SELECT src_ip WHERE src_port < " + n + " HAVING SUM(packets) > 0.1% WITHIN 5%");
+        .mapToObj(n -> "SELECT src_ip WHERE src_port < " + n + " HAVING " + condition);
   }
 
   private long anyAddress() {
@@ -162,7 +256,12 @@ class InsideEnvelopeTest {
     run(calm, fleet);
     List<TrafficStats> stats =
         IntStream.range(0, fleet)
-            .mapToObj(id -> TrafficStatsCodec.decode(meters.get(id).stats().setDevice(id).build()))
+            .mapToObj(
+                id ->
+                    TrafficStatsCodec.decode(
+                        TrafficStatsCodec.put(quality().sampling(), meters.get(id).stats())
+                            .setDevice(id)
+                            .build()))
             .toList();
     AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
     policy.refresh(stats, catalog());
@@ -206,6 +305,13 @@ class InsideEnvelopeTest {
         && answer.traffic().busiestSwitch() <= envelope.busiestSwitch();
   }
 
+  private InputQuality quality() {
+    return inputRate == 1
+        ? InputQuality.EXACT
+        : new InputQuality(
+            true, new InputSampling(inputRate, InputSampling.JUMBO_PACKET_BYTES, 0, 0));
+  }
+
   /** How many of so many records come before the step. */
   private int before(int step, int records) {
     double part = firstStepPart + (1 - firstStepPart) * (step - 1) / (STEPS - 1);
@@ -236,7 +342,7 @@ class InsideEnvelopeTest {
         }
       }
     }
-    meters.subList(0, survivors).forEach(meter -> meter.seal(InputQuality.EXACT));
+    meters.subList(0, survivors).forEach(meter -> meter.seal(quality()));
     epoch++;
   }
 }

@@ -96,8 +96,8 @@ final class ErrorBudget {
 
   /**
    * When traffic surges, an absolute threshold gets less error budget than its envelope allows, so
-   * that it stays accurate beyond that. Nothing was reserved for what this costs. So before anything
-   * inside its envelope is degraded, those that have overrun their reservation give it up.
+   * that it stays accurate beyond that. Nothing was reserved for what this costs. So before
+   * anything inside its envelope is degraded, those that have overrun their reservation give it up.
    *
    * @param amounts the counters or uplink bytes that each slot takes
    * @param reserved picks the same resource from a reservation

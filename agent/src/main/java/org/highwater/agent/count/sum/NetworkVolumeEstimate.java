@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
  *       switch's part of an absolute threshold's error budget is its own traffic over this.
  * </ul>
  *
- * <p>In each epoch, call {@link #open} first, and then {@link #tell} and {@link
- * #hear} in any order. A {@code slot} is a measurement's index in the plan, and indexes every
- * array. <em>Matching</em> traffic is what passes its filter. A {@code code} is an amount in one
- * byte, by {@link LogScale}. "Why admitted queries stay within their epsilon" in docs/accuracy.md
- * has the reasoning.
+ * <p>In each epoch, call {@link #open} first, and then {@link #tell} and {@link #hear} in any
+ * order. A {@code slot} is a measurement's index in the plan, and indexes every array.
+ * <em>Matching</em> traffic is what passes its filter. A {@code code} is an amount in one byte, by
+ * {@link LogScale}. "Why admitted queries stay within their epsilon" in docs/accuracy.md has the
+ * reasoning.
  */
 public final class NetworkVolumeEstimate {
   /** The coordinators' forecast is multiplied by this, in case it is low. Chosen by judgement. */
@@ -134,6 +134,9 @@ public final class NetworkVolumeEstimate {
 
   private int inputRate = 1;
 
+  /** See {@link StandingAlone}. */
+  private boolean[] aloneOnSpare = {};
+
   public NetworkVolumeEstimate(TrafficTotals own) {
     this.own = own;
     transfer = new BudgetTransfer(own);
@@ -170,6 +173,9 @@ public final class NetworkVolumeEstimate {
     forecastCodes = forecasts;
     atLeastCodes = new byte[slots];
     sentMatched = new long[slots];
+    if (next != compiled || enrolled != switches) {
+      aloneOnSpare = StandingAlone.choose(next, enrolled);
+    }
     compiled = next;
     epoch = newEpoch;
     switches = enrolled;
@@ -384,7 +390,9 @@ public final class NetworkVolumeEstimate {
   double variancePrice(int slot) {
     double most = 0;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
-      double threshold = allocator.surviving(thresholdAtLeast(slot, allocator, false), switches);
+      double threshold = thresholdAtLeast(slot, allocator, false);
+      threshold =
+          standsAlone(slot, allocator) ? threshold : allocator.surviving(threshold, switches);
       most = Math.max(most, allocator.variancePrice(threshold));
     }
     return most;
@@ -404,19 +412,23 @@ public final class NetworkVolumeEstimate {
   }
 
   /**
-   * A lower bound on the query's threshold T in this epoch. Where {@link
-   * ErrorBudgetAllocator#standsAlone} holds, it uses the switch's own traffic alone, unless {@code
-   * usesNetworkTraffic} is set.
+   * A lower bound on the query's threshold T in this epoch. Where {@link #standsAlone} holds, it
+   * uses the switch's own traffic alone, unless {@code usesNetworkTraffic} is set.
    */
   private double thresholdAtLeast(
       int slot, ErrorBudgetAllocator allocator, boolean usesNetworkTraffic) {
     SumSlot sum = compiled.sums[slot];
-    if (allocator.standsAlone(switches) && !usesNetworkTraffic) {
+    if (standsAlone(slot, allocator) && !usesNetworkTraffic) {
       return allocator.thresholdAtLeast(own.matched(sum), own.whole(sum));
     }
     return allocator.thresholdAtLeast(
         allocator.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
         Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
+  }
+
+  /** A switch that is short of counters has none to spare, whatever the plan says. */
+  private boolean standsAlone(int slot, ErrorBudgetAllocator allocator) {
+    return allocator.standsAlone(switches) || (aloneOnSpare[slot] && !transfer.borrows());
   }
 
   private static long value(byte code) {
