@@ -42,6 +42,19 @@ public final class Reservations {
   /** An epoch with this part of a switch's recent peak is typical: four times the usual noise. */
   private static final double TYPICAL_PART = 0.8;
 
+  /**
+   * What the work for every record depends on.
+   *
+   * @param labels those that switches look up
+   * @param growth how many times today's traffic the widest envelope allows. A cancel lowers it
+   *     only with the next snapshot
+   */
+  private record EveryRecord(Set<KeyPart> labels, double growth) {
+    SwitchLoads load(TrafficSnapshot snapshot) {
+      return CpuCost.ofEveryRecord(snapshot, labels.size(), growth);
+    }
+  }
+
   public final TrafficSnapshot snapshot;
   public final Plan plan;
 
@@ -54,6 +67,7 @@ public final class Reservations {
   private final CostModel model;
   private final FilteredTrafficCache filteredTraffic;
   private final Map<Long, List<PlannedQuery>> byMeasurement;
+  private final EveryRecord everyRecord;
   private final ReservedCapacity modelledPromised;
   private final ReservedCapacity modelledHeld;
 
@@ -68,6 +82,7 @@ public final class Reservations {
       FilteredTrafficCache filteredTraffic,
       Plan plan,
       Map<Long, List<PlannedQuery>> byMeasurement,
+      EveryRecord everyRecord,
       ReservedCapacity modelledPromised,
       ReservedCapacity modelledHeld,
       SwitchLoads error,
@@ -77,6 +92,7 @@ public final class Reservations {
     this.snapshot = filteredTraffic.snapshot;
     this.plan = plan;
     this.byMeasurement = byMeasurement;
+    this.everyRecord = everyRecord;
     this.modelledPromised = modelledPromised;
     this.modelledHeld = modelledHeld;
     this.error = error;
@@ -91,11 +107,22 @@ public final class Reservations {
     SwitchLoads none = new SwitchLoads(snapshot);
     ReservedCapacity nothing = new ReservedCapacity(none, none, none);
     Reservations empty =
-        new Reservations(model, filteredTraffic, plan, Map.of(), nothing, nothing, none, none);
+        new Reservations(
+            model,
+            filteredTraffic,
+            plan,
+            Map.of(),
+            new EveryRecord(Set.of(), 1),
+            nothing,
+            nothing,
+            none,
+            none);
     Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
     Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(snapshot.epoch));
     ReservedCapacity promised = nothing.copy();
-    promised.add(empty.ofEveryRecord(standing, Set.of(), 1), false, 1);
+    double widest = standing.values().stream().mapToDouble(empty::widestGrowth).max().orElse(1);
+    EveryRecord everyRecord = new EveryRecord(labelsOf(standing), widest);
+    promised.add(everyRecord.load(snapshot), false, 1);
     ReservedCapacity held = promised.copy();
     SwitchLoads expected = none.copy();
     SwitchLoads expectedInside = none.copy();
@@ -118,6 +145,7 @@ public final class Reservations {
         filteredTraffic,
         plan,
         standing,
+        everyRecord,
         promised,
         held,
         error,
@@ -136,13 +164,16 @@ public final class Reservations {
             .toList();
     Reservations costing =
         new Reservations(
-            model, filteredTraffic, other, standing, newPromised, newHeld, error, errorInside);
-    SwitchLoads moreReading =
-        costing
-            .ofEveryRecord(standing, Set.of(), 1)
-            .add(ofEveryRecord(byMeasurement, Set.of(), 1), -1);
-    newPromised.add(moreReading, false, 1);
-    newHeld.add(moreReading, false, 1);
+            model,
+            filteredTraffic,
+            other,
+            standing,
+            everyRecord,
+            newPromised,
+            newHeld,
+            error,
+            errorInside);
+    double widest = everyRecord.growth();
     for (long id : union(standing, byMeasurement)) {
       List<PlannedQuery> before = byMeasurement.getOrDefault(id, List.of());
       List<PlannedQuery> after = standing.getOrDefault(id, List.of());
@@ -151,10 +182,15 @@ public final class Reservations {
           || usesAny(after, changedLists)) {
         charge(before, -1, newPromised, newHeld);
         costing.charge(after, 1, newPromised, newHeld);
+        widest = after.isEmpty() ? widest : Math.max(widest, costing.widestGrowth(after));
       }
     }
+    EveryRecord next = new EveryRecord(labelsOf(standing), widest);
+    SwitchLoads more = next.load(snapshot).add(everyRecord.load(snapshot), -1);
+    newPromised.add(more, false, 1);
+    newHeld.add(more, false, 1);
     return new Reservations(
-        model, filteredTraffic, other, standing, newPromised, newHeld, error, errorInside);
+        model, filteredTraffic, other, standing, next, newPromised, newHeld, error, errorInside);
   }
 
   /** Uplink that a switch really uses beyond the model's figure, with headroom. */
@@ -175,25 +211,11 @@ public final class Reservations {
    * look up, and the records by which its headroom passes all their envelopes.
    */
   public SwitchLoads addedForEveryRecord(Query query) {
-    return ofEveryRecord(byMeasurement, CpuCost.labelsOf(Stream.of(query)), snapshot.growth)
-        .add(ofEveryRecord(byMeasurement, Set.of(), 1), -1);
-  }
-
-  /** At the widest of these queries' envelopes, or at so many times today's traffic if more. */
-  private SwitchLoads ofEveryRecord(
-      Map<Long, List<PlannedQuery>> standing, Set<KeyPart> moreLabels, double leastGrowth) {
-    if (snapshot.isIdle()) {
-      return new SwitchLoads(snapshot);
-    }
-    double growth = leastGrowth;
-    for (List<PlannedQuery> sharing : standing.values()) {
-      if (growth < snapshot.growth) {
-        growth = Math.max(growth, widestGrowth(sharing));
-      }
-    }
-    Set<KeyPart> labels = new HashSet<>(labelsOf(standing));
-    labels.addAll(moreLabels);
-    return CpuCost.ofEveryRecord(snapshot, labels.size(), growth);
+    Set<KeyPart> labels = new HashSet<>(everyRecord.labels());
+    labels.addAll(CpuCost.labelsOf(Stream.of(query)));
+    return new EveryRecord(labels, Math.max(everyRecord.growth(), snapshot.growth))
+        .load(snapshot)
+        .add(everyRecord.load(snapshot), -1);
   }
 
   private static boolean usesAny(List<PlannedQuery> sharing, List<String> lists) {

@@ -7,6 +7,7 @@ import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.plan.Reservation;
+import org.highwater.core.time.Epochs;
 
 /**
  * Makes room in tables that are too full even after evicting. It tries what costs least first:
@@ -26,6 +27,9 @@ final class TableFullPolicy {
    * judgement.
    */
   private static final int PRIOR_REMOVED = 200;
+
+  /** What an even flood adds in an epoch's last second, when it is too late to report early. */
+  private static final double MAX_LATE_GROWTH = 1.25;
 
   private final SumTables tables;
   private final ErrorBudget errorBudget;
@@ -86,13 +90,14 @@ final class TableFullPolicy {
   }
 
   /**
-   * Whether the sums would need over half of the uplink that is left before the close, besides all
-   * that may leave after it. A table can hold several times that, and a flood fills it.
+   * Whether the sums will hold more than may leave after the close, while the uplink has room
+   * before it. A table can hold several times that, and a flood fills it.
    */
   boolean isCloseCrowded() {
-    long room = reporter.roomUntilClose() - reporter.pairBytesToCome();
-    long allowed = Budgets.CLOSING_BYTES + room / 2;
-    return room > 0 && reports.unroundedBytes() > allowed && reports.closingBytes(false) > allowed;
+    double growth = Math.min(MAX_LATE_GROWTH, Epochs.forecastFactor(reporter.elapsedMs()));
+    return reporter.roomUntilClose() > reporter.pairBytesToCome()
+        && growth * reports.unroundedBytes() > Budgets.CLOSING_BYTES
+        && growth * reports.closingBytes(false) > Budgets.CLOSING_BYTES;
   }
 
   /** Reports the largest sums early, until the others take half of the close. */
