@@ -12,9 +12,10 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 
 /**
- * Brings the statistics of switches that wait for flow exports up to date. They describe epochs
- * that closed 15 s ago or more, so they know nothing of a storm that has begun since. The prompt
- * switches do, and the others are taken to have grown as most of those have.
+ * Makes up for switches that wait for flow exports. Their statistics describe epochs that closed 15
+ * s ago or more, so that is the last whole picture of the network. A storm may have begun since,
+ * and traffic that a prompt switch has lost may have moved to them. So every switch is taken to
+ * carry at least what it did then, grown as the traffic of most prompt switches has.
  */
 public final class ExportLag {
   /** As far as {@link OutlierLimit} believes one switch beyond the others. */
@@ -25,41 +26,75 @@ public final class ExportLag {
 
   private static final int KEPT_EPOCHS = 2 * Epochs.LATE_REPORT_MS / Epochs.LENGTH_MS;
 
-  private record Volume(long records, long packets, long bytes) {}
+  private record Volume(long records, long packets, long bytes, long flows, long addressPairs) {
+    static Volume of(TrafficStats stats) {
+      return new Volume(
+          stats.records(), stats.packets(), stats.bytes(), stats.flows(), stats.addressPairs());
+    }
 
-  private record Growth(double records, double packets, double bytes) {
-    static final Growth NONE = new Growth(1, 1, 1);
+    Volume times(Growth growth) {
+      return new Volume(
+          Math.round(growth.records * (double) records),
+          Math.round(growth.packets * (double) packets),
+          Math.round(growth.bytes * (double) bytes),
+          Math.round(growth.records * (double) flows),
+          Math.round(growth.records * (double) addressPairs));
+    }
   }
+
+  private record Growth(double records, double packets, double bytes) {}
 
   /** By switch and epoch. It reaches further back than the statistics that are held. */
   private final Map<Integer, NavigableMap<Long, Volume>> prompt = new HashMap<>();
 
-  /** The same statistics, with a forecast for each switch whose traffic has probably grown. */
+  /** The same statistics, with a forecast for each switch that may carry more than it last said. */
   public synchronized List<TrafficStats> upToDate(List<TrafficStats> recent) {
-    Map<Integer, TrafficStats> lagging = new HashMap<>();
-    Map<Integer, NavigableMap<Long, Volume>> before = new HashMap<>(prompt);
-    prompt.clear();
-    for (TrafficStats stats : recent) {
-      if (stats.input().delayMs() >= Epochs.LENGTH_MS) {
-        lagging.merge(stats.device(), stats, (a, b) -> a.epoch() > b.epoch() ? a : b);
-      } else {
-        NavigableMap<Long, Volume> volumes =
-            prompt.computeIfAbsent(stats.device(), id -> before.getOrDefault(id, new TreeMap<>()));
-        volumes.put(stats.epoch(), new Volume(stats.records(), stats.packets(), stats.bytes()));
-        volumes.headMap(stats.epoch() - KEPT_EPOCHS).clear();
-        volumes.tailMap(stats.epoch() + KEPT_EPOCHS).clear();
-      }
-    }
-    prompt.keySet().removeAll(lagging.keySet());
+    remember(recent);
+    Map<Integer, TrafficStats> newest = new HashMap<>();
+    recent.forEach(one -> newest.merge(one.device(), one, (a, b) -> a.epoch() > b.epoch() ? a : b));
+    long present = median(prompt.values().stream().map(NavigableMap::lastKey).toList(), 0L);
+    long whole =
+        median(
+            newest.values().stream()
+                .filter(one -> !prompt.containsKey(one.device()) && one.isFreshIn(present))
+                .map(TrafficStats::epoch)
+                .toList(),
+            Long.MIN_VALUE);
     Map<Long, Growth> growthSince = new HashMap<>();
     List<TrafficStats> all = new ArrayList<>(recent);
-    for (TrafficStats newest : lagging.values()) {
-      Growth growth = growthSince.computeIfAbsent(newest.epoch(), this::growthSince);
-      if (!growth.equals(Growth.NONE)) {
-        all.add(grown(newest, growth));
+    for (TrafficStats last : newest.values()) {
+      NavigableMap<Long, Volume> volumes = prompt.get(last.device());
+      Map.Entry<Long, Volume> then =
+          volumes == null ? Map.entry(last.epoch(), Volume.of(last)) : volumes.floorEntry(whole);
+      if (then != null) {
+        Volume now =
+            then.getValue().times(growthSince.computeIfAbsent(then.getKey(), this::growthSince));
+        if (now.records > last.records() || now.bytes > last.bytes()) {
+          all.add(forecast(last, now));
+        }
       }
     }
     return all;
+  }
+
+  private void remember(List<TrafficStats> recent) {
+    Map<Integer, NavigableMap<Long, Volume>> before = new HashMap<>(prompt);
+    prompt.clear();
+    for (TrafficStats stats : recent) {
+      NavigableMap<Long, Volume> volumes =
+          prompt.computeIfAbsent(stats.device(), id -> before.getOrDefault(id, new TreeMap<>()));
+      volumes.put(stats.epoch(), Volume.of(stats));
+      volumes.headMap(stats.epoch() - KEPT_EPOCHS).clear();
+      volumes.tailMap(stats.epoch() + KEPT_EPOCHS).clear();
+    }
+    recent.stream()
+        .filter(stats -> stats.input().delayMs() >= Epochs.LENGTH_MS)
+        .forEach(stats -> prompt.remove(stats.device()));
+  }
+
+  /** The lower one of two. */
+  private static <T extends Comparable<T>> T median(List<T> values, T ofNone) {
+    return values.stream().sorted().skip((values.size() - 1) / 2).findFirst().orElse(ofNone);
   }
 
   private Growth growthSince(long epoch) {
@@ -81,24 +116,22 @@ public final class ExportLag {
         ratios.add(now / (double) figure.applyAsLong(then.getValue()));
       }
     }
-    ratios.sort(null);
-    double median = ratios.size() < 2 ? 1 : ratios.get((ratios.size() - 1) / 2);
-    return Math.max(1, Math.min(MAX_GROWTH, median));
+    return ratios.size() < 2 ? 1 : Math.max(1, Math.min(MAX_GROWTH, median(ratios, 1.0)));
   }
 
   /** It has no samples, which are pooled over a switch's statistics. */
-  private static TrafficStats grown(TrafficStats stats, Growth growth) {
+  private static TrafficStats forecast(TrafficStats stats, Volume volume) {
     return new TrafficStats(
         stats.device(),
         stats.epoch(),
         stats.planVersion(),
-        times(growth.records, stats.records()),
-        times(growth.packets, stats.packets()),
-        times(growth.bytes, stats.bytes()),
+        volume.records,
+        volume.packets,
+        volume.bytes,
         List.of(),
         List.of(),
-        times(growth.records, stats.flows()),
-        times(growth.records, stats.addressPairs()),
+        volume.flows,
+        volume.addressPairs,
         stats.countersPeak(),
         stats.countersNeeded(),
         stats.reportBytes(),
@@ -107,9 +140,5 @@ public final class ExportLag {
         stats.input(),
         stats.helpers(),
         true);
-  }
-
-  private static long times(double growth, long count) {
-    return Math.round(growth * (double) count);
   }
 }

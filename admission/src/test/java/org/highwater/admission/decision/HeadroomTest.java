@@ -48,6 +48,23 @@ class HeadroomTest {
     assertThat(envelopeAfter(2, 1, 1, 3, 3, 1, 1, 1, 1, 1, 1, 1)).isEqualTo(calm);
   }
 
+  /** Switch 0 has most of the traffic until a storm takes it to one that waits for exports. */
+  @Test
+  void anEnvelopeCoversTrafficThatHasLeftThePromptSwitches() {
+    long busy = 100 * CALM;
+    TestNetwork network = new TestNetwork();
+    for (long times : new long[] {1, 1, 1, 1, 3, 3, 3}) {
+      network.carry(
+          id ->
+              id < 4
+                  ? network.stats(id, id == 0 && times == 1 ? busy : times * CALM, 0, 1)
+                  : delayed(network.stats(id, CALM, 0, 1)));
+    }
+
+    assertThat(network.assess(PACKETS).envelope().busiestSwitch())
+        .isGreaterThanOrEqualTo(3.0 * busy);
+  }
+
   @Test
   void oneSwitchsWordDoesNotRaiseTheOthersTraffic() {
     TestNetwork network = new TestNetwork();
