@@ -1,6 +1,7 @@
 package org.highwater.admission.traffic;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -52,14 +53,14 @@ public final class ExportLag {
     remember(recent);
     Map<Integer, TrafficStats> newest = new HashMap<>();
     recent.forEach(one -> newest.merge(one.device(), one, (a, b) -> a.epoch() > b.epoch() ? a : b));
-    long present = median(prompt.values().stream().map(NavigableMap::lastKey).toList(), 0L);
+    List<Long> told = prompt.values().stream().map(NavigableMap::lastKey).sorted().toList();
+    long present = told.isEmpty() ? 0 : told.get((told.size() - 1) / 2);
     long whole =
-        median(
-            newest.values().stream()
-                .filter(one -> !prompt.containsKey(one.device()) && one.isFreshIn(present))
-                .map(TrafficStats::epoch)
-                .toList(),
-            Long.MIN_VALUE);
+        newest.values().stream()
+            .filter(one -> !prompt.containsKey(one.device()) && one.isFreshIn(present))
+            .mapToLong(TrafficStats::epoch)
+            .min()
+            .orElse(Long.MIN_VALUE);
     Map<Long, Growth> growthSince = new HashMap<>();
     List<TrafficStats> all = new ArrayList<>(recent);
     for (TrafficStats last : newest.values()) {
@@ -92,11 +93,6 @@ public final class ExportLag {
         .forEach(stats -> prompt.remove(stats.device()));
   }
 
-  /** The lower one of two. */
-  private static <T extends Comparable<T>> T median(List<T> values, T ofNone) {
-    return values.stream().sorted().skip((values.size() - 1) / 2).findFirst().orElse(ofNone);
-  }
-
   private Growth growthSince(long epoch) {
     return new Growth(
         growthSince(epoch, Volume::records),
@@ -104,19 +100,30 @@ public final class ExportLag {
         growthSince(epoch, Volume::bytes));
   }
 
-  /** The lower median of at least two, so that no one switch decides it. */
+  /**
+   * The switches are compared by rank, since a storm also changes which are busy. It is the median
+   * of those ratios, and never the largest.
+   */
   private double growthSince(long epoch, ToLongFunction<Volume> figure) {
-    List<Double> ratios = new ArrayList<>();
+    List<Long> before = new ArrayList<>();
+    List<Long> after = new ArrayList<>();
     for (NavigableMap<Long, Volume> volumes : prompt.values()) {
       Map.Entry<Long, Volume> then = volumes.floorEntry(epoch);
       long since = Math.max(epoch, volumes.lastKey() - PEAK_EPOCHS);
       Collection<Volume> later = volumes.tailMap(since, false).values();
       if (then != null && figure.applyAsLong(then.getValue()) > 0 && !later.isEmpty()) {
-        double now = (double) later.stream().mapToLong(figure).max().orElseThrow();
-        ratios.add(now / (double) figure.applyAsLong(then.getValue()));
+        before.add(figure.applyAsLong(then.getValue()));
+        after.add(later.stream().mapToLong(figure).max().orElseThrow());
       }
     }
-    return ratios.size() < 2 ? 1 : Math.max(1, Math.min(MAX_GROWTH, median(ratios, 1.0)));
+    before.sort(null);
+    after.sort(null);
+    int count = before.size();
+    double[] ratios = new double[count];
+    Arrays.setAll(ratios, rank -> (double) after.get(rank) / (double) before.get(rank));
+    Arrays.sort(ratios);
+    double median = count < 2 ? 1 : ratios[Math.min(count / 2, count - 2)];
+    return Math.max(1, Math.min(MAX_GROWTH, median));
   }
 
   /** It has no samples, which are pooled over a switch's statistics. */

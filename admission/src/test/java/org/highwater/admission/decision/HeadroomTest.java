@@ -66,6 +66,22 @@ class HeadroomTest {
   }
 
   @Test
+  void aStormIsSeenThoughItChangesWhichSwitchesAreBusy() {
+    TestNetwork network = new TestNetwork();
+    long[] calm = {100, 1_000, 10_000, 100_000};
+    long[] storm = {300_000, 30_000, 3_000, 300};
+    for (long[] prompt : new long[][] {calm, calm, calm, calm, storm}) {
+      network.carry(
+          id ->
+              id < 4
+                  ? network.stats(id, prompt[id], 0, 1)
+                  : delayed(network.stats(id, 500_000, 0, 1)));
+    }
+
+    assertThat(network.assess(PACKETS).envelope().busiestSwitch()).isGreaterThan(3.0 * 500_000);
+  }
+
+  @Test
   void oneSwitchsWordDoesNotRaiseTheOthersTraffic() {
     TestNetwork network = new TestNetwork();
     for (long claim : new long[] {CALM, CALM, CALM, CALM, 3 * CALM}) {
