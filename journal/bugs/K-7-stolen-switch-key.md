@@ -18,8 +18,12 @@ Every frame and spare copy now names its certificate. On a revocation each holde
 A closed epoch keeps them only if an answer already has that switch, since a revision needs them again. A coordinator that has missed the revocation cannot bring them into an answer ([R-1](R-1-stale-coordinator-gives-wrong-labels.md)).
 
 The false declaration is not fixed. Leaving out the switch that declares the most error [was tried before](../runs/proof-reviews.md), and removed: an honest switch in a flood declares the same, and the answer was then `ok` without the flood.
-A remedy needs evidence from outside the switch, or a second answer without the named switch beside the first. Nothing was tried for the rest: false forecasts, different content for two coordinators,
-taking other switches' backfill allowance, and a restarted switch's trust in a revoked coordinator.
+A thief can send, byte for byte, what an honest switch would send under such a flood. The contract then demands `degraded` for the one, so no coordinator can answer `ok` for the other. The same goes for a claim of traffic and a 422.
+Only revoking the certificate ends it, and the answer's `reason` names the switch.
+
+The other attacks were read, and not run. A switch gets at most one grant of backfill and one chunk of a list in a message, four times a second, which is under 2% of either allowance, or about 12% if it keeps reconnecting.
+A restarted switch's trust in a revoked coordinator ends with `tls.revoked`. One attack has a fix left to try: a second, different report of a closed epoch, sent to a coordinator that holds no copy of the first,
+may be chosen for a revision and spoil it. A revision should use the run that the answer before it used.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # PF-6. With flow exports, 4 to 8% of first envelopes are below the traffic
 
-**Open.** A query that is admitted in the first 20 s of a storm can get an envelope below its traffic, if the storm enters mostly at routers that export flows, or if all switches but one do. The promise allows that for 2% of queries.
+**Open.** A query that is admitted in the first 20 s of a storm can get an envelope below its traffic, if the storm enters mostly at routers that export flows, or if few other switches show it. That was 2.8% of queries in the last run, and the promise allows 2%.
 
 ## How it showed
 
@@ -12,17 +12,28 @@ A listener's statistics tell of a storm 17 s or more after it begins, and admiss
 
 ## Fix
 
-`ExportLag` remembers a minute of each prompt switch's totals. A listener's traffic is taken to have grown, since the epoch that it last described, as the median prompt switch's has.
-That takes two switches that agree, and is at most fourfold, so that a stolen key gains nothing by it.
+`ExportLag` remembers a minute of each prompt switch's totals. The epoch that the listeners last described is the last whole picture of the network.
+Every switch is taken to carry at least what it did then, grown as the prompt switches' traffic has since. That growth needs two prompt switches, and is at most fourfold, which bounds what a stolen key can do by it.
+
+The run that first showed the bug (seed 7304) was repeated after each step. Each ran on two cores of a machine with a load of 70 to 85, where it also missed deadlines.
+
+| code | envelopes too low |
+| --- | ---: |
+| 71beb445 | 38 of 463 |
+| listeners grow as the median prompt switch does | 21 of 537 |
+| traffic that has left a prompt switch still counts | 21 of 557 |
+| prompt switches are compared by rank | 16 of 570 |
+
+The lab's storms move nine tenths of the traffic to another of nine switches, of which five listen to exports. The four others then say little about its size. A coordinator that has just restarted lacks the minute of totals, too.
 
 A storm that only exporters see is known to nobody until they export it, which takes up to their timeouts of 10 s or more. A network with such a storm and one without have sent exactly the same until then,
 so no envelope that follows the traffic can cover it. Forecasts from the listener's buffer could cover the 7 s from then until the epoch's statistics, and were not tried. `admission.expected_load` covers a storm of a known size.
 
 ## Test
 
-`HeadroomTest.anEnvelopeCoversAStormThatOnlyThePromptSwitchesHaveReported` failed before the fix. The cases after it show that a storm is not counted twice, and that one switch's word changes nothing.
+`HeadroomTest.anEnvelopeCoversAStormThatOnlyThePromptSwitchesHaveReported` failed before the fix. The cases after it show that a storm is not counted twice, that it is seen when it moves the traffic, and that one of two prompt switches raises no other.
 `HeadroomTest.anEnvelopeCoversAStormThatNoSwitchHasReported` is marked as expected to fail.
 
 ## Cost
 
-In a storm, listeners are charged for it about 15 s sooner, so queries are refused that much sooner.
+In a storm, listeners are charged for it about 15 s sooner, and prompt switches beside them for about 10 s longer, so queries are refused for longer. A fleet without listeners is not affected.

@@ -20,6 +20,7 @@ It asks as soon as it hears a peer or learns of the fleet, so the reply comes wi
 ## Test
 
 `OutagesTest.aRestartedCoordinatorLearnsTheTrafficOfASwitchThatIsAway` failed before the fix. Its control has the switch connected.
+`lab/promises/check DIR restarted-admission` now passes (one run).
 
 ## Cost
 
