@@ -99,7 +99,7 @@ final class PlanSender {
   /** The version that a switch has, or the present one if it lacks nothing that was added. */
   long confirmedVersion(SwitchStatus status) {
     if (status.getPlanBaseVersion() != plan.baseVersion()) {
-      return 0;
+      return Math.min(status.getPlanVersion(), plan.baseVersion() - 1);
     }
     return status.getPlanVersion() >= lastAddedVersion ? plan.version() : status.getPlanVersion();
   }
