@@ -20,6 +20,8 @@ A switch that does not confirm within 2.5 s of the coordinators' working time is
 
 `OutagesTest.aQueryThatWasSavedJustBeforeAnOutageHasEverySwitch` failed before the fix, and the test after it moves the outage through the delivery. `PendingChangesTest`, `PlanDeliveryTest` and `DeliveryTest` cover the state, the waiting and the API.
 The simulation's `PlanArrives` and `LateNotLost`, and `NEW_QUERY` of `lab check`, no longer excuse a query that was saved as the majority fell.
+So restated, `lab sim --seeds 1-200 --kinds KILL_ALL_COORDINATORS,NO_MAJORITY` and `lab sim --seeds 1-300` passed. A first attempt failed 19 of those 200, since a postponed query looked like a grown envelope and had others refused.
+On real processes `lab chaos --seed 11 --kinds list-failover,list-outage,changes-through-pause` held `NEW_QUERY` for 97 queries. The 80 aimed queries were not run again.
 
 ## Cost
 

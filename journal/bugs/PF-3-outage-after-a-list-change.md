@@ -23,6 +23,7 @@ A switch would have to measure by both versions while it is in doubt, which the 
 
 `OutagesTest.aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch` failed before the fix. `PendingChangesTest` and `DeliveryTest` cover the state and the API.
 `OutagesTest.aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch` shows the rest, and is marked as expected to fail.
+On real processes the scenario `list-outage` passed at all five delays (seed 7406). `lab chaos --kinds list-outage` is new: with seed 11 it broke `LIST_SWITCHES` on 71beb445, and passed with the fix.
 
 ## Cost
 
