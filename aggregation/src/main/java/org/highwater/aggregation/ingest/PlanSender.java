@@ -13,6 +13,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.PlanUpdate;
@@ -67,6 +68,7 @@ final class PlanSender {
 
   private final Map<Integer, Sent> sentByDevice = new HashMap<>();
   private final PrefixListSender lists = new PrefixListSender();
+  private final PlanWindow window = new PlanWindow();
   private long cachedBytes;
   private Set<BigInteger> revokedSerials = Set.of();
   private Plan plan = Plan.NONE;
@@ -153,12 +155,18 @@ final class PlanSender {
       return;
     }
     if (held < plan.version()) {
+      if (!window.hasRoomFor(session, now)) {
+        // It waits for its next turn, and so does the watermark.
+        session.newQueryMs = now + TimeBudget.SWITCH_HEARTBEAT_MS;
+        return;
+      }
       if (hasNewQueryFor(session)) {
         session.newQueryMs = now;
         session.owesStatus = session.isHome();
         news.setWantsStatus(session.isHome());
       }
       news.setPlan(updateSince(held));
+      window.add(session, news.getPlan(), now);
       sent.note(held, plan.version(), now);
       session.planVersion = plan.version();
       session.planBaseVersion = plan.baseVersion();

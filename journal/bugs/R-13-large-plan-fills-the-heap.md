@@ -1,0 +1,23 @@
+# R-13. A large plan for many switches at once ended the coordinator
+
+## How it showed
+
+Queries with long labels made a plan of 6 MB, which is within its limit. When 300 switches restarted, their coordinator, with a heap of 512 MB, died of `OutOfMemoryError`.
+One operator's quota has room for 1.6 MB, which is 2 GB for a coordinator's third of 4,000 switches.
+
+## Cause
+
+Each switch is sent a copy of its own. One connection's unsent bytes had a limit, and prefix lists were paced, but nothing limited the plans for all switches together.
+
+## Fix
+
+`PlanWindow` counts the bytes of plans that switches have not yet confirmed. At 64 MB the others wait for their next turn, and so do their watermarks. A switch that confirms nothing
+counts for 2 s, and a silent one is sent a plan only while the window is nearly empty, so switches that have stopped do not keep it from the others.
+
+## Test
+
+In `PlanSenderTest`, 1.7 GB was on its way at once without the fix, and under 70 MB is with it. On real processes, with the same heap, the coordinator lived.
+
+## Cost
+
+A plan of megabytes reaches a large fleet at about 160 MB a second from each coordinator. Meanwhile a switch can begin an epoch up to 2.5 s late, or without a new query. A plan that is under 64 MB for all of a coordinator's switches is not delayed.
