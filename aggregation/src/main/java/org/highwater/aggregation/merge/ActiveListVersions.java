@@ -3,6 +3,7 @@ package org.highwater.aggregation.merge;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,15 +52,21 @@ final class ActiveListVersions {
    * is left out.
    */
   List<ListedKey> labelled(List<ListedKey> keys) {
-    return isEmpty() ? keys : keys.stream().flatMap(listed -> labelled(listed).stream()).toList();
+    if (isEmpty()) {
+      return keys;
+    }
+    Map<String, List<String>> labelsByList = new HashMap<>();
+    return keys.stream().flatMap(listed -> labelled(listed, labelsByList).stream()).toList();
   }
 
-  private Optional<ListedKey> labelled(ListedKey listed) {
+  private Optional<ListedKey> labelled(ListedKey listed, Map<String, List<String>> labelsByList) {
     List<Object> parts = new ArrayList<>(listed.key());
     for (int i = 0; i < parts.size(); i++) {
       if (key.get(i).isLabel()) {
         List<String> labels =
-            requireNonNull(requireNonNull(versions.get(key.get(i).list())).content()).labels();
+            labelsByList.computeIfAbsent(
+                key.get(i).list(),
+                name -> requireNonNull(requireNonNull(versions.get(name)).content()).labels());
         int number = (Integer) parts.get(i);
         if (number < 1 || number > labels.size()) {
           return Optional.empty();

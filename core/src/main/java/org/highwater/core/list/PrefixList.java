@@ -22,7 +22,6 @@ import java.util.function.ObjIntConsumer;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.highwater.core.query.Prefix;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Prefixes with labels. An address has the label of the longest prefix that contains it. Labels are
@@ -73,7 +72,8 @@ public final class PrefixList {
   /** A table is several times the size of the list, so it lasts only while somebody uses it. */
   private WeakReference<LabelTable> table = new WeakReference<>(null);
 
-  private @Nullable List<String> labels;
+  /** Labels can be a hundred times its size, and a version is kept for a minute after its end. */
+  private WeakReference<List<String>> labels = new WeakReference<>(null);
 
   private PrefixList(byte[] encoded) {
     require(encoded.length >= HEAD_BYTES);
@@ -203,17 +203,16 @@ public final class PrefixList {
     return entries;
   }
 
-  /**
-   * Label {@code n} is at {@code n - 1}. They are kept from the first call on, which a switch never
-   * makes.
-   */
+  /** Label {@code n} is at {@code n - 1}. Shared for as long as any caller holds them. */
   public synchronized List<String> labels() {
-    if (labels == null) {
+    List<String> held = labels.get();
+    if (held == null) {
       List<String> texts = new ArrayList<>(labelCount);
       forEachLabel((label, number) -> texts.add(label));
-      labels = List.copyOf(texts);
+      held = List.copyOf(texts);
+      labels = new WeakReference<>(held);
     }
-    return labels;
+    return held;
   }
 
   /** The numbers of those of these labels that the list has. */

@@ -3,9 +3,11 @@ package org.highwater.core.list;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.lang.ref.WeakReference;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -13,8 +15,21 @@ import net.jqwik.api.Property;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
+import org.junit.jupiter.api.Test;
 
 class PrefixListTest {
+  /** Coordinators keep a minute of versions, and only their encoded size is limited. */
+  @Test
+  void aListDoesNotKeepItsDecodedLabels() {
+    PrefixList list = PrefixList.of(Map.of(new Prefix(false, 0, 0, 0), "everyone"));
+    WeakReference<List<String>> labels = new WeakReference<>(list.labels());
+    for (int attempt = 0; attempt < 10 && !labels.refersTo(null); attempt++) {
+      System.gc();
+    }
+    assertThat(labels.get()).isNull();
+    assertThat(list.labels()).containsExactly("everyone");
+  }
+
   /**
    * Prefixes nest, touch, and lie at both ends of each family. Addresses are tried at their edges.
    */
