@@ -26,7 +26,7 @@ final class DeliveryQueue {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryQueue.class);
 
   /** Chosen, not measured: five rules can fire on all their keys in one request. */
-  private static final int BATCH_ALERTS = 500;
+  static final int BATCH_ALERTS = 500;
 
   /** Exponential backoff. Chosen, not measured: several retries fit in one epoch. */
   private static final long FIRST_RETRY_MS = 500;

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -23,6 +24,8 @@ import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.api.endpoint.PrefixLists;
 import org.highwater.state.message.Role;
+import org.highwater.state.message.Token;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -158,7 +161,11 @@ final class Dispatcher {
     Runnable work =
         () -> {
           Reply reply = handle(call, endpoint);
-          exchange.resume(() -> finish(exchange, endpoint, reply, sample));
+          exchange.resume(
+              () -> {
+                finish(exchange, endpoint, reply, sample);
+                sendRest(exchange, call.token(), reply.rest());
+              });
         };
     Workers.Waiting waiting = workers.submit(call.token(), work);
     exchange.atEnd(waiting::withdraw);
@@ -174,6 +181,31 @@ final class Dispatcher {
             exchange.resume(() -> finish(exchange, endpoint, counted(busy), sample));
           }
         });
+  }
+
+  /** Each piece waits for a worker as a request does, and none is sent to a revoked token. */
+  private void sendRest(Exchange exchange, Token token, @Nullable Supplier<Reply> rest) {
+    if (rest == null) {
+      return;
+    }
+    Runnable work =
+        () -> {
+          Runnable step = exchange::abort;
+          try {
+            Reply piece = rest.get();
+            if (backend.isStillValid(token)) {
+              step =
+                  () -> {
+                    exchange.send(piece);
+                    sendRest(exchange, token, piece.rest());
+                  };
+            }
+          } catch (RuntimeException e) {
+            LOG.error("A long reply failed", e);
+          }
+          exchange.resume(step);
+        };
+    exchange.whenSent(() -> exchange.atEnd(workers.submit(token, work)::withdraw));
   }
 
   private void finish(Exchange exchange, Endpoint endpoint, Reply reply, Timer.Sample sample) {

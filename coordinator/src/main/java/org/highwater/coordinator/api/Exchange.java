@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api;
 
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
@@ -42,6 +43,7 @@ final class Exchange {
   private final List<Runnable> releases = new ArrayList<>();
   private @Nullable Buffer body;
   private long receivedBytes;
+  private Future<Void> written = Future.succeededFuture();
 
   Exchange(HttpServerRequest request, Connections.Client client) {
     this.request = request;
@@ -132,12 +134,30 @@ final class Exchange {
         client.linger();
       }
     }
-    var written = reply.sendTo(response);
+    send(reply);
+    return response.getStatusCode();
+  }
+
+  /** Sends a reply's next piece. */
+  void send(Reply piece) {
+    release();
+    HttpServerResponse response = request.response();
+    long before = response.bytesWritten();
+    written = piece.sendTo(response);
     if (!written.isComplete()) {
-      FairShare.Claim unsent = client.hold(response.bytesWritten());
+      FairShare.Claim unsent = client.hold(response.bytesWritten() - before);
       written.onComplete(done -> unsent.release());
     }
-    return response.getStatusCode();
+  }
+
+  /** Runs this when the socket has taken all that was sent. */
+  void whenSent(Runnable step) {
+    written.onSuccess(done -> resume(step));
+  }
+
+  /** Ends a reply that has been begun, so that the client cannot take it for whole. */
+  void abort() {
+    client.close("unfinished");
   }
 
   /** A small body is skipped, which keeps the connection fit for another request. */

@@ -12,9 +12,11 @@ import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Token;
 import org.highwater.state.model.RequestIds;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
@@ -228,5 +230,11 @@ public record Backend(
       }
       throw e;
     }
+  }
+
+  /** By the state as it is now, since the token is as it was when its request came. */
+  public boolean isStillValid(Token token) {
+    return TokenState.isValid(
+        state.tokens().withHash(token.getSha256()).orElse(token), fleet.clusterTimeMs());
   }
 }

@@ -4,11 +4,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What an endpoint has prepared on its worker thread, for the event loop to send. */
 public interface Reply {
   /** The result completes when the socket has taken all that this call wrote. */
   Future<Void> sendTo(HttpServerResponse response);
+
+  /** What makes the reply's next piece, on a worker thread; null if this is its end. */
+  default @Nullable Supplier<Reply> rest() {
+    return null;
+  }
 
   static Reply json(JsonNode body) {
     return json(Json.bytes(body));

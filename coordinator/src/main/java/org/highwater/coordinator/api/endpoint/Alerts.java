@@ -3,7 +3,9 @@ package org.highwater.coordinator.api.endpoint;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
+import java.util.List;
 import org.highwater.coordinator.alert.Payloads;
+import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -69,23 +71,24 @@ final class Alerts {
   Reply firing(Call call) {
     backend.catchUp();
     AlertState alerts = backend.state().alerts();
-    ObjectNode json = Json.object();
-    ArrayNode list = json.putArray("alerts");
-    for (AlertRule rule : alerts.rules()) {
-      backend
-          .state()
-          .queries()
-          .find(rule.getQuery())
-          .map(
-              query ->
-                  Payloads.firing(
-                      rule,
-                      query.planned().query(),
-                      alerts.progressOf(rule),
-                      backend.state().deviceNames()))
-          .ifPresent(list::addAll);
-    }
-    return Reply.json(json);
+    return ArrayReply.of(
+        "alerts",
+        alerts.rules().stream().flatMap(rule -> firing(alerts, rule).stream()).iterator());
+  }
+
+  private List<ObjectNode> firing(AlertState alerts, AlertRule rule) {
+    return backend
+        .state()
+        .queries()
+        .find(rule.getQuery())
+        .map(
+            query ->
+                Payloads.firing(
+                    rule,
+                    query.planned().query(),
+                    alerts.progressOf(rule),
+                    backend.state().deviceNames()))
+        .orElse(List.of());
   }
 
   Reply rules(Call call) {

@@ -35,22 +35,29 @@ final class AnswerMetrics {
   /** Chosen, not measured: ten times the default, which is 150,000 series with their bounds. */
   private static final int MAX_KEYS = 50_000;
 
+  /** Names and labels can make a key take 5 kB. The API holds at least 32 MB for its replies. */
+  private static final int MAX_BYTES = 24 << 20;
+
   /** The text format wants all lines of one metric together. */
   private static final class Exposition {
     private final Map<String, StringBuilder> families = new LinkedHashMap<>();
 
+    /** Of the lines with values. */
+    long size;
+
     void add(String name, String help, String labels, double value) {
       String metric = "highwater_" + name;
+      // An answer writes the largest double for a bound that does not exist.
+      String line =
+          metric + "{" + labels + "} " + (value > 1e300 ? "+Inf" : Double.toString(value)) + "\n";
+      size += line.getBytes(StandardCharsets.UTF_8).length;
       families
           .computeIfAbsent(
               name,
               first ->
                   new StringBuilder(
                       "# HELP " + metric + " " + help + "\n# TYPE " + metric + " gauge\n"))
-          .append(metric + "{" + labels + "} ")
-          // An answer writes the largest double for a bound that does not exist.
-          .append(value > 1e300 ? "+Inf" : Double.toString(value))
-          .append('\n');
+          .append(line);
     }
 
     byte[] bytes() {
@@ -90,17 +97,18 @@ final class AnswerMetrics {
     for (Current one : wanted) {
       Answer head = one.head();
       // Each query gets an equal part of the room, and leaves what it does not use to later ones.
-      long most = Math.min(top, room / queriesLeft--);
+      long most = Math.min(top, room / queriesLeft);
+      long fullSize = text.size + (MAX_BYTES - text.size) / queriesLeft--;
       byte[] json = backend.state().answers().read(head.query(), head.epoch(), head.revision());
       if (json != null) {
-        room -= add(text, one.query().query(), AnswerJson.parse(json), most);
+        room -= add(text, one.query().query(), AnswerJson.parse(json), most, fullSize);
       }
     }
     return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
   }
 
-  /** Returns how many keys it added. */
-  private int add(Exposition text, Query query, Answer answer, long mostKeys) {
+  /** Returns how many keys it added, which it stops doing when the text has its full size. */
+  private int add(Exposition text, Query query, Answer answer, long mostKeys, long fullSize) {
     String id = QueryIds.of(answer.query());
     String labels =
         label("query", id) + "," + label("name", query.name().isEmpty() ? id : query.name());
@@ -111,7 +119,6 @@ final class AnswerMetrics {
           labels + "," + label("status", Tokens.label(status)),
           status == answer.status() ? 1 : 0);
     }
-    int keys = (int) Math.min(mostKeys, answer.keys().size());
     text.add(
         "answer_close_timestamp_seconds",
         "When its epoch closed",
@@ -125,14 +132,20 @@ final class AnswerMetrics {
         answer.contributors().size());
     text.add("answer_missing_switches", "Switches that it lacks", labels, answer.missing().size());
     text.add("answer_keys", "Keys that it lists", labels, answer.keys().size());
+    int keys =
+        answer.status() == Answer.Status.NO_DATA
+            ? 0
+            : addFigures(text, labels, query, answer, mostKeys, fullSize);
     text.add(
         "answer_keys_omitted",
-        "Keys left out of this scrape by top or max_keys",
+        "Keys left out of this scrape by top, max_keys or its size",
         labels,
         answer.keys().size() - keys);
-    if (answer.status() == Answer.Status.NO_DATA) {
-      return 0;
-    }
+    return keys;
+  }
+
+  private int addFigures(
+      Exposition text, String labels, Query query, Answer answer, long mostKeys, long fullSize) {
     Measure.Kind measure = query.measure().kind();
     String unit = unit(measure);
     text.add("answer_epsilon_ratio", "The error bound that it achieved", labels, answer.epsilon());
@@ -148,7 +161,9 @@ final class AnswerMetrics {
           labels,
           Rates.perSecond(measure, answer.total()));
     }
-    for (ListedKey key : answer.keys().subList(0, keys)) {
+    int keys = 0;
+    while (keys < Math.min(mostKeys, answer.keys().size()) && text.size < fullSize) {
+      ListedKey key = answer.keys().get(keys++);
       String all = labels + keyLabels(query, key);
       text.add(
           "key_" + unit, "A listed key's estimate", all, Rates.perSecond(measure, key.estimate()));

@@ -3,6 +3,7 @@ package org.highwater.coordinator.api.endpoint;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -69,6 +70,8 @@ public final class PrefixLists {
   private synchronized byte[] withEntries(StoredList list) {
     return Json.written(
         json -> {
+          // Escapes would triple some labels, and the reply could be too long for the API to hold.
+          json.enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8.mappedFeature());
           json.writeStartObject();
           for (var field : view(list).properties()) {
             json.writeFieldName(field.getKey());

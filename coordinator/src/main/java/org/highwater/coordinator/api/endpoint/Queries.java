@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api.endpoint;
 
 import java.util.List;
+import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -30,22 +31,15 @@ final class Queries {
       throw Problem.malformed("envelope", "must be outside");
     }
     backend.catchUp();
-    return Reply.json(
-        Json.written(
-            json -> {
-              json.writeStartObject();
-              json.writeArrayFieldStart("queries");
-              for (StoredQuery query : confirmed()) {
-                if ((state == null || state.equals(QueryViews.state(query)))
-                    && (owner == null || owner.equals(query.receipt().getOwner()))
-                    && (envelope == null
-                        || backend.admission().isOutsideEnvelope(query.planned()))) {
-                  json.writeTree(QueryViews.current(query, backend.admission()));
-                }
-              }
-              json.writeEndArray();
-              json.writeEndObject();
-            }));
+    return ArrayReply.of(
+        "queries",
+        confirmed().stream()
+            .filter(query -> state == null || state.equals(QueryViews.state(query)))
+            .filter(query -> owner == null || owner.equals(query.receipt().getOwner()))
+            .filter(
+                query -> envelope == null || backend.admission().isOutsideEnvelope(query.planned()))
+            .map(query -> QueryViews.current(query, backend.admission()))
+            .iterator());
   }
 
   /** A pending query is not acknowledged, and has no certain first epoch to show. */

@@ -12,7 +12,6 @@ import org.highwater.coordinator.access.TokenLimits;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.state.machine.AnswerState;
-import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Token;
 
 /** The open streams of one event loop, whose thread owns them. */
@@ -71,7 +70,7 @@ public final class Streams {
             position,
             selection,
             excerpt,
-            () -> isValid(token));
+            () -> backend.isStillValid(token));
     Open entry = new Open(stream, token);
     open.add(entry);
     meters.open().incrementAndGet();
@@ -101,17 +100,10 @@ public final class Streams {
     }
   }
 
-  /** By the state as it is now, since the token is as it was when its stream was opened. */
-  private boolean isValid(Token token) {
-    return TokenState.isValid(
-        backend.state().tokens().withHash(token.getSha256()).orElse(token),
-        backend.fleet().clusterTimeMs());
-  }
-
   private void beat() {
     boolean ready = backend.isReady();
     for (Open entry : List.copyOf(open)) {
-      if (!isValid(entry.token())) {
+      if (!backend.isStillValid(entry.token())) {
         entry.stream().drop();
       } else if (ready) {
         entry.stream().beat();

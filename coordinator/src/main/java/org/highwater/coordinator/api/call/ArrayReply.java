@@ -1,0 +1,53 @@
+package org.highwater.coordinator.api.call;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpServerResponse;
+import java.util.Iterator;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A piece of a reply that is an object with one array, of any length. The next piece is made only
+ * when the socket has taken this one, so the whole is never in memory.
+ */
+public final class ArrayReply implements Reply {
+  /** A thirty-second of the least that the API holds for all its replies. */
+  private static final int PIECE_BYTES = 1 << 20;
+
+  private final Iterator<? extends JsonNode> elements;
+  private final Buffer piece;
+  private final boolean last;
+
+  private ArrayReply(String opening, Iterator<? extends JsonNode> elements) {
+    this.elements = elements;
+    piece = Buffer.buffer(opening.getBytes(UTF_8));
+    for (String comma = ""; piece.length() < PIECE_BYTES && elements.hasNext(); comma = ",") {
+      piece.appendString(comma).appendBytes(Json.bytes(elements.next()));
+    }
+    last = !elements.hasNext();
+    piece.appendString(last ? "]}" : ",");
+  }
+
+  /** The elements are made as they are needed, by one worker thread at a time. */
+  public static Reply of(String field, Iterator<? extends JsonNode> elements) {
+    return new ArrayReply("{\"" + field + "\":[", elements);
+  }
+
+  @Override
+  public Future<Void> sendTo(HttpServerResponse response) {
+    if (!response.headWritten()) {
+      response.putHeader("Content-Type", "application/json").setChunked(!last);
+    }
+    return last ? response.end(piece) : response.write(piece);
+  }
+
+  @Override
+  public @Nullable Supplier<Reply> rest() {
+    Iterator<? extends JsonNode> others = elements;
+    return last ? null : () -> new ArrayReply("", others);
+  }
+}

@@ -1,0 +1,143 @@
+package org.highwater.coordinator.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.highwater.coordinator.api.Node.ADMIN;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import org.highwater.coordinator.api.Node.Response;
+import org.highwater.coordinator.config.ApiConfig;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.Samples;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No reply is ever held whole if it is longer than the API may hold with the smallest heap. */
+@Tag("slow")
+@Timeout(300)
+class LargestRepliesTest {
+  private static final int HELD_BYTES = 32 << 20;
+  private static final ApiConfig DEFAULTS =
+      new ApiConfig(new InetSocketAddress("127.0.0.1", 0), null, null, 256 << 10, 100, 16, 4_096);
+
+  @TempDir Path directory;
+  private final StillFleet fleet = new StillFleet();
+  private final Random random = new Random(1);
+  private Node node;
+
+  @BeforeEach
+  void start() throws IOException {
+    node = new Node(directory, "a", new ArrayList<>(), fleet, DEFAULTS);
+    node.send(ADMIN, "PUT", "/v1/lists/l", "{\"entries\": {\"10.0.0.0/8\": \"a\"}}");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    node.close();
+  }
+
+  @Test
+  void aLongListOfQueriesIsMadeAsItIsReadAndEndsWithItsToken() throws IOException {
+    int queries = 50;
+    for (int i = 0; i < queries; i++) {
+      ObjectNode query = query();
+      ArrayNode labels = query.putObject("filter").putArray("dst_ip@l");
+      for (int label = 0; label < 900; label++) {
+        labels.add("\\".repeat(120) + label);
+      }
+      node.send(ADMIN, "DELETE", "/v1/queries/" + submit(query).text("id"), null);
+    }
+    assertThat(node.get("/v1/queries").json().path("queries")).hasSize(queries);
+
+    Response viewer = node.issue("\"owner\": \"eve\", \"role\": \"viewer\"");
+    try (Socket socket = new Socket()) {
+      socket.setReceiveBufferSize(64 << 10);
+      socket.connect(new InetSocketAddress("127.0.0.1", node.port()));
+      String request =
+          "GET /v1/queries HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer %s\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(viewer.text("token")).getBytes(UTF_8));
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
+      node.send(ADMIN, "DELETE", "/v1/tokens/" + viewer.text("id"), null);
+      assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
+    }
+  }
+
+  @Test
+  void theLargestAnswerFitsTheLogAHistoryAndAScrape() throws IOException {
+    ObjectNode query = query().put("name", label(QueryJson.MAX_NAME_CHARS));
+    query.putArray("key").add("src_ip@l").add("dst_ip@l").add("src_ip").add("dst_ip");
+    query.withArray("key").add("src_port").add("dst_port").add("proto").add("device").add("in_if");
+    long first = submit(query).number("first_epoch");
+    fleet.nowMs = Epochs.closeMs(first + 1);
+    node.publish(List.of(largestAnswer(first), largestAnswer(first + 1)));
+
+    Response history = node.get("/v1/queries/q-1/answers");
+    assertThat(history.json().at("/answers/0/keys")).hasSize(ListingCutoff.MAX_KEYS);
+    assertThat(history.raw().body().getBytes(UTF_8).length).isLessThan(HELD_BYTES - (4 << 20));
+
+    String scrape = node.get("/v1/answers/metrics?top=20000&max_keys=50000").raw().body();
+    assertThat(scrape.getBytes(UTF_8).length).isLessThan(HELD_BYTES);
+    long shown = scrape.lines().filter(line -> line.startsWith("highwater_key_bps")).count();
+    assertThat(shown).isGreaterThan(1_000);
+    assertThat(scrape.lines().filter(line -> line.startsWith("highwater_answer_keys_omitted")))
+        .singleElement()
+        .asString()
+        .endsWith(" " + (double) (ListingCutoff.MAX_KEYS - shown));
+  }
+
+  private Answer largestAnswer(long epoch) throws IOException {
+    Answer plain = Samples.answer(1, epoch, 0, "0-15", ListingCutoff.MAX_KEYS);
+    ObjectNode json = (ObjectNode) Node.JSON.readTree(AnswerJson.write(plain));
+    int characters = PrefixList.MAX_LABEL_BYTES / 4;
+    for (var listed : json.get("keys")) {
+      ArrayNode key = ((ObjectNode) listed).putArray("key");
+      key.add(label(characters)).add(label(characters)).add(address()).add(address());
+      key.add(65_535).add(65_535).add(255).add(1_000_000).add(random.nextLong(1L << 32));
+    }
+    return AnswerJson.parse(json);
+  }
+
+  /** Each character takes 4 bytes, and 12 with JSON's escapes. */
+  private String label(int characters) {
+    return new String(random.ints(characters, 0x20000, 0x2a000).toArray(), 0, characters);
+  }
+
+  private String address() {
+    return random
+        .ints(8, 0x1000, 0x10000)
+        .mapToObj(Integer::toHexString)
+        .collect(Collectors.joining(":"));
+  }
+
+  private static ObjectNode query() {
+    ObjectNode query = Node.JSON.createObjectNode().put("measure", "bytes").put("epsilon", 0.5);
+    query.putArray("key").add("proto");
+    query.putObject("threshold").put("share", 0.2);
+    return query;
+  }
+
+  private Response submit(ObjectNode query) {
+    Response reply = node.send(ADMIN, "POST", "/v1/queries", query.toString());
+    assertThat(reply.status()).as(reply.text("detail")).isEqualTo(201);
+    return reply;
+  }
+}
