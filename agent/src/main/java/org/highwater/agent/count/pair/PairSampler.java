@@ -350,7 +350,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         unreportedDemand[slot] -= (float) LogScale.value(demandCode);
         progressPairs[slot] += (float) LogScale.value(pairsCode);
       }
-      if (envelopePart(slot) > 1) {
+      // A plan that is older than that limit may have more counts than a message has room for.
+      if (envelopePart(slot) > 1 && progress.getLevelsCount() < Budgets.MEASUREMENTS) {
         progress.addLevels(
             SamplingLevel.newBuilder().setMeasurement(id(slot)).setAbovePlan(ownLevels[slot]));
       }
