@@ -199,6 +199,22 @@ class CollectorTest extends DrivenCollector {
   }
 
   @Test
+  void aSamplerBeyondThoseThatAreKeptIsNotGivenAnothersRate() {
+    samplingRate = 0;
+    start();
+    byte[] bySampler = template(256, 153, 8, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 302, 2, 161, 1);
+    send(100, message(1, 0, bySampler, optionsTemplate(300, 302, 2, 305, 2, 306, 2)));
+    int kept = 1_024;
+    for (int sampler = 1; sampler <= kept + 1; sampler++) {
+      send(100, message(1, sampler - 1, set(300, shorts(sampler, 1, sampler <= kept ? 99 : 9))));
+    }
+    send(200, message(1, kept + 1, set(256, timed(1, kept), timed(1, kept + 1))));
+    runUntil(7_000);
+    assertThat(given).extracting(Row::bytes).containsExactly(30_000L);
+    assertThat(counters.snapshot()).containsEntry("records_unknown_rate", 1L);
+  }
+
+  @Test
   void aRateIsNeverGuessed() {
     samplingRate = 0;
     startWithExporter();

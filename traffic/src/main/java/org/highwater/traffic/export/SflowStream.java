@@ -2,6 +2,7 @@ package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
@@ -25,7 +26,7 @@ final class SflowStream implements ExportStream {
   private static final long NO_INTERFACE = 0x3FFF_FFFF;
 
   /** Chosen, not measured: more ports than one sub-agent has. */
-  private static final int MAX_SAMPLERS = 1024;
+  private static final int MAX_SAMPLERS = 4_096;
 
   /** Agents keep to 1,400 bytes by default, and a sample with an IP packet takes at least 80. */
   private static final int USUAL_DATAGRAM_BYTES = 1_500;
@@ -41,7 +42,10 @@ final class SflowStream implements ExportStream {
   private final EdgeInterfaces edges;
   private final Counters counters;
   private final Map<Long, Long> dropsBySampler = new HashMap<>();
-  private final Map<Long, SamplePool> poolsBySampler = new HashMap<>();
+
+  /** The one that has been silent for longest is first. */
+  private final Map<Long, SamplePool> poolsBySampler = new LinkedHashMap<>(16, 0.75f, true);
+
   private final UptimeLag lag = new UptimeLag();
   private final RecordBatch one;
   private long sequenceBreaks;
@@ -177,11 +181,14 @@ final class SflowStream implements ExportStream {
   }
 
   private void checkPool(long sampler, int pool, int rate, long dropped, ExportSink sink) {
-    if (poolsBySampler.size() < MAX_SAMPLERS || poolsBySampler.containsKey(sampler)) {
-      SamplePool samples = poolsBySampler.computeIfAbsent(sampler, unused -> new SamplePool());
-      if (samples.isShort(pool, rate, dropped, sequenceBreaks)) {
-        sink.lose(Counter.EXPORTER_DROPS);
-      }
+    SamplePool samples = poolsBySampler.computeIfAbsent(sampler, unused -> new SamplePool());
+    if (samples.isShort(pool, rate, dropped, sequenceBreaks)) {
+      sink.lose(Counter.EXPORTER_DROPS);
+    }
+    if (poolsBySampler.size() > MAX_SAMPLERS) {
+      // What the forgotten sampler loses goes unseen.
+      poolsBySampler.remove(poolsBySampler.keySet().iterator().next());
+      sink.lose(Counter.SAMPLERS_TOO_MANY);
     }
   }
 

@@ -69,6 +69,7 @@ public final class LossLog {
           "a flow's rate is unknown without a start before its end; export that";
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
+      case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES ->
           "not heard after an epoch's end; have it speak more often. If this stream is gone for good,"
