@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,9 @@ final class Route {
   /** Whether it last said that it may be slow for a reason that another home would not mend. */
   boolean congested;
 
+  /** Whether it last said that it could relieve a slow home. */
+  boolean hasRoom;
+
   Route(String address) {
     this.address = address;
   }
@@ -57,6 +61,11 @@ final class Route {
   /** Whether it has been probed, and may yet answer in time. */
   boolean isAnswering(long withinMs, long nowMs) {
     return (serving || storing) && probePending && nowMs - probedMs < withinMs;
+  }
+
+  /** One that the switch has lately had to leave is no better than a slow home. */
+  boolean mayRelieve(long nowMs) {
+    return serving && hasRoom && nowMs - healthySinceMs > TimeBudget.HOLD_DOWN_MS;
   }
 
   /** A standby speaks once a second. */
@@ -89,6 +98,7 @@ final class Route {
     serving = downstream.getServing();
     storing = downstream.getStoring();
     congested = downstream.getCongested();
+    hasRoom = downstream.getHasRoom();
     credit.hear(downstream);
     heard = true;
     heardMs = nowMs;

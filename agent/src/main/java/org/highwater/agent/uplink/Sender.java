@@ -33,6 +33,7 @@ final class Sender {
     int sentBytes;
     int wireBytes;
     long number;
+    long sentMs;
 
     InFlight(SendBuffer.Held held, int index) {
       this.held = held;
@@ -70,6 +71,9 @@ final class Sender {
   private int bytesInFlight;
   private long waitingSinceMs;
   private long sealedEpoch;
+
+  /** Since when frames have been waiting though the pacer had room for them. */
+  private long heldUpSinceMs = Long.MAX_VALUE;
 
   Sender(Clock clock, Pacer pacer, EventCounters events) {
     this.clock = clock;
@@ -130,11 +134,18 @@ final class Sender {
     return inFlight.isEmpty() ? Long.MAX_VALUE : waitingSinceMs;
   }
 
+  /** Whether the home, and not the budget, has kept a frame waiting or unacknowledged so long. */
+  boolean isHeldUpFor(int ms, long now) {
+    long oldestMs = inFlight.isEmpty() ? Long.MAX_VALUE : inFlight.peek().sentMs;
+    return Math.min(oldestMs, heldUpSinceMs) < now - ms;
+  }
+
   /** Starts again with a new home, from its answer to a probe. */
   void restart(Downstream probeAnswer) {
     inFlight.clear();
     unfinished = null;
     bytesInFlight = 0;
+    heldUpSinceMs = Long.MAX_VALUE;
     buffer.restart(probeAnswer);
   }
 
@@ -169,6 +180,8 @@ final class Sender {
       stats = null;
     }
     boolean waiting = !areStatsNext(home) && sendFrames(home, now);
+    boolean heldUp = waiting && pacer.roomForReports(now) > 2 * MIN_FRAGMENT_BYTES;
+    heldUpSinceMs = heldUp ? Math.min(heldUpSinceMs, now) : Long.MAX_VALUE;
     if (home.credit.isPaced()) {
       askForCredit(home, now);
     }
@@ -240,6 +253,7 @@ final class Sender {
       if (unfinished == null) {
         waitingSinceMs = inFlight.isEmpty() ? now : waitingSinceMs;
         next.number = ++home.framesSent;
+        next.sentMs = now;
         inFlight.add(next);
       }
     }

@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Gets a switch's frames to the coordinators. It stays connected to each of the switch's holders,
  * and sends to one of them, its home.
  *
- * <p>A switch does not judge its home's speed. It leaves when a coordinator says that the home is
+ * <p>A switch leaves when a coordinator says that the home is
  * out of the view, when the connection closes, or when the home has made no progress for as long as
  * a silent peer is given. It then probes its first standby, which answers with the frames that it
  * holds. If the home has not recovered by then, the standby becomes the home, and is sent exactly
  * the rest. A switch that is more than a second behind also asks whether another coordinator holds
  * more of its epoch.
+ *
+ * <p>It also leaves a home that makes progress but keeps its frames waiting as long, if a standby
+ * has room and answers promptly. That tells one narrow link from a general congestion, in which
+ * moving would only add load, and from a fault of the switch's own path.
  *
  * <p>While no coordinator serves, its home is one that only stores. So an outage of the majority
  * does not fill the send buffer.
@@ -137,10 +141,15 @@ public final class Uplink implements Connection.Listener {
     return Math.min(sender.waitingSinceMs(), heartbeatDueMs) + patienceMs;
   }
 
+  private boolean isHomeSlow(long now) {
+    return home != null && sender.isHeldUpFor(TimeBudget.SILENCE_MS, now);
+  }
+
   /** Keeps as many working connections as there are holders, and keeps trying the preferred. */
   private void keepConnections(long now) {
     int working = 0;
     boolean seeking = now > homeDueMs();
+    boolean slow = isHomeSlow(now);
     // A home that had no spare copies needs the whole epoch again, and another may hold more of it.
     boolean behind = sender.timelyBytes() > Budgets.UPLINK_BYTES_PER_SECOND;
     for (Route route : routes) {
@@ -163,7 +172,8 @@ public final class Uplink implements Connection.Listener {
         route.connection = dialer.dial(route.address, this);
       }
       int interval = route == home || behind ? HOME_STATUS_MS : STANDBY_STATUS_MS;
-      if (seeking && route != home && routes.mayBeProbed(route, now)) {
+      boolean wanted = seeking || (slow && route.mayRelieve(now));
+      if (wanted && route != home && routes.mayBeProbed(route, now)) {
         sendStatus(route, true, now);
       } else if (route.open && now - route.statusSentMs >= interval) {
         sendStatus(
@@ -173,6 +183,7 @@ public final class Uplink implements Connection.Listener {
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
       seeking &= route == home || !route.isAnswering(budget.suspicionMs(), now);
+      slow &= route == home || !route.isAnswering(budget.suspicionMs(), now);
       working += route.isWorking(now) || route.isFirstDialPending(now) ? 1 : 0;
     }
   }
@@ -197,7 +208,11 @@ public final class Uplink implements Connection.Listener {
       return;
     }
     // Had the home made progress since the probe left, it would be due later than that.
-    if (asked && route.probedMs > homeDueMs()) {
+    boolean relieves =
+        isHomeSlow(now)
+            && route.mayRelieve(now)
+            && now - route.probedMs <= budget.roundTripMs() + TimeBudget.HEARTBEAT_MS;
+    if (asked && (route.probedMs > homeDueMs() || relieves)) {
       if (home != null) {
         events.count("failovers");
         home.abandon(sender.bytesInFlight(), pacer, now);

@@ -472,6 +472,11 @@ public final class PeerMesh implements Connection.Listener {
     return isServing() || isSpared(name, clock.monotonicMs());
   }
 
+  /** Whether it could relieve a slow home, without adding to a shortage. */
+  public boolean hasRoomForSwitches() {
+    return isServing() && !ownLinks.getStrained() && !overloaded && !view.congested();
+  }
+
   /** Whether links are late because links or processors are short at too many coordinators. */
   public boolean isOverloaded() {
     return overloaded;

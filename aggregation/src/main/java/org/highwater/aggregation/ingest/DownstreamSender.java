@@ -194,6 +194,7 @@ final class DownstreamSender {
     news.setCongested(mesh.isOverloaded() || mesh.link().isFull());
     session.toldExcluded = mesh.excludedAddresses();
     news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());
+    news.setHasRoom(mesh.hasRoomForSwitches());
     news.setStoring(!session.toldServing && isStoring());
     news.setServing(session.toldServing).setAcknowledged(session.framesReceived);
     session.connection.send(Messages.control(news.build()));

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
@@ -80,8 +81,10 @@ public final class EpochWatermark {
 
   /**
    * @param heldWhole by epoch, a new set of the switches that the view has whole
+   * @param owesRevision whether this node has yet to revise an epoch, which then stays open
    */
-  public void refresh(Catalog catalog, long currentEpoch, LongFunction<BitSet> heldWhole) {
+  public void refresh(
+      Catalog catalog, long currentEpoch, LongFunction<BitSet> heldWhole, LongPredicate owesRevision) {
     long first = currentEpoch;
     for (PlannedQuery query : catalog.plan().queries()) {
       long unpublished = log.firstUnpublishedEpoch(query.number());
@@ -99,6 +102,9 @@ public final class EpochWatermark {
     long oldest = Math.min(currentEpoch - (MAX_EPOCHS - 2 * REVISABLE_EPOCHS), first);
     if (Math.abs(currentEpoch - awayEpoch) <= REVISABLE_EPOCHS) {
       oldest = Math.min(oldest, openWhenAway);
+    }
+    for (long epoch = needed - 1; epoch >= Math.max(oldest, windowStart); epoch--) {
+      needed = owesRevision.test(epoch) ? epoch : needed;
     }
     firstNeededEpoch = log.inTouch() ? needed : 0;
     peersNeeds.values().removeIf(need -> Math.abs(currentEpoch - need.heardInEpoch()) > 1);

@@ -276,6 +276,18 @@ public final class MergeScheduler {
         : budget.cutoffMs(bytesPerCore);
   }
 
+  /** Whether this node has yet to make a revision of the epoch, for which the reports are in. */
+  public boolean owesRevision(long epoch, Catalog catalog) {
+    List<String> view = mesh.view().members();
+    if (!mesh.isServing() || !view.get(0).equals(host.name())) {
+      return false;
+    }
+    BitSet available = available(epoch, view, catalog);
+    EpochState state = epochs.get(epoch);
+    return (state == null || !available.equals(state.switchesThatImprovedNothing))
+        && !revisable(epoch, catalog.plan().activeIn(epoch), available).isEmpty();
+  }
+
   private List<PlannedQuery> revisable(long epoch, List<PlannedQuery> active, BitSet available) {
     DeviceSet switches = DeviceSet.copyOf(available);
     return active.stream()

@@ -25,6 +25,7 @@ class EpochWatermarkTest implements AnswerLog {
       new ReportStore(new ChunkPool(1 << 20), () -> 1_000, new SimpleMeterRegistry());
   private final EpochWatermark watermark = new EpochWatermark(this, store);
   private long firstUnpublished;
+  private long owedEpoch;
 
   @Test
   void anEpochIsOpenToRevisionsForFortySeconds() {
@@ -69,6 +70,15 @@ class EpochWatermarkTest implements AnswerLog {
     assertThat(windowStartAfterCalm(101, 102)).isEqualTo(94);
   }
 
+  @Test
+  void anEpochWhoseRevisionIsOwedStaysOpenForUpToFourMinutes() {
+    owedEpoch = 95;
+
+    assertThat(windowStartAfterCalm(90, 143)).isEqualTo(95);
+    assertThat(watermark.firstNeededEpoch()).isEqualTo(95);
+    assertThat(windowStartAfterCalm(144, 145)).isEqualTo(137);
+  }
+
   /** Every one of these epochs is answered in time. */
   private long windowStartAfterCalm(long firstEpoch, long lastEpoch) {
     for (long epoch = firstEpoch; epoch <= lastEpoch; epoch++) {
@@ -79,7 +89,7 @@ class EpochWatermarkTest implements AnswerLog {
 
   private long windowStart(long currentEpoch, long firstUnpublishedEpoch) {
     firstUnpublished = firstUnpublishedEpoch;
-    watermark.refresh(catalog(), currentEpoch, epoch -> new BitSet());
+    watermark.refresh(catalog(), currentEpoch, epoch -> new BitSet(), epoch -> epoch == owedEpoch);
     return watermark.windowStart();
   }
 
