@@ -150,6 +150,11 @@ public final class InboundLink {
     copiesShortForMs = 0;
   }
 
+  /** A sixteenth of the configured rate. */
+  long narrowBytesPerSecond() {
+    return narrowBytesPerSecond;
+  }
+
   public boolean isPaced() {
     return timesFull > 0;
   }

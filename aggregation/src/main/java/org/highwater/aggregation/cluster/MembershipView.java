@@ -46,10 +46,12 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
     Graph late = new Graph(names, states, LinkState::getLateList);
     Graph recent = new Graph(names, states, LinkState::getRecentlyLateList);
     long alive = fresh.stream().mapToLong(name -> bitOf(names, name)).sum();
+    long crowded = stating(names, states, LinkState::getCrowded).reduce(0L, (a, b) -> a | b);
     Comparator<Long> likeliestFaultFirst =
         Comparator.<Long>comparingInt(set -> Long.bitCount(set & alive))
             .thenComparingInt(Long::bitCount)
             .thenComparingInt(set -> -recent.degree(set))
+            .thenComparingInt(set -> -Long.bitCount(set & crowded))
             .thenComparingInt(late::accusationsBy)
             .thenComparing(Comparator.reverseOrder());
     int tolerated = Placement.failuresTolerated(all);

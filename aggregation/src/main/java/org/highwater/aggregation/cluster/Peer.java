@@ -1,6 +1,8 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.highwater.core.catalog.Member;
@@ -53,6 +55,8 @@ final class Peer implements Connection.Listener {
     }
   }
 
+  private record Sent(long number, int bytes, long atMs) {}
+
   /** Only its vote changes. */
   Member member;
 
@@ -89,6 +93,11 @@ final class Peer implements Connection.Listener {
   private final List<Connection> outbound = new ArrayList<>();
   private final Progress merges = new Progress();
   private final Progress spares = new Progress();
+
+  /** The messages of merges that it has not acknowledged, the oldest first. */
+  private final Deque<Sent> unacknowledged = new ArrayDeque<>();
+
+  private long unacknowledgedBytes;
   private int opened;
   private long incarnation;
   private long dialedMs = NEVER;
@@ -133,6 +142,8 @@ final class Peer implements Connection.Listener {
     outbound.clear();
     opened = 0;
     acknowledgedMs = NEVER;
+    unacknowledged.clear();
+    unacknowledgedBytes = 0;
     silenceIgnoredUntilMs = NEVER;
     merges.acknowledged = merges.sent;
     spares.acknowledged = spares.sent;
@@ -154,6 +165,20 @@ final class Peer implements Connection.Listener {
   /** How long a heartbeat has been unacknowledged, or another connection has been stalled. */
   long lagMs(long now) {
     return now - waitingSinceMs();
+  }
+
+  /**
+   * By how much its acknowledgements of merges' messages trail those of heartbeats. A narrow link
+   * with a short queue shows in nothing else: it makes steady progress, and heartbeats are on time.
+   *
+   * @param narrowBytesPerSecond the time that the waiting bytes take at this rate is not counted
+   */
+  long mergeLagMs(long narrowBytesPerSecond, long now) {
+    return unacknowledged.isEmpty()
+        ? 0
+        : acknowledgedMs
+            - unacknowledged.peek().atMs()
+            - 1_000 * unacknowledgedBytes / Math.max(1, narrowBytesPerSecond);
   }
 
   /** Whether heartbeats get through in both directions, however slow the rest is. */
@@ -191,7 +216,10 @@ final class Peer implements Connection.Listener {
     merges.onSent(merges.sent + 1, clock.monotonicMs());
     PeerMessage numbered =
         PeerMessage.newBuilder().setMerge(message).setNumber(merges.sent).build();
-    send(Channel.MERGES, Messages.control(numbered));
+    byte[] bytes = Messages.control(numbered);
+    unacknowledged.add(new Sent(merges.sent, bytes.length, clock.monotonicMs()));
+    unacknowledgedBytes += bytes.length;
+    send(Channel.MERGES, bytes);
   }
 
   /** Only while it is open. */
@@ -219,6 +247,9 @@ final class Peer implements Connection.Listener {
       acknowledgedMs = Math.max(acknowledgedMs, heartbeat.getHeardSentMs());
       owesRepairs = heartbeat.getRepairing();
       merges.onAcknowledged(heartbeat.getMergeNumber(), now);
+      while (!unacknowledged.isEmpty() && unacknowledged.peek().number() <= merges.acknowledged) {
+        unacknowledgedBytes -= unacknowledged.poll().bytes();
+      }
       spares.onAcknowledged(heartbeat.getSpareNumber(), now);
       replication.acknowledge(heartbeat.getSpareNumber());
       // Around a close, heartbeats come far more often than the window can have an effect.

@@ -247,9 +247,24 @@ public final class PeerMesh implements Connection.Listener {
     // A narrow link is this node's own fault only if the others could take over its switches.
     if (areTooMany(LinkState::getCrowded, now)) {
       narrowUntilMs = Long.MIN_VALUE;
-    } else if (link.isTooNarrow()) {
+    } else if (link.isTooNarrow() || holdsUpMerges(now)) {
       narrowUntilMs = now + TimeBudget.HOLD_DOWN_MS;
     }
+  }
+
+  /**
+   * Whether its merges' messages to every peer trail its heartbeats by more than TCP's slow start
+   * explains, while no peer is short of anything.
+   */
+  private boolean holdsUpMerges(long now) {
+    long limitMs = budget.suspicionMs() + 4L * budget.roundTripMs();
+    List<Peer> reached = peers.values().stream().filter(peer -> peer.reachable).toList();
+    return reached.size() > 1
+        && reached.stream()
+            .allMatch(peer -> peer.mergeLagMs(link.narrowBytesPerSecond(), now) > limitMs)
+        && linkStates.values().stream()
+            .noneMatch(
+                heard -> heard.state().getStrained() && now - heard.atMs() < TimeBudget.SILENCE_MS);
   }
 
   private boolean asksToBeLeftOut(long now) {
