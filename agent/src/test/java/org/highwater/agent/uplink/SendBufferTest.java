@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.plan.Budgets;
@@ -152,6 +153,40 @@ class SendBufferTest {
     static long bytes(Stream<Frame> frames) {
       return frames.mapToLong(each -> each.bytes.length).sum();
     }
+  }
+
+  @Example
+  void anEpochThatOnlyARevisionNeedsIsSentLastAndOnlyIfNoCoordinatorHasIt() {
+    SendBuffer buffer = new SendBuffer(new EventCounters());
+    for (int offset = 0; offset < 3; offset++) {
+      buffer.add(FIRST_EPOCH + offset, PAYLOADS[0], true);
+    }
+    buffer.restart(window().setAnswered(0b011).setHeldWhole(0b001).build());
+    List<Long> sent = new ArrayList<>();
+    for (SendBuffer.Held held; (held = buffer.next(FIRST_EPOCH + 5, false)) != null; ) {
+      held.sent.set(0);
+      sent.add(held.epoch - FIRST_EPOCH);
+    }
+    assertThat(sent).containsExactly(2L, 1L);
+
+    buffer.dropFinalized(window().setAnswered(0b011).build());
+    assertThat(buffer.unsentBytes(0)).isEqualTo(PAYLOADS[0].length);
+  }
+
+  @Example
+  void aFullBufferGivesUpAnAnsweredEpochBeforeOneThatIsInNoAnswer() {
+    SendBuffer buffer = new SendBuffer(new EventCounters());
+    buffer.add(FIRST_EPOCH, new byte[CAPACITY / 2], true);
+    buffer.add(FIRST_EPOCH + 1, new byte[CAPACITY / 2], true);
+    buffer.dropFinalized(window().setAnswered(0b10).build());
+    buffer.add(FIRST_EPOCH + 2, PAYLOADS[0], true);
+
+    assertThat(buffer.unsentBytes(FIRST_EPOCH + 1)).isEqualTo(PAYLOADS[0].length);
+    assertThat(buffer.unsentBytes(0)).isEqualTo(CAPACITY / 2 + PAYLOADS[0].length);
+  }
+
+  private static Downstream.Builder window() {
+    return Downstream.newBuilder().setWindowStart(FIRST_EPOCH);
   }
 
   @Property(tries = 60)

@@ -37,6 +37,12 @@ class MembershipViewTest {
   }
 
   @Example
+  void aCoordinatorWhoseLinkIsCrowdedDoesNotGetAHealthyPeerLeftOut() {
+    assertThat(view("abc", late("a", "b"), late("b", ""))).isEqualTo("ac");
+    assertThat(view("abc", late("a", "b").setCrowded(true), late("b", ""))).isEqualTo("bc");
+  }
+
+  @Example
   void whenEveryLinkIsLateOnlyTheSilentAreOut() {
     assertThat(view("abc", late("a", "bc"), late("b", "c"))).isEqualTo("abc");
     assertThat(view("abc", late("a", "bc").addSilent("c"), late("b", "ac"))).isEqualTo("ab");

@@ -108,9 +108,8 @@ class SimulationTest {
         .toList();
   }
 
-  /** {@link KnownGapsTest#everyInvariantHoldsOnFullLinks} asks for these too. */
+  /** {@link KnownGapsTest#everyInvariantHoldsOnFullLinks} asks for this too. */
   private static boolean isOfContributors(String violation) {
-    return violation.startsWith("HealthySwitchesContribute")
-        || violation.startsWith("LateReportsRevised");
+    return violation.startsWith("HealthySwitchesContribute");
   }
 }
