@@ -1,6 +1,7 @@
 # K-11. Late reports can miss their revision
 
-**Open.** A report that is less than 30 s late may never reach a revision if the majority is then away for 40 s, or if all holders of that epoch restart.
+**Open.** A late report never reaches a revision if all coordinators that hold an earlier contributor's reports die together, and that switch has died too or has had no room to keep them.
+Nor does it if the coordinators run short of memory first.
 
 ## How it showed
 
@@ -8,16 +9,25 @@ In the simulation a switch was 6 s late, and the coordinators then lost each oth
 
 ## Cause
 
-A revision needs every earlier contributor's reports, which are in memory only. `EpochWatermark` closes an epoch after 40 s, whether or not anything could be published in that time. Late frames get a sixteenth of a link.
+A revision needs every earlier contributor's reports, which are in memory only. `EpochWatermark` closed an epoch after 40 s, and the log's tick after 61 s, whether or not anything could be published in that time.
 
 ## Fix
 
-None has been tried yet. Keep an epoch open while a connected switch says that it holds frames of it. [PF-2](PF-2-rolling-restart-loses-late-reports.md) needs the same change.
+- The window of open epochs stands still while the log is out of touch or an answer is overdue, and for 10 to 40 s afterwards. A coordinator that has just started assumes that it has.
+- An epoch stays open while its reports are in and its revision is still to be made, for up to four minutes.
+- Heartbeats carry each coordinator's need, and a tick carries the leader's, so that neither a peer nor the log closes the epoch.
+- Switches keep their frames and send them again, and restarted holders get theirs back: see [PF-2](PF-2-rolling-restart-loses-late-reports.md).
+
+Nothing was tried for the rest, which needs a copy that outlives a process. Next, have a home write the frames of an epoch that lacks a switch to its disk, and read them back at a start.
+The run with 4,000 switches has not been repeated.
 
 ## Test
 
-`OutagesTest.aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute` is marked as expected to fail.
+`OutagesTest.aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute` failed before, and passes. So do its cases for six minutes, and for a report that is 29 s late. `EpochWatermarkTest` has the window's rules.
+
+`aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
+Without any excuse, 2 of the simulation's first 300 seeds fail, 46 and 241. Each kills a contributor and all coordinators.
 
 ## Cost
 
-None, since nothing has been changed.
+After an election or an outage, epochs that lack a switch are held up to 15 s or 45 s longer, within the same pool. `Tick` and `PeerHeartbeat` have a new field each; a tick without it replays as before.

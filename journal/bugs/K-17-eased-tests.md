@@ -1,6 +1,6 @@
 # K-17. Tests and checkers had been eased
 
-**Open.** The eased tests are restored, but the simulation's sweep and `lab check` still excuse some late reports. So a passing run does not show that K-11 is absent.
+**Open.** The simulation's sweep still excuses a late report when two coordinators have died and a contributor has died too or is busy. So a passing sweep does not show that the rest of K-11 is absent.
 
 ## How it showed
 
@@ -12,21 +12,26 @@ Tests were changed where the system should have been.
 
 ## Fix
 
-- `FULL_LINKS` has all invariants, and its padding switches count as busy. `SimulationTest` still leaves two of them to a marked test, since about one seed in twelve fails them.
+- `FULL_LINKS` has all invariants. `SimulationTest` leaves only `HealthySwitchesContribute` to a marked test, since about one seed in twenty fails it.
 - `NARROW_LINK` draws a queue of 50 ms or of a second.
 - Five coordinators at 0.7 must keep the deadline, and a full link must give 70% of itself to whole switches.
 - `PlanArrives`, `LateNotLost` and `NEW_QUERY` no longer excuse a query that was saved as the majority fell.
 - `OnTime` no longer excuses an election with a second fault.
 - `lab check` asks for every healthy switch, and not for 99%, so there is nothing to weigh by traffic.
+- `LateNotLost` no longer excuses busy or padding switches in any fault, nor any two deaths. `LateReportsRevised` no longer excuses two failures.
+- `lab check` no longer excuses the late reports of an epoch that lacked a majority.
 
-These remain, because a run without them would fail by chance until K-11 is fixed:
+One excuse remains, because a sweep without it would fail until [K-11](K-11-late-reports-miss-their-revision.md) is fixed: `Evidence.mayHaveLostEveryCopy`. `Invariant.ofLateReportsWithoutExcuses` lacks it.
 
-- `LateNotLost` excuses two deaths and busy switches, and `LateReportsRevised` two failures. `Invariant.ofLateReportsWithoutExcuses` has neither excuse.
-- `lab check` gives a held switch 10 s to send before its 10 s begin.
+These conditions are the contract's own:
+
+- Nothing is published without a majority, so a revision's time begins again when that is back.
+- A busy switch that reaches no coordinator for longer than its 2.5 MB last cannot report.
+- `lab check` cannot see when a report arrives, so it gives a held switch the 10 s that a full send buffer takes at 2 Mbps. The simulation counts from the arrival itself.
 
 ## Test
 
-`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
+`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. `CheckerTest.noOutageExcusesASwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # PF-4. A healthy switch misses revision 0 through one failure
 
-**Open.** A busy switch can miss revision 0 when its home fails while its uplink is full, or while spare copies are behind. A coordinator whose link has only a few hundred kbit/s can also cost healthy switches their place. Revisions add them.
+**Open.** A busy switch can miss revision 0 when its home fails, or is left out, while its spare copies are far behind. That happens where links are much narrower than configured. A revision adds it.
 
 ## How it showed
 
@@ -13,15 +13,27 @@ In `lab chaos`, seeds 107, 7301 and 7305 each lacked one busy switch in one epoc
 
 ## Fix
 
-For the second cause, a coordinator whose link alone has a standing queue now asks to be left out. That mends the two recorded seeds, but not a link so slow that its queue often empties.
-Nothing was tried for the first. Of 100 seeds of `FULL_LINKS`, 8 fail with pacing and 11 without.
+For the second cause:
 
-Next, count frames without a copy as backlog in the switch's load shedding, and let a backlog rest until the closed epoch is answered. Judge a home by the age of its oldest merge message against the other homes'.
+- A coordinator whose link alone has a standing queue asks to be left out. So does one whose merges' messages to every peer trail its heartbeats, while no peer is short of anything.
+- A switch leaves a home that keeps a frame waiting for 750 ms, if a standby answers promptly and has room.
+- Of the two ends of a late link, one whose own link is crowded is left out first. Before, it could get its healthy peer left out.
+
+Having peers judge a coordinator by the age of their messages to it was tried, and changed nothing: it is the coordinator's own messages that are slow.
+
+For the first cause, an outage of the majority no longer leaves a backlog where a switch reaches a coordinator ([PF-5](PF-5-nothing-sent-without-a-majority.md)), and a switch does not send an old epoch again that the view holds.
+Resting the backlog until the closed epoch is answered was not built: a kill 8 s after an outage cost no switch in any of 24 simulated cases.
+
+The rest is open. In the failing runs that were traced, the standby lacked 10 to 30 frames, and the switch sent at its full budget until after the cutoff. A later cutoff would put the deadline at the mercy of a second failure.
+Next, let a switch whose home says that copies are behind send them to its standby itself. That can help only a switch that uses under half of its uplink, and only while the standby's link has room.
 
 ## Test
 
-`KnownGapsTest.everyInvariantHoldsOnFullLinks` and `aNarrowLinkWithAShortQueueCostsNoHealthySwitchInAnySeed` are marked as expected to fail. Each runs seeds until one fails. The cases for seeds 3 and 22 failed before, and pass.
+`KnownGapsTest.aBusySwitchLeavesAHomeWhoseLinkHasBecomeNarrow`, the cases for seeds 3, 22 and 48, and `MembershipViewTest.aCoordinatorWhoseLinkIsCrowdedDoesNotGetAHealthyPeerLeftOut` cover the fixes.
+Of 48 simulated cases with one link at 250 to 900 kbit/s, 7 lacked a switch before the last three changes, and 1 does now.
+
+`everyInvariantHoldsOnFullLinks` and `aNarrowLinkWithAShortQueueCostsNoHealthySwitchInAnySeed` are marked as expected to fail. Each runs seeds until one fails: 3 of 60 did in the first, and 3 of 200 in the second's first fault.
 
 ## Cost
 
-A coordinator whose paths all become over 25 ms longer at once can be left out for some seconds.
+A coordinator whose paths all become over 25 ms longer at once can be left out for some seconds. A switch on a lossy path may change its home needlessly, at most once in 5 s for each standby. `Downstream` has a new field.

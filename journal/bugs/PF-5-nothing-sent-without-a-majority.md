@@ -1,23 +1,23 @@
 # PF-5. Without a majority switches send nothing, and the busiest lose epochs
 
-**Open.** While the coordinators cannot reach each other, a busy switch's send buffer overflows, though it still reaches them all. It is then absent from those epochs for good.
-
 ## How it showed
 
 The coordinators lost each other for 60 s. Two epochs never got one busy switch in any revision, and eight more lacked it in revision 0.
 
 ## Cause
 
-`Uplink` sends only to a home that is serving, which needs a majority. The 2.5 MB then fill up, and `SendBuffer` drops whole epochs, while the coordinators have memory to spare.
+`Uplink` sent only to a home that was serving, which needs a majority. The 2.5 MB then filled up, and `SendBuffer` dropped whole epochs, while the coordinators had memory to spare.
 
 ## Fix
 
-None has been tried yet. A coordinator without a majority should go on storing and acknowledging frames, since storing needs no agreement.
+A coordinator that has not served for 750 ms says that it *stores*. A switch that finds no coordinator serving keeps or takes such a one as its home, and sends as usual.
+It stores only while its frames and their later copies would leave half of the pool free, so that the majority's return evicts nothing. After that, switches keep their frames as before.
+A coordinator that has not caught up since its own start stores nothing, since it cannot know who is enrolled or revoked.
 
 ## Test
 
-`OutagesTest.aBusySwitchLosesNoEpochWhileItsCoordinatorsCannotReachEachOther` is marked as expected to fail.
+`OutagesTest.aBusySwitchLosesNoEpochWhileItsCoordinatorsCannotReachEachOther` failed before, and passes. In `aBusySwitchLosesNoEpochWhileOneCoordinatorIsLeft` both of its holders are dead.
 
 ## Cost
 
-None, since nothing has been changed.
+An outage takes up to a quarter of a coordinator's pool, or a sixth with five. `Downstream` has a new field.
