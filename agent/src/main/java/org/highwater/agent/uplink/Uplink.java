@@ -18,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Gets a switch's frames to the coordinators. It stays connected to each of the switch's holders,
  * and sends to one of them, its home.
  *
- * <p>A switch leaves when a coordinator says that the home is
- * out of the view, when the connection closes, or when the home has made no progress for as long as
- * a silent peer is given. It then probes its first standby, which answers with the frames that it
- * holds. If the home has not recovered by then, the standby becomes the home, and is sent exactly
- * the rest. A switch that is more than a second behind also asks whether another coordinator holds
- * more of its epoch.
+ * <p>A switch leaves when a coordinator says that the home is out of the view, when the connection
+ * closes, or when the home has made no progress for as long as a silent peer is given. It then
+ * probes its first standby, which answers with the frames that it holds. If the home has not
+ * recovered by then, the standby becomes the home, and is sent exactly the rest. A switch that is
+ * more than a second behind also asks whether another coordinator holds more of its epoch.
  *
  * <p>It also leaves a home that makes progress but keeps its frames waiting as long, if a standby
  * has room and answers promptly. That tells one narrow link from a general congestion, in which

@@ -84,7 +84,10 @@ public final class EpochWatermark {
    * @param owesRevision whether this node has yet to revise an epoch, which then stays open
    */
   public void refresh(
-      Catalog catalog, long currentEpoch, LongFunction<BitSet> heldWhole, LongPredicate owesRevision) {
+      Catalog catalog,
+      long currentEpoch,
+      LongFunction<BitSet> heldWhole,
+      LongPredicate owesRevision) {
     long first = currentEpoch;
     for (PlannedQuery query : catalog.plan().queries()) {
       long unpublished = log.firstUnpublishedEpoch(query.number());

@@ -250,7 +250,10 @@ public final class ReportNode {
 
   private void followLog() {
     watermark.refresh(
-        catalog, currentEpoch(), epoch -> locations.whole(epoch, mesh.view().members()), epoch -> scheduler.owesRevision(epoch, catalog));
+        catalog,
+        currentEpoch(),
+        epoch -> locations.whole(epoch, mesh.view().members()),
+        epoch -> scheduler.owesRevision(epoch, catalog));
     locations.forgetBefore(watermark.windowStart());
     fleet.refresh(catalog, watermark.windowStart());
     fleet.setOtherClocks(
