@@ -1,7 +1,7 @@
 # K-11. Late reports can miss their revision
 
 **Open.** A late report never reaches a revision if all coordinators that hold an earlier contributor's reports die together, and that switch has died too or has had no room to keep them.
-Nor does it if the coordinators run short of memory first.
+Nor does it if the coordinators run short of memory first. On full links a revision can be late while the only copy of a report is on a coordinator that is away.
 
 ## How it showed
 
@@ -27,6 +27,7 @@ The run with 4,000 switches has not been repeated.
 
 `aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
 Without any excuse, 2 of the simulation's first 300 seeds fail, 46 and 241. Each kills a contributor and all coordinators.
+In seed 6 of `FULL_LINKS`, with one coordinator lossy and another flapping, a revision came 25 s after its report, once the flapping had ended. That a contributor's only copy was there is inferred.
 
 ## Cost
 

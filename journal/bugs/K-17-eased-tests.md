@@ -1,6 +1,6 @@
 # K-17. Tests and checkers had been eased
 
-**Open.** The simulation's sweep still excuses a late report when two coordinators have died and a contributor has died too or is busy. So a passing sweep does not show that the rest of K-11 is absent.
+**Open.** The simulation's sweep still excuses a late report when two coordinators have died and a contributor has died too or is busy, and on full links it lets a revision be late. So a passing sweep does not show that the rest of K-11 is absent.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Tests were changed where the system should have been.
 
 ## Fix
 
-- `FULL_LINKS` has all invariants. `SimulationTest` leaves only `HealthySwitchesContribute` to a marked test, since about one seed in twenty fails it.
+- `FULL_LINKS` has all invariants. `SimulationTest` still leaves two of them to a marked test. About one seed in twenty fails `HealthySwitchesContribute`, and asking for `LateReportsRevised` there failed in seed 6, for [K-11](K-11-late-reports-miss-their-revision.md).
 - `NARROW_LINK` draws a queue of 50 ms or of a second.
 - Five coordinators at 0.7 must keep the deadline, and a full link must give 70% of itself to whole switches.
 - `PlanArrives`, `LateNotLost` and `NEW_QUERY` no longer excuse a query that was saved as the majority fell.

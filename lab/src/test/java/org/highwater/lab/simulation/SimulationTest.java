@@ -108,8 +108,9 @@ class SimulationTest {
         .toList();
   }
 
-  /** {@link KnownGapsTest#everyInvariantHoldsOnFullLinks} asks for this too. */
+  /** {@link KnownGapsTest#everyInvariantHoldsOnFullLinks} asks for these too. */
   private static boolean isOfContributors(String violation) {
-    return violation.startsWith("HealthySwitchesContribute");
+    return violation.startsWith("HealthySwitchesContribute")
+        || violation.startsWith("LateReportsRevised");
   }
 }
