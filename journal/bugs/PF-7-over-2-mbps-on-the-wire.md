@@ -29,6 +29,9 @@ The run above was repeated on three cores, with a load average of 73. Its fulles
 That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counts bytes that a reset had discarded unsent. Seed 22 of `KnownGapsTest` failed alike. So the pacer now keeps two windows, one of what was written and one of what left, and obeys both.
 (With one window for both, a switch that left a narrow link at the close was late, in seed 3 of `TENFOLD_STORM`.)
 
+With two windows the run passed, at a load average of 57. Its fullest second had 238,061 bytes, and every switch was in every revision 0.
+With one window, seed 7306 passed too, with 233,001 bytes through 12 faults of `switch-loss,loss,slow-link,cut-third,cut-home,lost-acks`.
+
 ## Cost
 
 A switch needs a native library, which is shipped for Linux on x86-64 and ARM64, and a kernel of 4.19 or newer. Without the library it counts only what it writes, and its log says so.

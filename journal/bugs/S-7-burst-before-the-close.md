@@ -39,3 +39,4 @@ A bystander that began only after the burst was degraded in 36 of 60, before the
 
 The counts that a late burst matches are `degraded`, where the whole switch was missing. The second rule spares no count for long, so it can also degrade one that is inside its envelope.
 An early burst beyond an envelope can no longer borrow the room of counts that turn out not to need it, so it is sampled less than it was.
+`lab study storm --workload kestrel,seed=90417 --one-in 400` printed the same before and after.
