@@ -29,6 +29,13 @@ public interface ReplicatedLog {
   /** If this node leads, asks another to. It returns at once, and may be called often. */
   void yieldLead();
 
+  /**
+   * From now on, a leader and its followers may fail to hear each other for so long before this
+   * node helps to replace the leader, or steps down as one. With 0, the usual timeouts hold. It
+   * returns at once, and may be called often.
+   */
+  default void setPatience(int ms) {}
+
   /** The leader's name, if one is known. */
   Optional<String> leader();
 

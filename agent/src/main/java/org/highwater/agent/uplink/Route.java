@@ -54,6 +54,9 @@ final class Route {
   /** Whether it last said that it could relieve a slow home. */
   boolean hasRoom;
 
+  /** It wants one in so many of a statistics message's samples; all if this is under 2. */
+  int sampleDivisor;
+
   Route(String address) {
     this.address = address;
   }
@@ -99,6 +102,7 @@ final class Route {
     storing = downstream.getStoring();
     congested = downstream.getCongested();
     hasRoom = downstream.getHasRoom();
+    sampleDivisor = downstream.getSampleDivisor();
     credit.hear(downstream);
     heard = true;
     heardMs = nowMs;

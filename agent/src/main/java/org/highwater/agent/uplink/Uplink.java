@@ -7,6 +7,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.SwitchStatus;
@@ -107,10 +108,15 @@ public final class Uplink implements Connection.Listener {
             && home.serving
             && (message.hasStats()
                 ? sender.enqueueStats(
-                    home, Messages.control(message), message.getStats().getBytes())
+                    home, thinned(message, home.sampleDivisor), message.getStats().getBytes())
                 : sender.enqueueControl(Messages.control(message)));
     sendFrames(clock.monotonicMs());
     return queued;
+  }
+
+  private static byte[] thinned(Upstream message, int divisor) {
+    return Messages.control(
+        message.toBuilder().setStats(TrafficStatsCodec.thin(message.getStats(), divisor)).build());
   }
 
   /** Does what is due, and returns the most milliseconds until it should be called again. */

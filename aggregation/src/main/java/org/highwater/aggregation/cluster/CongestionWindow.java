@@ -28,6 +28,15 @@ final class CongestionWindow {
   }
 
   /**
+   * Whether an acknowledgement that has been awaited for so long is overdue. The smallest window is
+   * seconds of a narrow link, and a full link may lose the heartbeats that would name a rate, so
+   * the sender must stop by itself.
+   */
+  boolean isOverdue(long lagMs) {
+    return lagMs - 3L * TimeBudget.HEARTBEAT_MS > shortestRoundTripMs;
+  }
+
+  /**
    * @param maxBytes what the configured link rate allows
    */
   boolean hasRoom(long inFlightBytes, long maxBytes) {

@@ -47,6 +47,7 @@ public final class InboundLink {
   private final long narrowBytesPerSecond;
   private final RecentBytes received = new RecentBytes();
   private final RecentBytes copies = new RecentBytes();
+  private final RecentBytes withoutCredit = new RecentBytes();
 
   /** How often it has been full since pacing began; 0 while it is not paced. */
   private int timesFull;
@@ -77,6 +78,7 @@ public final class InboundLink {
   public void onReceived(int bytes, boolean onCredit, long now) {
     received.add(bytes, now);
     credit -= onCredit ? 0 : bytes;
+    withoutCredit.add(onCredit ? 0 : bytes, now);
   }
 
   void onCopy(int bytes, long now) {
@@ -176,6 +178,12 @@ public final class InboundLink {
     return (long) Math.min(1e12, Math.max(MIN_BYTES_PER_SECOND, fullBytesPerSecond * factor));
   }
 
+  /** What heartbeats and the like leave of that. Copies yield, and a burst takes half at most. */
+  public long bytesPerSecondForCredit() {
+    long taken = withoutCredit.perSecond(tickedMs) - copies.perSecond(tickedMs);
+    return bytesPerSecond() - Math.min(bytesPerSecond() / 2, taken);
+  }
+
   /** The bytes that switches may be given credit for now; it may be negative. */
   public long credit() {
     return (long) credit;
@@ -195,6 +203,11 @@ public final class InboundLink {
     wantedMs = ranShort || withheld ? now : wantedMs;
     boolean coping = backlogBytes * 1_000 <= bytesPerSecond() * OVERWHELMING_BACKLOG_MS;
     copingMs = coping ? now : copingMs;
+  }
+
+  /** Whether a queue has stood on it so lately that a silence may have begun with a drop. */
+  boolean mayHaveDropped(long now) {
+    return now - queuedMs < TimeBudget.SILENCE_MS;
   }
 
   /** Whether it is paced, or a queue has lately stood on it. */

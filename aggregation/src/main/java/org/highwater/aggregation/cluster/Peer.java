@@ -19,7 +19,7 @@ import org.highwater.wire.tls.Identity;
 /**
  * Another coordinator: the connections to it, and how far behind its acknowledgements are. Each
  * side dials three connections and speaks only on those, so that heartbeats, merges and spare
- * copies never queue behind each other. Heartbeats acknowledge all three.
+ * copies with statistics never queue behind each other. Heartbeats acknowledge all three.
  */
 final class Peer implements Connection.Listener {
   /** The connections that each side dials, in their order. */
@@ -86,6 +86,11 @@ final class Peer implements Connection.Listener {
   long spareNumber;
 
   long mergeNumber;
+
+  /** The numbers of the last batch of statistics that each has from the other. */
+  long statsNumber;
+
+  long statsAcknowledged;
 
   private final Clock clock;
   private final Consumer<Peer> onReset;
@@ -200,7 +205,7 @@ final class Peer implements Connection.Listener {
   void sendHeartbeat(PeerHeartbeat.Builder heartbeat, long now) {
     if (isOpen()) {
       heartbeat.setHears(incarnation).setHeardSentMs(heardSentMs).setHeardAgoMs(now - heardMs);
-      heartbeat.setSpareNumber(spareNumber).setMergeNumber(mergeNumber);
+      heartbeat.setSpareNumber(spareNumber).setMergeNumber(mergeNumber).setStatsNumber(statsNumber);
       heartbeat.setRepairing(replication.isRepairing());
       heartbeat.clearCopyBytesPerSecond();
       if (copyBytesPerSecond != CopyRate.UNLIMITED) {
@@ -228,6 +233,11 @@ final class Peer implements Connection.Listener {
     send(Channel.SPARE_COPIES, message);
   }
 
+  /** Only while it is open. */
+  void sendStats(byte[] message) {
+    send(Channel.SPARE_COPIES, message);
+  }
+
   private void send(Channel channel, byte[] message) {
     outbound.get(channel.ordinal()).send(message);
   }
@@ -251,6 +261,7 @@ final class Peer implements Connection.Listener {
         unacknowledgedBytes -= unacknowledged.poll().bytes();
       }
       spares.onAcknowledged(heartbeat.getSpareNumber(), now);
+      statsAcknowledged = heartbeat.getStatsNumber();
       replication.acknowledge(heartbeat.getSpareNumber());
       // Around a close, heartbeats come far more often than the window can have an effect.
       if (now - sampledMs >= TimeBudget.HEARTBEAT_MS / 2) {
@@ -278,6 +289,7 @@ final class Peer implements Connection.Listener {
     inbound.clear();
     spareNumber = 0;
     mergeNumber = 0;
+    statsNumber = 0;
     acknowledgedMs = NEVER;
     silenceIgnoredUntilMs = NEVER;
     onReset.accept(this);

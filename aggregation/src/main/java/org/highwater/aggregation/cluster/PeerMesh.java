@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
@@ -27,6 +29,8 @@ import org.highwater.wire.message.LinkState;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.PeerMessage;
+import org.highwater.wire.message.StatsBatch;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +49,15 @@ public final class PeerMesh implements Connection.Listener {
   /** Statistics take at most an eighth of a paced link. Chosen by judgement. */
   private static final int STATS_SHARE_DIVISOR = 8;
 
+  /** Their samples are thinned to take this part of it, so that most of it is left for reports. */
+  private static final int SAMPLES_SHARE_DIVISOR = 32;
+
+  /** What a fleet's samples take an epoch, whatever its size: see journal/deadline.md. */
+  private static final int FLEET_SAMPLE_BYTES = 1_300_000;
+
+  /** That leaves admission about a thousand records an epoch. */
+  private static final int MAX_SAMPLE_DIVISOR = 32;
+
   /** On full links repairs may never end, so a start waits no longer for them. By judgement. */
   private static final int REPAIR_WAIT_MS = 10_000;
 
@@ -53,6 +66,8 @@ public final class PeerMesh implements Connection.Listener {
     void onHeartbeat(String peer, PeerHeartbeat heartbeat);
 
     void onMergeMessage(String peer, MergeMessage message);
+
+    void onStats(List<StatsMessage> stats);
 
     /** Messages to or from the peer may have been lost. */
     void onReset(String peer);
@@ -80,6 +95,10 @@ public final class PeerMesh implements Connection.Listener {
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Map<Connection, Identity> inbound = new LinkedHashMap<>();
   private final Map<String, Heard> linkStates = new HashMap<>();
+
+  /** By when each ended. */
+  private final NavigableMap<Long, Integer> recentStallsMs = new TreeMap<>();
+
   private Catalog catalog = Catalog.EMPTY;
   private List<String> switchAddresses = List.of();
   private List<String> excludedAddresses = List.of();
@@ -96,6 +115,9 @@ public final class PeerMesh implements Connection.Listener {
   private long servingMs = Long.MIN_VALUE / 2;
   private boolean overloaded;
   private boolean linksPaced;
+  private int commitAllowanceMs;
+  private long inboxWaitMs;
+  private long statsNumber;
   private long behindSinceMs = Long.MAX_VALUE;
   private long firstOpenEpoch;
   private long tickedMs;
@@ -225,6 +247,7 @@ public final class PeerMesh implements Connection.Listener {
     strainedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : strainedUntilMs;
     links.setCrowded(link.isCrowded(now)).setStrained(now < strainedUntilMs || link.isCrowded(now));
     links.setStalling(now < stallingUntilMs).setPaced(link.isPaced());
+    links.setStallMs(recentStallsMs.values().stream().reduce(0, Math::max));
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
     servingMs = isServing() ? now : servingMs;
@@ -239,7 +262,7 @@ public final class PeerMesh implements Connection.Listener {
                     peer.copyBytesPerSecond > 0
                         && 2 * peer.copyRate.received.perSecond(now) > peer.copyBytesPerSecond),
         now);
-    long allCopies = link.copyBytesPerSecond(now);
+    long allCopies = isBehindSwitches() ? 0 : link.copyBytesPerSecond(now);
     for (Peer peer : peers.values()) {
       long share = allCopies == CopyRate.UNLIMITED ? allCopies : allCopies / peers.size();
       peer.copyBytesPerSecond = Math.min(share, peer.copyRate.bytesPerSecond(peer.delay, now));
@@ -297,7 +320,13 @@ public final class PeerMesh implements Connection.Listener {
       boolean again = now - stalledMs < TimeBudget.HOLD_DOWN_MS;
       stallingUntilMs = again ? now + TimeBudget.HOLD_DOWN_MS : stallingUntilMs;
       stalledMs = now;
+      recentStallsMs.put(now, (int) gapMs);
     }
+    if (inboxWaitMs > TimeBudget.SILENCE_MS / 2) {
+      // Its switches will soon take it for silent, which is no remedy if the others are as slow.
+      stallingUntilMs = now + TimeBudget.HOLD_DOWN_MS;
+    }
+    recentStallsMs.headMap(now - TimeBudget.HOLD_DOWN_MS).clear();
     if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2) {
       stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
       for (Peer peer : peers.values()) {
@@ -343,16 +372,20 @@ public final class PeerMesh implements Connection.Listener {
             .sorted()
             .toArray();
     long usualMs = others.length == 0 ? 0 : others[others.length / 2];
-    if (peer.lagMs(now) <= Math.max(budget.suspicionMs(), 2 * usualMs)) {
+    // A link on which a queue stands drops packets, whoever sent them.
+    int suspicionMs = link.mayHaveDropped(now) ? TimeBudget.SILENCE_MS : budget.suspicionMs();
+    if (peer.lagMs(now) <= Math.max(suspicionMs, 2 * usualMs)) {
       peer.promptMs = now;
     }
     return !peer.reachable
-        || peer.quietForMs(now) > budget.suspicionMs()
+        || peer.quietForMs(now) > suspicionMs
         || now - peer.promptMs > TimeBudget.SILENCE_MS - budget.suspicionMs();
   }
 
   private void replicate(Peer peer, int copies) {
-    if (peer.isOpen() && self != null) {
+    if (peer.isOpen()
+        && self != null
+        && !peer.replication.window.isOverdue(peer.lagMs(clock.monotonicMs()))) {
       int own = switchAddresses.indexOf(self.switchAddress());
       int other = switchAddresses.indexOf(peer.member.switchAddress());
       long maxBytes = budget.spareWindowBytes(peers.size());
@@ -406,6 +439,11 @@ public final class PeerMesh implements Connection.Listener {
     overloaded =
         areTooMany(LinkState::getStalling, now)
             || ((view.congested() || link.isFull()) && areTooMany(LinkState::getStrained, now));
+    int stallMs = overloaded ? states.stream().mapToInt(LinkState::getStallMs).max().orElse(0) : 0;
+    commitAllowanceMs =
+        overloaded || linksPaced
+            ? Math.max(TimeBudget.PAUSE_TOLERANCE_MS, Math.min(TimeBudget.SILENCE_MS, stallMs))
+            : 0;
     List<Member> byMajority = view.excludedByMajority(catalog.members(), states);
     for (Peer peer : peers.values()) {
       peer.includedMs = byMajority.contains(peer.member) ? peer.includedMs : now;
@@ -426,9 +464,23 @@ public final class PeerMesh implements Connection.Listener {
   private boolean isSpared(String member, long now) {
     Peer peer = peers.get(member);
     long sinceMs = peer == null ? servingMs : peer.includedMs;
-    int patienceMs =
-        overloaded ? TimeBudget.CONGESTED_SILENCE_MS : linksPaced ? TimeBudget.SILENCE_MS : 0;
-    return now - sinceMs < patienceMs;
+    return now - sinceMs < patienceMs();
+  }
+
+  private int patienceMs() {
+    return overloaded ? TimeBudget.CONGESTED_SILENCE_MS : linksPaced ? TimeBudget.SILENCE_MS : 0;
+  }
+
+  /**
+   * How long the log may wait for that leader beyond its usual timeouts. A process that has ended
+   * has closed its connections, and is not waited for.
+   */
+  public int patienceWithLeaderMs(String leader) {
+    Peer peer = peers.get(leader);
+    boolean alive = peer == null ? leader.equals(name) : peer.isOpen();
+    return alive && isSpared(leader, clock.monotonicMs())
+        ? Math.min(TimeBudget.OVERLOADED_ELECTION_MS, patienceMs())
+        : 0;
   }
 
   private long linksRecentlyLate(List<LinkState> states) {
@@ -446,15 +498,43 @@ public final class PeerMesh implements Connection.Listener {
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
     common.setIncarnation(incarnation).setUnixMs(clock.unixMs());
-    common.addLinks(ownLinks.toBuilder().setSentMs(now));
+    LinkState own = ownLinks.toBuilder().setSentMs(now).build();
+    List<LinkState> relayed = new ArrayList<>();
     // Two coordinators that have lost only each other learn each other's state from a third.
     for (Peer peer : peers.values()) {
       Heard heard = linkStates.get(peer.member.name());
       if (heard != null && heard.direct() && now - heard.atMs() < TimeBudget.SILENCE_MS) {
-        common.addLinks(heard.state());
+        relayed.add(heard.state());
       }
     }
-    peers.values().forEach(peer -> peer.sendHeartbeat(common, now));
+    for (Peer peer : peers.values()) {
+      common.clearLinks().addLinks(own);
+      relayed.stream().filter(state -> isRelayedTo(peer, state)).forEach(common::addLinks);
+      peer.sendHeartbeat(common, now);
+    }
+  }
+
+  /** Those states are most of a heartbeat, so on paced links they go only where they are lacked. */
+  private boolean isRelayedTo(Peer peer, LinkState state) {
+    Heard receiver = linkStates.get(peer.member.name());
+    return !linksPaced
+        || receiver == null
+        || receiver.state().getLateList().contains(state.getName());
+  }
+
+  /** Sends a batch of switches' statistics to every peer. */
+  public void sendStats(List<StatsMessage> stats) {
+    StatsBatch.Builder batch = StatsBatch.newBuilder().addAllStats(stats);
+    byte[] message =
+        Messages.control(PeerMessage.newBuilder().setStats(batch).setNumber(++statsNumber).build());
+    peers.values().stream().filter(Peer::isOpen).forEach(peer -> peer.sendStats(message));
+  }
+
+  /** Whether half of the connected peers have the last batch, so that one slow peer stops none. */
+  public boolean areStatsAcknowledged() {
+    List<Peer> open = peers.values().stream().filter(Peer::isOpen).toList();
+    return 2 * open.stream().filter(peer -> peer.statsAcknowledged == statsNumber).count()
+        >= open.size();
   }
 
   /** Returns false if there is no connection to that peer. */
@@ -502,15 +582,45 @@ public final class PeerMesh implements Connection.Listener {
     return linksPaced;
   }
 
+  /**
+   * How much longer than usual a commit may take to be read everywhere: a lost packet on paced
+   * links, and in an overload the longest that any coordinator has lately stood still.
+   */
+  public int commitAllowanceMs() {
+    return commitAllowanceMs;
+  }
+
+  /** How long the switches' messages now wait for this node's thread. */
+  public void setInboxWaitMs(long ms) {
+    inboxWaitMs = ms;
+  }
+
+  /**
+   * Whether this node lacks the processor time to take in what its switches send. All that can wait
+   * then does: late frames, spare copies and the merges of older epochs.
+   */
+  public boolean isBehindSwitches() {
+    return inboxWaitMs > TimeBudget.PAUSE_TOLERANCE_MS;
+  }
+
   public InboundLink link() {
     return link;
   }
 
-  /** The most bytes of switches' statistics that heartbeats may carry to each peer. */
+  /** The most bytes of switches' statistics that may be sent to each peer in a second. */
   public long statsBytesPerSecond() {
     return link.isPaced()
         ? link.bytesPerSecond() / STATS_SHARE_DIVISOR / Math.max(1, peers.size())
         : Integer.MAX_VALUE;
+  }
+
+  /** Switches are to send one in so many of their samples, so that all fit the link's share. */
+  public int sampleDivisor() {
+    if (!link.isPaced()) {
+      return 0;
+    }
+    long epochBytes = link.bytesPerSecond() * Epochs.LENGTH_MS / 1_000 / SAMPLES_SHARE_DIVISOR;
+    return (int) Math.min(MAX_SAMPLE_DIVISOR, 1 + FLEET_SAMPLE_BYTES / epochBytes);
   }
 
   /** Whether this node is out of the view for a fault that would also make it a poor leader. */
@@ -630,6 +740,9 @@ public final class PeerMesh implements Connection.Listener {
       if (parsed.hasMerge()) {
         peer.mergeNumber = parsed.getNumber();
         listener.onMergeMessage(peer.member.name(), parsed.getMerge());
+      } else if (parsed.hasStats()) {
+        peer.statsNumber = parsed.getNumber();
+        listener.onStats(parsed.getStats().getStatsList());
       } else {
         onHeartbeat(peer, parsed.getHeartbeat());
       }

@@ -24,6 +24,9 @@ final class CreditScheduler {
 
   private static final int UPLINK_BYTES_PER_MS = Budgets.UPLINK_BYTES_PER_SECOND / 1_000;
 
+  /** From a switch's last credit until the first of the view knows that it is whole. */
+  private static final int ANNOUNCEMENT_MS = 2 * TimeBudget.HEARTBEAT_MS;
+
   /** What credit is wanted for, the most urgent first. */
   private enum Urgency {
     BEFORE_THE_CUTOFF,
@@ -33,19 +36,18 @@ final class CreditScheduler {
   }
 
   private final InboundLink link;
-  private final TimeBudget budget;
   private final Consumer<SwitchSession> tell;
 
-  CreditScheduler(InboundLink link, TimeBudget budget, Consumer<SwitchSession> tell) {
+  CreditScheduler(InboundLink link, Consumer<SwitchSession> tell) {
     this.link = link;
-    this.budget = budget;
     this.tell = tell;
   }
 
   /**
    * @param merging whether the link is needed for the merge of first answers
    */
-  void grant(List<SwitchSession> sessions, boolean merging, long clusterMs, long now) {
+  void grant(
+      List<SwitchSession> sessions, boolean merging, int cutoffMs, long clusterMs, long now) {
     List<SwitchSession> asking = new ArrayList<>();
     long backlogBytes = 0;
     for (SwitchSession each : link.isPaced() ? sessions : List.<SwitchSession>of()) {
@@ -57,7 +59,7 @@ final class CreditScheduler {
     long granted = 0;
     boolean ranShort = false;
     for (SwitchSession each :
-        inOrder(asking, link.bytesPerSecond(), budget.pacedCutoffMs(), clusterMs)) {
+        inOrder(asking, link.bytesPerSecondForCredit(), cutoffMs - ANNOUNCEMENT_MS, clusterMs)) {
       long left = merging ? 0 : link.credit() - granted;
       if (left <= 0) {
         ranShort = true;

@@ -137,7 +137,7 @@ final class DownstreamSender {
       news.setRoundTripMs(budget.roundTripMs());
     }
     if (home && (serving || isStoring())) {
-      news.setBackfillCredit(backfill.grant(session.lateBytes, now));
+      news.setBackfillCredit(mesh.isBehindSwitches() ? 0 : backfill.grant(session.lateBytes, now));
       session.lateBytes -= news.getBackfillCredit();
     }
     if (serving && home) {
@@ -191,6 +191,7 @@ final class DownstreamSender {
     session.toldServing = mesh.keepsSwitches();
     session.toldPaced = mesh.link().isPaced();
     news.setPaced(session.toldPaced).setCreditBytes(session.credit);
+    news.setSampleDivisor(mesh.sampleDivisor());
     news.setCongested(mesh.isOverloaded() || mesh.link().isFull());
     session.toldExcluded = mesh.excludedAddresses();
     news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());

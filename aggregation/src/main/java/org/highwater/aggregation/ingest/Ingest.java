@@ -93,7 +93,7 @@ public final class Ingest implements Connection.Listener {
     this.recentStats = recentStats;
     this.clock = clock;
     downstream = new DownstreamSender(mesh, store, watermark, tuner, budget, clock.monotonicMs());
-    credits = new CreditScheduler(mesh.link(), budget, downstream::acknowledge);
+    credits = new CreditScheduler(mesh.link(), downstream::acknowledge);
     this.metrics = metrics;
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
@@ -138,10 +138,11 @@ public final class Ingest implements Connection.Listener {
    * so only those whose time has come are looked at, unless there is news for all.
    *
    * @param merging whether first answers are being merged
+   * @param cutoffMs from the close, when that begins if links are paced
    */
-  public void tick(boolean merging) {
+  public void tick(boolean merging, int cutoffMs) {
     long now = clock.monotonicMs();
-    credits.grant(inOrder, merging, mesh.clusterTimeMs(), now);
+    credits.grant(inOrder, merging, cutoffMs, mesh.clusterTimeMs(), now);
     boolean news = downstream.takeNews();
     for (int place = 0; place < inOrder.size(); place++) {
       if (news || now >= lookAtMs.getLong(place)) {

@@ -99,7 +99,7 @@ public final class LastResort {
     long clusterMs = host.clusterTimeMs().getAsLong();
     follow(clusterMs, inTouch, now);
     long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
-    int momentMs = budget.lastResortMs(overloaded || mesh.areLinksPaced());
+    int momentMs = budget.lastResortMs(mesh.commitAllowanceMs());
     // An epoch that closed in an outage has no deadline, and is better answered whole. Nor could a
     // node that was out of touch be sure to know the epoch's queries and lists.
     if (done || owedEpoch < epoch || sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS) {

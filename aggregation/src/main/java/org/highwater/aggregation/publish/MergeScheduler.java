@@ -24,6 +24,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
+import org.highwater.wire.message.PeerHeartbeat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,6 +80,9 @@ public final class MergeScheduler {
     long startedMs;
     boolean isRevision;
 
+    /** Whether it is for first answers, and began before their deadline. */
+    boolean isTimely;
+
     @SuppressWarnings("NullAway.Init")
     List<String> participants;
 
@@ -112,6 +116,12 @@ public final class MergeScheduler {
   private final Counter failures;
   private final Timer durations;
   private final NavigableMap<Long, EpochState> epochs = new TreeMap<>();
+  private final MergeTimes times;
+
+  /** The epoch that was open when the last revision began, and how long the last to end took. */
+  private long revisedInEpoch;
+
+  private long lastRevisionMs;
 
   /**
    * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
@@ -137,6 +147,7 @@ public final class MergeScheduler {
     this.keepingUp = keepingUp;
     this.random = random;
     this.metrics = metrics;
+    times = new MergeTimes(budget);
     failures =
         Counter.builder("highwater.merges.abandoned")
             .description("Merges that lost a connection, or that the log did not decide")
@@ -150,13 +161,14 @@ public final class MergeScheduler {
   /** Call it every few milliseconds. */
   public void tick(Catalog catalog) {
     long now = host.clock().monotonicMs();
-    List<String> view = mesh.view().members();
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
-    if (!mesh.isServing() || !view.get(0).equals(host.name())) {
+    long lastClosed = Epochs.at(mesh.clusterTimeMs()) - 1;
+    times.judge(lastClosed, mesh.commitAllowanceMs());
+    if (!isFirst()) {
       return;
     }
-    long lastClosed = Epochs.at(mesh.clusterTimeMs()) - 1;
+    noteFirstMerges(lastClosed, now);
     consider(lastClosed, catalog, now);
     if (isQuiet()) {
       // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
@@ -177,6 +189,49 @@ public final class MergeScheduler {
     }
   }
 
+  /** When the merge of the last closed epoch is expected to begin, if links are paced. */
+  public int pacedCutoffMs() {
+    return Math.min(budget.pacedCutoffMs(), times.cutoffMs());
+  }
+
+  private boolean isFirst() {
+    return mesh.isServing() && mesh.view().members().get(0).equals(host.name());
+  }
+
+  /** Adds how long the last merge took, if this node starts the merges. */
+  public void describe(PeerHeartbeat.Builder heartbeat) {
+    if (isFirst()) {
+      times.describe(heartbeat);
+    }
+  }
+
+  public void hear(PeerHeartbeat heartbeat) {
+    boolean closed = heartbeat.getMergedEpoch() < Epochs.at(mesh.clusterTimeMs());
+    if (heartbeat.getMergeMs() > 0 && closed && !isFirst()) {
+      times.onFirstMerge(heartbeat.getMergedEpoch(), heartbeat.getMergeMs());
+    }
+  }
+
+  private void noteFirstMerges(long lastClosed, long now) {
+    epochs
+        .tailMap(lastClosed - 1)
+        .forEach(
+            (epoch, state) ->
+                state.attempts.stream()
+                    .filter(attempt -> attempt.isTimely)
+                    .forEach(attempt -> times.onFirstMerge(epoch, now - attempt.startedMs)));
+  }
+
+  /**
+   * Whether a revision would be out of the next epoch's way, if it took as long as the last one.
+   * One may start between any two closes, so that slow revisions are still made.
+   */
+  private boolean hasTimeForRevision() {
+    long now = mesh.clusterTimeMs();
+    long leftMs = Epochs.closeMs(Epochs.at(now)) - now - TimeBudget.PAUSE_TOLERANCE_MS;
+    return isQuiet() && (revisedInEpoch < Epochs.at(now) || lastRevisionMs < leftMs);
+  }
+
   /** Whether the links are not needed for an epoch's last reports or its first answers. */
   private boolean isQuiet() {
     long now = mesh.clusterTimeMs();
@@ -186,7 +241,12 @@ public final class MergeScheduler {
 
   private boolean hasRoom() {
     long merging = epochs.values().stream().filter(this::isMerging).count();
-    return merging < (mesh.view().congested() ? 1 : MAX_MERGES);
+    boolean isShort =
+        mesh.view().congested()
+            || mesh.isOverloaded()
+            || mesh.isBehindSwitches()
+            || times.areSlow();
+    return merging < (isShort ? 1 : MAX_MERGES);
   }
 
   private boolean isMerging(EpochState state) {
@@ -221,7 +281,10 @@ public final class MergeScheduler {
             : revisable(epoch, active, available);
     state.revisableSinceMs =
         revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
-    if (!revisable.isEmpty() && now - state.revisableSinceMs >= REVISION_DELAY_MS && isQuiet()) {
+    if (!revisable.isEmpty()
+        && now - state.revisableSinceMs >= REVISION_DELAY_MS
+        && hasTimeForRevision()) {
+      revisedInEpoch = Epochs.at(mesh.clusterTimeMs());
       start(epoch, state, Trigger.REVISION, revisable, available, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
@@ -257,8 +320,8 @@ public final class MergeScheduler {
     if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
       return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
     }
-    boolean due = Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs(epoch, catalog, awaited);
-    return due ? Trigger.CUTOFF : null;
+    int cutoffMs = Math.min(cutoffMs(epoch, catalog, awaited), times.cutoffMs());
+    return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
   }
 
   private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
@@ -310,6 +373,7 @@ public final class MergeScheduler {
     attempt.id = random.nextLong();
     attempt.startedMs = now;
     attempt.isRevision = trigger == Trigger.REVISION;
+    attempt.isTimely = !attempt.isRevision && sinceCloseMs(epoch) < Epochs.DEADLINE_MS;
     attempt.participants = mesh.view().members();
     attempt.switches = switches;
     attempt.groupsLeft = MergeDispatcher.groupsFor(attempt.participants.size());
@@ -382,6 +446,7 @@ public final class MergeScheduler {
     long now = host.clock().monotonicMs();
     LOG.debug("Merged epoch {} in {} ms", epoch, now - attempt.startedMs);
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
+    lastRevisionMs = attempt.isRevision ? now - attempt.startedMs : lastRevisionMs;
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     state.switchesThatImprovedNothing =
         attempt.isRevision && attempt.answers == 0 ? attempt.switches : null;

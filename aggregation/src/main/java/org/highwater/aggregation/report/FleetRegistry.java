@@ -68,7 +68,10 @@ final class FleetRegistry implements Fleet {
         named.poll();
       }
     }
-    heartbeat.getStatsList().forEach(recentStats::add);
+  }
+
+  void hear(StatsMessage stats) {
+    recentStats.add(stats);
   }
 
   /**

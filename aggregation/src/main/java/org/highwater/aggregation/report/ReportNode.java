@@ -21,6 +21,7 @@ import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -28,6 +29,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.StatsMessage;
 
 /**
  * The report path of one coordinator: ingest, replicate, merge and publish, and tuning on the way
@@ -80,6 +82,7 @@ public final class ReportNode {
   private final MergeScheduler scheduler;
   private final LastResort lastResort;
   private Catalog catalog = Catalog.EMPTY;
+  private String lastLeader = "";
   private long heartbeatMs;
   private long ingestMs;
   private long heartbeats;
@@ -97,7 +100,8 @@ public final class ReportNode {
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
     watermark = new EpochWatermark(log, store);
     locations = new ReportLocations(store);
-    ingest = new Ingest(mesh, store, watermark, tuner, on.budget(), newStats::add, clock, metrics);
+    ingest =
+        new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
     decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
     MergeDispatcher.Host host =
@@ -142,6 +146,11 @@ public final class ReportNode {
     return fleet;
   }
 
+  /** How long the switches' messages now wait for this node's thread. */
+  public void setInboxWaitMs(long ms) {
+    mesh.setInboxWaitMs(ms);
+  }
+
   /** Call every {@link #TICK_MS}. A node that has not caught up takes no part in anything. */
   public void tick() {
     long now = clock.monotonicMs();
@@ -158,9 +167,9 @@ public final class ReportNode {
           watermark.isClosing(mesh.clusterTimeMs()),
           inTouch,
           workers.isStarved(now));
-      if (mesh.isBlamed()) {
-        log.yieldLead();
-      }
+      adviseLog();
+      workers.holdBackOlderEpochs(
+          mesh.isBehindSwitches() || watermark.isClosing(mesh.clusterTimeMs()));
       sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
       ingest.delivery().tick(now, inTouch && mesh.hasMajority());
       decoder.tick(catalog.plan());
@@ -174,7 +183,19 @@ public final class ReportNode {
       ingestMs = now;
       ingest.tick(
           watermark.isClosing(mesh.clusterTimeMs())
-              && merges.isMerging(currentEpoch() - 1, mesh.view().members()));
+              && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
+          scheduler.pacedCutoffMs());
+    }
+  }
+
+  private void adviseLog() {
+    // A follower that asks for pre-votes knows of no leader, although the last one may be back.
+    for (Member member : catalog.members()) {
+      lastLeader = log.isLeader(member.name()) ? member.name() : lastLeader;
+    }
+    log.setPatience(mesh.patienceWithLeaderMs(lastLeader));
+    if (mesh.isBlamed()) {
+      log.yieldLead();
     }
   }
 
@@ -241,11 +262,24 @@ public final class ReportNode {
     long now = mesh.clusterTimeMs();
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
+    scheduler.describe(heartbeat);
     heartbeat.setFirstNeededEpoch(watermark.firstNeededEpoch());
     heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
-    newStats.moveTo(heartbeat, mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000);
+    List<StatsMessage> batch =
+        newStats.take(
+            mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000,
+            mesh.areStatsAcknowledged(),
+            clock.monotonicMs());
+    if (!batch.isEmpty()) {
+      mesh.sendStats(batch);
+    }
     fleet.hear(name, heartbeat.build());
     fleet.askForStats(heartbeat);
+  }
+
+  private void takeStats(StatsMessage stats) {
+    fleet.hear(stats);
+    newStats.add(stats);
   }
 
   private void followLog() {
@@ -284,6 +318,7 @@ public final class ReportNode {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       watermark.hear(peer, heartbeat.getFirstNeededEpoch(), currentEpoch());
       fleet.hear(peer, heartbeat);
+      scheduler.hear(heartbeat);
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);
       heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
       if (heartbeat.hasProgress()) {
@@ -294,6 +329,11 @@ public final class ReportNode {
     @Override
     public void onMergeMessage(String peer, MergeMessage message) {
       deliver(message);
+    }
+
+    @Override
+    public void onStats(List<StatsMessage> stats) {
+      stats.forEach(fleet::hear);
     }
 
     @Override

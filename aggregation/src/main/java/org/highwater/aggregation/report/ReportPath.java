@@ -45,7 +45,7 @@ public final class ReportPath implements AutoCloseable {
       TimeBudget budget) {}
 
   private final EventExecutor thread =
-      new DefaultEventExecutor(new DefaultThreadFactory("reports"));
+      new DefaultEventExecutor(new DefaultThreadFactory("reports", Thread.MAX_PRIORITY));
   private final EventLoopGroup switchThreads;
 
   /** Apart from the switches', so that a rush of handshakes cannot delay heartbeats. */
@@ -53,14 +53,16 @@ public final class ReportPath implements AutoCloseable {
 
   private final ExecutorService workers;
   private final SwitchInbox inbox;
+  private final Clock clock;
   private final ReportNode node;
 
   private ReportPath(Settings settings, AnswerLog log, MeterRegistry metrics, Clock clock)
       throws IOException {
+    this.clock = clock;
     int cores = Runtime.getRuntime().availableProcessors();
-    switchThreads = sockets("switches", Math.min(6, cores / 2));
+    switchThreads = sockets("switches", Math.min(6, cores / 2), Thread.NORM_PRIORITY);
     inbox = new SwitchInbox(this::run);
-    peerThreads = sockets("peers", Math.min(4, cores / 2));
+    peerThreads = sockets("peers", Math.min(4, cores / 2), Thread.MAX_PRIORITY);
     workers =
         Executors.newFixedThreadPool(workerThreads(), new DefaultThreadFactory("merge", true));
     ChunkPool pool = new ChunkPool(Runtime.getRuntime().maxMemory() / 2);
@@ -113,9 +115,9 @@ public final class ReportPath implements AutoCloseable {
     return Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors());
   }
 
-  private static EventLoopGroup sockets(String name, int threads) {
+  private static EventLoopGroup sockets(String name, int threads, int priority) {
     return new MultiThreadIoEventLoopGroup(
-        Math.max(1, threads), new DefaultThreadFactory(name), NioIoHandler.newFactory());
+        Math.max(1, threads), new DefaultThreadFactory(name, priority), NioIoHandler.newFactory());
   }
 
   private void run(Runnable task) {
@@ -128,6 +130,7 @@ public final class ReportPath implements AutoCloseable {
 
   private void tick() {
     try {
+      node.setInboxWaitMs(inbox.waitMs(clock.monotonicMs()));
       node.tick();
     } catch (RuntimeException e) {
       // A periodic task that throws is never run again.

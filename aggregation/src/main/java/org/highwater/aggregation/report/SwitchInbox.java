@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.highwater.core.time.TimeBudget;
 
 /**
  * Hands what switches send to the owning thread, a slice at a time. However much is waiting, ticks
@@ -18,6 +19,13 @@ final class SwitchInbox implements Executor {
   private final AtomicBoolean scheduled = new AtomicBoolean();
   private final Executor owner;
 
+  /** An empty task, which waits its turn like a message. These belong to the owning thread. */
+  private boolean probing;
+
+  private long probeWaitMs;
+  private long lastWaitMs;
+  private long askedMs;
+
   SwitchInbox(Executor owner) {
     this.owner = owner;
   }
@@ -26,6 +34,23 @@ final class SwitchInbox implements Executor {
   public void execute(Runnable task) {
     waiting.add(task);
     schedule();
+  }
+
+  /**
+   * How long messages wait here, without the time in which the owning thread stood still. That
+   * thread calls it at every tick.
+   */
+  long waitMs(long nowMs) {
+    if (probing) {
+      probeWaitMs += Math.min(TimeBudget.HEARTBEAT_MS, nowMs - askedMs);
+    } else {
+      lastWaitMs = probeWaitMs;
+      probeWaitMs = 0;
+      probing = true;
+      execute(() -> probing = false);
+    }
+    askedMs = nowMs;
+    return Math.max(lastWaitMs, probeWaitMs);
   }
 
   private void schedule() {

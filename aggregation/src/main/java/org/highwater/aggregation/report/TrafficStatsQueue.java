@@ -1,22 +1,30 @@
 package org.highwater.aggregation.report;
 
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.StatsMessage;
 
 /**
- * Statistics messages that wait for a heartbeat: the latest of each switch, and its latest
- * forecast. However many switches send, a heartbeat stays far below the size at which a peer would
- * hang up.
+ * Statistics messages that wait to be passed on to the peers: the latest of each switch, and its
+ * latest forecast. A fleet's come all at once, and would fill a narrow link for seconds before
+ * anybody knew that it was narrow. So each batch waits for the last to be acknowledged, and may be
+ * twice as large, as in TCP's slow start.
  */
 final class TrafficStatsQueue {
   /** A sixteenth of the largest message. */
-  private static final int BYTES_PER_HEARTBEAT = 1 << 20;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** About one message of a small fleet. */
+  private static final int FIRST_BATCH_BYTES = 16_000;
 
   private final Map<Integer, StatsMessage> waiting = new LinkedHashMap<>();
   private long roomBytes;
+  private long windowBytes = FIRST_BATCH_BYTES;
+  private long sentMs = Long.MIN_VALUE / 2;
 
   void add(StatsMessage stats) {
     if (stats.getClockOnly()) {
@@ -36,16 +44,28 @@ final class TrafficStatsQueue {
   }
 
   /**
-   * @param maxBytes on average; a heartbeat that exceeds it is made up for by the next ones
+   * The next batch, which may be empty.
+   *
+   * @param maxBytes on average; a batch that exceeds it is made up for by the next calls
+   * @param acknowledged whether the last batch has arrived
    */
-  void moveTo(PeerHeartbeat.Builder heartbeat, long maxBytes) {
+  List<StatsMessage> take(long maxBytes, boolean acknowledged, long nowMs) {
+    roomBytes = Math.min(0, roomBytes) + Math.min(MAX_BATCH_BYTES, maxBytes);
+    List<StatsMessage> batch = new ArrayList<>();
+    if (!acknowledged && nowMs - sentMs < TimeBudget.EXPIRY_MS) {
+      return batch;
+    }
+    long bytes = 0;
     Iterator<StatsMessage> oldestFirst = waiting.values().iterator();
-    roomBytes = Math.min(0, roomBytes) + Math.min(BYTES_PER_HEARTBEAT, maxBytes);
-    while (roomBytes > 0 && oldestFirst.hasNext()) {
+    while (bytes < Math.min(roomBytes, windowBytes) && oldestFirst.hasNext()) {
       StatsMessage stats = oldestFirst.next();
       oldestFirst.remove();
-      heartbeat.addStats(stats);
-      roomBytes -= stats.getSerializedSize();
+      batch.add(stats);
+      bytes += stats.getSerializedSize();
     }
+    roomBytes -= bytes;
+    sentMs = batch.isEmpty() ? sentMs : nowMs;
+    windowBytes = Math.max(FIRST_BATCH_BYTES, Math.min(MAX_BATCH_BYTES, 2 * bytes));
+    return batch;
   }
 }

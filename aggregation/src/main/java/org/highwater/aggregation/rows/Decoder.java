@@ -143,7 +143,7 @@ public final class Decoder {
       long minBytes = neededSoon || rows.isAwaited() ? 1 : FULL_BATCH_BYTES;
       long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
       long taskBytes = rows.isAwaited() ? Math.min(FULL_BATCH_BYTES, share) : FULL_BATCH_BYTES;
-      while (tasksRunning < workers.threads()
+      while (tasksRunning < workers.threadsFor(priorityOf(rows, now))
           && rows.references() > 0
           && rows.queuedBytes() >= minBytes) {
         rows.lastTaskMs = now;

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.work;
 
 import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -13,8 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs tasks on a pool of threads by strict priority, and hands their results back to the owning
- * thread. Tasks take a few milliseconds each, so a revision never holds up a first answer for
- * longer than that, and needs no rate limit of its own.
+ * thread. Tasks take a few milliseconds each, so a revision never holds up a first answer's tasks
+ * for longer than that. It does compete for processors with the threads that take in reports, so it
+ * can be {@linkplain #holdBackOlderEpochs held back} to one worker.
  */
 public final class Workers {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
@@ -34,15 +36,21 @@ public final class Workers {
 
   private record Task(Priority priority, int weight, long number, Runnable work) {}
 
+  private static final Comparator<Task> ORDER =
+      Comparator.comparing(Task::priority)
+          .thenComparingInt(task -> -task.weight())
+          .thenComparingLong(Task::number);
+
   private final Executor pool;
   private final int threads;
   private final Executor owner;
-  private final Queue<Task> waiting =
-      new PriorityBlockingQueue<>(
-          64,
-          Comparator.comparing(Task::priority)
-              .thenComparingInt(task -> -task.weight())
-              .thenComparingLong(Task::number));
+  private final Queue<Task> waiting = new PriorityBlockingQueue<>(64, ORDER);
+
+  /** Tasks of older epochs that the pool has not been given yet, and how many it has. */
+  private final Queue<Task> heldBack = new PriorityQueue<>(ORDER);
+
+  private int olderInPool;
+  private boolean holdingBack;
   private long submitted;
   private long ended;
   private long endedAtLastCheck;
@@ -63,6 +71,29 @@ public final class Workers {
     return threads;
   }
 
+  /** How many threads such tasks may use now. */
+  public int threadsFor(Priority priority) {
+    return holdingBack && priority == Priority.OLDER_EPOCHS ? 1 : threads;
+  }
+
+  /** While this is true, older epochs get one worker, as soon as those in the pool have ended. */
+  public void holdBackOlderEpochs(boolean hold) {
+    holdingBack = hold;
+    releaseOlder();
+  }
+
+  private void releaseOlder() {
+    while (!heldBack.isEmpty() && (!holdingBack || olderInPool == 0)) {
+      olderInPool++;
+      run(heldBack.remove());
+    }
+  }
+
+  private void run(Task task) {
+    waiting.add(task);
+    pool.execute(() -> waiting.remove().work().run());
+  }
+
   /** Runs a task ahead of all that have a weight. */
   public <T> void submit(Priority priority, Supplier<T> task, Consumer<T> onDone) {
     submit(priority, Integer.MAX_VALUE, task, onDone);
@@ -79,11 +110,18 @@ public final class Workers {
           owner.execute(
               () -> {
                 ended++;
+                olderInPool -= priority == Priority.OLDER_EPOCHS ? 1 : 0;
+                releaseOlder();
                 onDone.accept(result);
               });
         };
-    waiting.add(new Task(priority, weight, submitted++, work));
-    pool.execute(() -> waiting.remove().work().run());
+    Task next = new Task(priority, weight, submitted++, work);
+    if (priority == Priority.OLDER_EPOCHS) {
+      heldBack.add(next);
+      releaseOlder();
+    } else {
+      run(next);
+    }
   }
 
   private static <T> @Nullable T attempt(Supplier<T> task) {
@@ -108,9 +146,15 @@ public final class Workers {
       endedAtLastCheck = ended;
       progressMs = nowMs;
     }
-    if (submitted - ended < threads && nowMs - progressMs >= TimeBudget.HEARTBEAT_MS) {
+    if (submitted - ended - heldBack.size() < threads
+        && nowMs - progressMs >= TimeBudget.HEARTBEAT_MS) {
       // An empty task, so that idle workers are judged too, and one long task proves nothing.
-      submit(Priority.OLDER_EPOCHS, () -> true, done -> {});
+      run(
+          new Task(
+              Priority.OLDER_EPOCHS,
+              Integer.MAX_VALUE,
+              submitted++,
+              () -> owner.execute(() -> ended++)));
     }
     return nowMs - progressMs > TimeBudget.HEARTBEAT_MS + TimeBudget.PAUSE_TOLERANCE_MS;
   }

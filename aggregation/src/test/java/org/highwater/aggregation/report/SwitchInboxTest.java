@@ -23,6 +23,23 @@ class SwitchInboxTest {
     assertThat(taken).filteredOn(number -> number >= 0).hasSize(5_000).isSorted();
   }
 
+  @Test
+  void itsWaitGrowsBehindAFloodButNotInAPauseAndEndsWithTheFlood() {
+    flood();
+    long nowMs = 0;
+    for (; nowMs <= 300; nowMs += 10) {
+      assertThat(inbox.waitMs(nowMs)).isEqualTo(nowMs);
+      owner.remove().run();
+    }
+    assertThat(inbox.waitMs(nowMs + 5_000)).isLessThan(400);
+
+    for (int i = 0; i < 2; i++) {
+      runOwner();
+      inbox.waitMs(nowMs + 5_000);
+    }
+    assertThat(inbox.waitMs(nowMs + 5_004)).isEqualTo(4);
+  }
+
   private void flood() {
     for (int i = 0; i < 5_000; i++) {
       int number = i;

@@ -30,6 +30,24 @@ class WorkersTest {
   }
 
   @Test
+  void olderEpochsThatAreHeldBackGetOneWorkerAndTheCurrentOneAll() {
+    workers.holdBackOlderEpochs(true);
+    for (int i = 0; i < 4; i++) {
+      workers.submit(Workers.Priority.OLDER_EPOCHS, () -> true, done -> {});
+    }
+    assertThat(pool).hasSize(1);
+    pool.remove().run();
+    results.remove().run();
+    assertThat(pool).hasSize(1);
+
+    workers.submit(Workers.Priority.LAST_CLOSED_EPOCH, () -> true, done -> {});
+    workers.submit(Workers.Priority.LAST_CLOSED_EPOCH, () -> true, done -> {});
+    assertThat(pool).hasSize(3);
+    workers.holdBackOlderEpochs(false);
+    assertThat(pool).hasSize(5);
+  }
+
+  @Test
   void threadsThatRunNothingAreStarved() {
     boolean starved = false;
     for (long nowMs = 0; nowMs <= 250; nowMs += 10) {

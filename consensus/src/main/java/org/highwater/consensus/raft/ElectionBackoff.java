@@ -13,6 +13,9 @@ import org.highwater.core.time.Epochs;
  * <p>It also lengthens the rounds of voting while terms pass with no winner, as they do when a vote
  * takes longer to sync than a round lasts.
  *
+ * <p>The report path sees an overload before any election has failed, and then asks for the same
+ * {@linkplain #setPatience patience} in advance.
+ *
  * <p>The constants were chosen by hand.
  */
 final class ElectionBackoff {
@@ -35,6 +38,15 @@ final class ElectionBackoff {
   private long heardMs;
   private long countedTerm;
   private int leaderlessTerms;
+  private volatile int patienceMs;
+
+  void setPatience(int ms) {
+    patienceMs = ms;
+  }
+
+  int patienceMs() {
+    return patienceMs;
+  }
 
   /** This node is in that term. */
   synchronized void onTerm(long latest, long nowMs) {
@@ -62,7 +74,8 @@ final class ElectionBackoff {
   /** How much longer than usual a leader and its followers may not hear each other. */
   synchronized int extraTimeoutMs(long nowMs) {
     termsBeganMs.removeIf(beganMs -> nowMs - beganMs > WINDOW_MS);
-    return Math.max(0, Math.min(MAX_EXTRA_MS, STEP_MS * (termsBeganMs.size() - FREE_TERMS)));
+    return Math.max(
+        patienceMs, Math.min(MAX_EXTRA_MS, STEP_MS * (termsBeganMs.size() - FREE_TERMS)));
   }
 
   /** How much longer than usual a round of voting, and the wait before it, may be in this term. */

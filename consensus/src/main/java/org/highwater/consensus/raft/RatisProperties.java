@@ -26,6 +26,9 @@ import org.highwater.core.time.TimeBudget;
  * chosen by hand, not measured, unless a comment says otherwise.
  */
 final class RatisProperties {
+  /** By default a deposed leader may not stand for 10 s, even when only it can win. */
+  private static final TimeDuration STEP_DOWN_WAIT = TimeDuration.valueOf(500, MILLISECONDS);
+
   private RatisProperties() {}
 
   static RaftProperties of(LogDisk disk, RpcType rpc) {
@@ -37,8 +40,10 @@ final class RatisProperties {
     // journal/log-elections.md has the measurements.
     Rpc.setTimeoutMin(p, TimeDuration.valueOf(TimeBudget.PAUSE_TOLERANCE_MS, MILLISECONDS));
     Rpc.setTimeoutMax(p, TimeDuration.valueOf(TimeBudget.ELECTION_TIMEOUT_MS, MILLISECONDS));
-    // By default a deposed leader may not stand for 10 s, even when only it can win.
-    LeaderElection.setLeaderStepDownWaitTime(p, TimeDuration.valueOf(500, MILLISECONDS));
+    // Ratis also deposes a leader that was paused for this long, so followBackoff shortens only the
+    // wait that the setting is named for.
+    LeaderElection.setLeaderStepDownWaitTime(
+        p, TimeDuration.valueOf(TimeBudget.CONGESTED_SILENCE_MS, MILLISECONDS));
     // By default the server closes itself after a freeze of a minute.
     RaftServerConfigKeys.setCloseThreshold(p, TimeDuration.valueOf(3_650, DAYS));
     // A new member counts toward majorities only when it is nearly level.
@@ -87,7 +92,9 @@ final class RatisProperties {
           @Override
           public TimeDuration maxRpcTimeout() {
             int extraMs = backoff.extraRoundMs(division.getInfo().getCurrentTerm());
-            return fixed.maxRpcTimeout().add(extraMs, MILLISECONDS);
+            // A leader that wakes may look at its followers' replies before any has been read.
+            int patienceMs = division.getInfo().isLeader() ? backoff.patienceMs() : 0;
+            return fixed.maxRpcTimeout().add(extraMs + patienceMs, MILLISECONDS);
           }
 
           @Override
@@ -101,11 +108,17 @@ final class RatisProperties {
           }
         };
     try {
-      Field field = division.getClass().getDeclaredField("divisionProperties");
-      field.setAccessible(true);
-      field.set(division, growing);
+      replace(division, "divisionProperties", growing);
+      replace(division, "leaderStepDownWaitTime", STEP_DOWN_WAIT);
     } catch (ReflectiveOperationException e) {
       throw new IOException("Ratis keeps its timeouts elsewhere, so this needs a review", e);
     }
+  }
+
+  private static void replace(RaftServer.Division division, String name, Object value)
+      throws ReflectiveOperationException {
+    Field field = division.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    field.set(division, value);
   }
 }

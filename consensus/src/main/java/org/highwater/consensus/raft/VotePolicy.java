@@ -123,7 +123,8 @@ public final class VotePolicy {
       throw new IOException("may not vote for that log before it has caught up");
     }
     if (preVote && backoff.withholdsPreVote(nowMs)) {
-      throw new IOException("there have been several elections, so the last winner gets more time");
+      throw new IOException(
+          "the last winner gets more time, after several elections or in an overload");
     }
     if (preVote) {
       rivals.put(candidate, new Rival(log, nowMs));
@@ -155,6 +156,15 @@ public final class VotePolicy {
 
   synchronized boolean hasResigned(long term) {
     return term == resignedTerm;
+  }
+
+  /** How long a leader may be unheard in an overload; 0 when there is none. */
+  public void setPatience(int ms) {
+    backoff.setPatience(ms);
+  }
+
+  public int patienceMs() {
+    return backoff.patienceMs();
   }
 
   ElectionBackoff backoff() {

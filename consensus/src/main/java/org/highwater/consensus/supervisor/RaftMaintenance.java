@@ -169,7 +169,8 @@ final class RaftMaintenance {
     if (node.followers().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
       keptUpMs = now;
     }
-    if ((stuck(now) || now - keptUpMs > SLOW_DISK_MS) && now - nextTransferMs > 0) {
+    if ((stuck(now) || now - keptUpMs > SLOW_DISK_MS + node.votes().patienceMs())
+        && now - nextTransferMs > 0) {
       LOG.warn("This node is holding up the log, so another is asked to lead");
       nextTransferMs = now + TRANSFER_GAP_MS;
       node.transferLeadership();
@@ -193,7 +194,7 @@ final class RaftMaintenance {
       lastApplied = applied;
       appliedMs = now;
     }
-    return now - appliedMs > STUCK_MS;
+    return now - appliedMs > STUCK_MS + node.votes().patienceMs();
   }
 
   private void changeMembers(RaftMembers wanted, Callable<StatusPoll> polling) throws Exception {

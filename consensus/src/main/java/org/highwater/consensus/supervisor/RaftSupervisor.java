@@ -281,6 +281,14 @@ final class RaftSupervisor {
     yieldWanted.set(true);
   }
 
+  /** Safe for any thread. It lasts until the Raft server next starts. */
+  void setPatience(int ms) {
+    RaftNode running = node;
+    if (running != null) {
+      running.votes().setPatience(ms);
+    }
+  }
+
   private void maintain() throws Exception {
     requireNonNull(node).followers().review();
     if (recovery.stage() == Stage.ADMITTED) {

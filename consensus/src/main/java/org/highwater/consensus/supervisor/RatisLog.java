@@ -208,6 +208,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public void setPatience(int ms) {
+    supervisor.setPatience(ms);
+  }
+
+  @Override
   public Optional<String> leader() {
     return server().flatMap(RatisServer::leader);
   }

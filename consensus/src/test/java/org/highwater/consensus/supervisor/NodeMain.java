@@ -22,6 +22,7 @@ import org.highwater.wire.tls.Credentials;
 /** The log in a process of its own. Takes one request a line, and ends with its input. */
 final class NodeMain {
   private final RecordingState state = new RecordingState();
+  private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private final RatisLog log;
   private volatile boolean muted;
 
@@ -35,7 +36,7 @@ final class NodeMain {
             members(args[2]),
             credentials,
             this::refuses);
-    log = RatisLog.start(settings, state, new SimpleMeterRegistry(), Clock.SYSTEM);
+    log = RatisLog.start(settings, state, metrics, Clock.SYSTEM);
   }
 
   /** While muted, each request to the leader ends its connection. All other traffic goes on. */
@@ -77,9 +78,13 @@ final class NodeMain {
       case "jam" -> state.jam(Boolean.parseBoolean(words[2]));
       case "mute" -> muted = Boolean.parseBoolean(words[2]);
       case "yield" -> log.yieldLead();
+      case "patience" -> log.setPatience(Integer.parseInt(words[2]));
       case "backup" -> state.saveTo(Path.of(words[2]));
       case "leader" -> {
         return log.leader().orElse("");
+      }
+      case "term" -> {
+        return "" + metrics.get("highwater.log.term").gauge().value();
       }
       case "voters" -> {
         return String.join(",", new TreeSet<>(log.voters()));

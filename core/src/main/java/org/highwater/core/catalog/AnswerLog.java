@@ -60,4 +60,10 @@ public interface AnswerLog {
 
   /** If this node leads the log, asks another to. It returns at once, and may be called often. */
   void yieldLead();
+
+  /**
+   * How long the log's leader may be unheard before it is replaced; 0 for the usual timeouts. It
+   * returns at once, and may be called often.
+   */
+  default void setPatience(int ms) {}
 }

@@ -46,6 +46,12 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    */
   public static final int CONGESTED_SILENCE_MS = 3 * SILENCE_MS;
 
+  /**
+   * In an overload, the log's leader may be unheard for this long before it is replaced. A silence
+   * may pass at the leader, and the follower that wakes needs a moment to read what has come.
+   */
+  public static final int OVERLOADED_ELECTION_MS = SILENCE_MS + PAUSE_TOLERANCE_MS + HEARTBEAT_MS;
+
   /** A coordinator that was excluded stays out for this long, and switches avoid it as long. */
   public static final int HOLD_DOWN_MS = 5_000;
 
@@ -149,6 +155,16 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return Math.min(cutoffMs(), Math.max(deliveryWithoutFailoverMs(), lastStartMs(bytesPerCore)));
   }
 
+  /**
+   * The cutoff from which a merge that takes so long, with its commit, has proposed its answers
+   * before the last resort is prepared. It is never before a quiet switch can have reported.
+   */
+  public int cutoffOfSlowMergeMs(long mergeMs, int allowanceMs) {
+    long latestMs = lastResortMs(allowanceMs) - SOLO_MERGE_MS + commitMs() - mergeMs;
+    return (int)
+        Math.max(deliveryWithoutFailoverMs() - UPLINK_WINDOW_MS + PAUSE_TOLERANCE_MS, latestMs);
+  }
+
   /** On paced links a merge and a commit are slow, so both begin sooner. */
   public int pacedCutoffMs() {
     return Math.min(
@@ -187,11 +203,10 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
    * From the close: when the answers that are at hand are proposed in place of those of a merge.
    * Two turns follow it, and then a commit, with a heartbeat to spare.
    *
-   * @param overloaded whether the commit must be allowed a lost packet or a pause
+   * @param allowanceMs what the commit must be allowed for a lost packet or a stall
    */
-  public int lastResortMs(boolean overloaded) {
-    int latestMs = Epochs.DEADLINE_MS - commitMs() - 2 * LAST_RESORT_TURN_MS - HEARTBEAT_MS;
-    return latestMs - (overloaded ? PAUSE_TOLERANCE_MS : 0);
+  public int lastResortMs(int allowanceMs) {
+    return Epochs.DEADLINE_MS - commitMs() - 2 * LAST_RESORT_TURN_MS - HEARTBEAT_MS - allowanceMs;
   }
 
   /** The most bytes of frames that a coordinator with so many cores merges alone. */

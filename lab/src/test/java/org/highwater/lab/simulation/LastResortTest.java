@@ -130,7 +130,7 @@ class LastResortTest {
   void itsAnswersAreTrueAndFinalThroughFaults() {
     List<String> ofTruth = List.of("Saved", "Final", "Accurate", "CountedOnce", "NothingDamaged");
     double uses = 0;
-    for (long seed = 1; seed <= 20; seed++) {
+    for (long seed = 1; seed <= 36; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       timeline = new Timeline(null);
       cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());

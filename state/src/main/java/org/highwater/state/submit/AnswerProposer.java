@@ -133,6 +133,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public void setPatience(int ms) {
+    log.setPatience(ms);
+  }
+
+  @Override
   public long firstUnpublishedEpoch(long query) {
     return state.firstUnpublishedEpoch(query);
   }

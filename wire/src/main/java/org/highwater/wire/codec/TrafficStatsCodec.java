@@ -14,6 +14,9 @@ public final class TrafficStatsCodec {
 
   public static final int FLOW_WORDS = 5;
 
+  /** As many as a switch of the largest fleet samples. */
+  private static final int MIN_THINNED_ROWS = 4;
+
   private TrafficStatsCodec() {}
 
   /** Refuses negative figures, which admission would set against other switches' traffic. */
@@ -29,6 +32,43 @@ public final class TrafficStatsCodec {
     if (signs < 0) {
       throw new BadFrameException("statistics with a negative figure");
     }
+  }
+
+  /**
+   * The same with one in so many of its samples. Any fixed places of a uniform sample are a uniform
+   * sample too, and the totals stay exact.
+   */
+  public static StatsMessage thin(StatsMessage stats, int divisor) {
+    if (divisor < 2) {
+      return stats;
+    }
+    int records = keptOf(stats.getSampleCount() / RECORD_WORDS, divisor);
+    int flows = keptOf(stats.getFlowSampleCount() / FLOW_WORDS, divisor);
+    return stats.toBuilder()
+        .clearSample()
+        .addAllSample(spread(stats.getSampleList(), RECORD_WORDS, records))
+        .clearSampleInIf()
+        .addAllSampleInIf(spread(stats.getSampleInIfList(), 1, records))
+        .clearFlowSample()
+        .addAllFlowSample(spread(stats.getFlowSampleList(), FLOW_WORDS, flows))
+        .clearFlowSampleInIf()
+        .addAllFlowSampleInIf(spread(stats.getFlowSampleInIfList(), 1, flows))
+        .build();
+  }
+
+  private static int keptOf(int rows, int divisor) {
+    return Math.min(rows, Math.max(MIN_THINNED_ROWS, rows / divisor));
+  }
+
+  /** So many rows at even distances, since a sample of few records is in the order of time. */
+  private static <T> List<T> spread(List<T> numbers, int width, int kept) {
+    int rows = numbers.size() / width;
+    List<T> some = new ArrayList<>();
+    for (int i = 0; i < Math.min(kept, rows); i++) {
+      int at = i * rows / kept * width;
+      some.addAll(numbers.subList(at, at + width));
+    }
+    return some;
   }
 
   public static StatsMessage.Builder put(InputSampling sampling, StatsMessage.Builder stats) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
@@ -48,6 +49,9 @@ public final class ConsensusModel {
   private @Nullable Host successor;
   private long electionEndsMs;
 
+  /** When the leader last had a majority. */
+  private long ledMs;
+
   ConsensusModel(
       Timeline timeline,
       Network network,
@@ -72,7 +76,8 @@ public final class ConsensusModel {
   }
 
   private void watch() {
-    if (leader != null && !canLead(leader, UNNOTICED_PAUSE_MS)) {
+    ledMs = leader == null || canLead(leader, UNNOTICED_PAUSE_MS) ? timeline.nowMs() : ledMs;
+    if (leader != null && !canLead(leader, UNNOTICED_PAUSE_MS) && !isWaitedFor(leader)) {
       leader = null;
       electionEndsMs = Long.MAX_VALUE;
       timeline.tell(() -> "the log has no leader");
@@ -83,6 +88,19 @@ public final class ConsensusModel {
     }
     replicate();
     timeline.after(WATCH_MS, this::watch);
+  }
+
+  /**
+   * Whether a leader that has no majority stays all the same. It steps down when its own patience
+   * is over, and is replaced when that of a majority is.
+   */
+  private boolean isWaitedFor(Host host) {
+    long unheardMs = timeline.nowMs() - ledMs;
+    Predicate<Host> patient =
+        voter -> replicas.containsKey(voter) && unheardMs < replicas.get(voter).patienceMs;
+    return host.ranWithin(Integer.MAX_VALUE)
+        && patient.test(host)
+        && voters.stream().filter(patient).count() > voters.size() / 2;
   }
 
   /** The leader stops at once, and a voter that it reaches leads after a round of votes. */

@@ -38,6 +38,9 @@ public final class CoordinatorProcess {
   /** The most that a fault adds to each merge. */
   public int mergeDelayMs;
 
+  /** What each task of a worker takes besides. */
+  public int taskMs;
+
   private final Network network;
   private final ConsensusModel consensus;
   private final Observations seen;
@@ -77,7 +80,8 @@ public final class CoordinatorProcess {
     replica = fresh;
     AnswerProposer proposals =
         new AnswerProposer(replica.state, replica, this::timeMs, host, metrics);
-    Executor workers = task -> host.after(random.nextInt(1, 40 + mergeDelayMs), task);
+    Executor workers =
+        task -> host.after((long) taskMs + random.nextInt(1, 40 + mergeDelayMs), task);
     node =
         new ReportNode(
             host.name(),

@@ -24,6 +24,8 @@ final class Replica implements ReplicatedLog {
   /** How many entries are applied or on their way here. */
   int offered;
 
+  int patienceMs;
+
   private final Host host;
   private final ConsensusModel consensus;
   private final Consumer<StreamEvent> reader;
@@ -88,6 +90,11 @@ final class Replica implements ReplicatedLog {
   @Override
   public void yieldLead() {
     consensus.handOver(host);
+  }
+
+  @Override
+  public void setPatience(int ms) {
+    patienceMs = ms;
   }
 
   @Override

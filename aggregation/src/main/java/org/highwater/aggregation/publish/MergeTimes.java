@@ -1,0 +1,81 @@
+package org.highwater.aggregation.publish;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.PeerHeartbeat;
+
+/**
+ * How long the recent merges took, and so whether the budget's figures still hold.
+ *
+ * <p>A merge that the last resort overtakes is the most expensive outcome there is: every
+ * coordinator merges alone, the answers have few switches, and revisions merge the epoch again.
+ * That load can keep the next merge late for good. So while merges are <em>slow</em>, they begin
+ * early enough to end before any of that starts.
+ *
+ * <p>A failure makes one merge slow too, and must not cost the next epoch its last switches. So it
+ * takes two slow merges in a row, unless an overload is known, and one quick merge ends it.
+ */
+final class MergeTimes {
+  /** The longest of so many merges is expected again. Two were too few in the simulation. */
+  private static final int KEPT_EPOCHS = 4;
+
+  private final TimeBudget budget;
+
+  /** By epoch, from the request of its last merge of first answers until the log had decided. */
+  private final NavigableMap<Long, Long> firstMergesMs = new TreeMap<>();
+
+  private int cutoffMs = Integer.MAX_VALUE;
+  private boolean slow;
+
+  MergeTimes(TimeBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Call it while the merge runs too, since it may never end. */
+  void onFirstMerge(long epoch, long soFarMs) {
+    firstMergesMs.put(epoch, soFarMs);
+    firstMergesMs.headMap(epoch - KEPT_EPOCHS).clear();
+  }
+
+  /** Tells the peers, since in an overload any of them may have to start the next merge. */
+  void describe(PeerHeartbeat.Builder heartbeat) {
+    Map.Entry<Long, Long> last = firstMergesMs.lastEntry();
+    if (last != null) {
+      heartbeat.setMergedEpoch(last.getKey()).setMergeMs(last.getValue().intValue());
+    }
+  }
+
+  /**
+   * Judges by the epochs before this one, which is the last that has closed.
+   *
+   * @param allowanceMs what a commit is allowed for an overload or for paced links; 0 without
+   *     either
+   */
+  void judge(long epoch, int allowanceMs) {
+    long lastMs = tookMs(epoch - 1);
+    long formerMs = tookMs(epoch - 2);
+    long longestMs =
+        firstMergesMs.subMap(epoch - KEPT_EPOCHS, epoch).values().stream().reduce(0L, Math::max);
+    slow = isSlow(lastMs, allowanceMs) && (allowanceMs > 0 || isSlow(formerMs, allowanceMs));
+    cutoffMs = slow ? budget.cutoffOfSlowMergeMs(longestMs, allowanceMs) : Integer.MAX_VALUE;
+  }
+
+  private boolean isSlow(long mergeMs, int allowanceMs) {
+    return budget.cutoffOfSlowMergeMs(mergeMs, allowanceMs) < budget.cutoffMs();
+  }
+
+  boolean areSlow() {
+    return slow;
+  }
+
+  /** The latest cutoff that they allow. */
+  int cutoffMs() {
+    return cutoffMs;
+  }
+
+  private long tookMs(long epoch) {
+    return firstMergesMs.getOrDefault(epoch, 0L);
+  }
+}

@@ -1,0 +1,151 @@
+package org.highwater.lab.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.cluster.Observations.Revision;
+import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Coordinators that all lack processors. Seed 4 has three of them, and seed 7 has five. */
+@Tag("slow")
+class ShortOfProcessorsTest {
+  private static final long FIRST = Epochs.at(Timeline.START_MS) + 3;
+  private static final int EPOCHS = 8;
+
+  private final Timeline timeline = new Timeline(null);
+  private SimulatedCluster cluster;
+
+  /** One slow switch forces the cutoff, from which the merge would not end in time. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void slowMergesBeginSoonerInPlaceOfNeedingTheLastResortForGood(long seed) {
+    start(Scenario.FULL_LINKS, seed);
+    cluster.switches.get(2).stepClock(-1_900);
+    cluster.coordinators.forEach(each -> each.taskMs = 150);
+    timeline.runUntil(Epochs.closeMs(FIRST + 2));
+    double usesAtOnset = count("highwater.answers.last.resort");
+    timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS) - 1);
+    cluster.coordinators.forEach(each -> each.taskMs = 0);
+    cluster.switches.get(2).stepClock(1_900);
+    timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS + 3));
+
+    assertThat(usesAtOnset).isPositive();
+    assertThat(count("highwater.answers.last.resort")).isEqualTo(usesAtOnset);
+    int all = cluster.switches.size();
+    for (long epoch = FIRST + 2; epoch < FIRST + EPOCHS; epoch++) {
+      assertThat(waitMs(epoch)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+      assertThat(contributorsTo(epoch)).isGreaterThan(all * 9 / 10);
+    }
+    assertThat(contributorsTo(FIRST + EPOCHS + 1)).isEqualTo(all);
+  }
+
+  /** Every coordinator stands still for about half of the time, and none for long. */
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void stallsUnseatNoLeaderAndMoveNoSwitchOnceTheyAreKnownToBeGeneral(long seed) {
+    start(Scenario.STANDARD, seed);
+    stall(seed, 600);
+    timeline.runUntil(Epochs.startMs(FIRST + 2));
+    long knownMs = timeline.nowMs();
+    Set<String> homes = new HashSet<>();
+    while (timeline.nowMs() < Epochs.startMs(FIRST + EPOCHS)) {
+      timeline.runUntil(timeline.nowMs() + 200);
+      homes.addAll(homes());
+    }
+    assertThat(cluster.seen.leaderless.tailSet(knownMs)).isEmpty();
+    assertThat(homes).hasSameSizeAs(cluster.switches);
+
+    timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 4));
+    assertThat(contributorsTo(FIRST + EPOCHS + 2)).isEqualTo(cluster.switches.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLeaderThatIsLostAmidStallsIsReplaced(boolean killed) {
+    start(Scenario.STANDARD, 7);
+    stall(7, 300);
+    timeline.runUntil(Epochs.closeMs(FIRST + 3) - 1_000);
+    Host leader = requireNonNull(cluster.consensus.leader());
+    if (killed) {
+      cluster.network.crash(leader, false);
+    } else {
+      leader.pause(60_000);
+    }
+    timeline.runUntil(Epochs.startMs(FIRST + 7));
+
+    for (long epoch = FIRST + 3; epoch < FIRST + 6; epoch++) {
+      assertThat(waitMs(epoch)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+    }
+  }
+
+  private List<String> homes() {
+    return cluster.coordinators.stream()
+        .flatMap(
+            each ->
+                cluster.enrolled().stream()
+                    .filter(each::isHomeOf)
+                    .mapToObj(device -> device + " at " + each.host))
+        .toList();
+  }
+
+  private void stall(long seed, int longestMs) {
+    SplittableRandom random = new SplittableRandom(seed);
+    for (Host host : cluster.coordinatorHosts()) {
+      for (long atMs = 0; atMs < (EPOCHS + 1) * Epochs.LENGTH_MS; ) {
+        int pauseMs = random.nextInt(1, longestMs);
+        timeline.after(atMs, () -> host.pause(pauseMs));
+        atMs += pauseMs + random.nextInt(5, longestMs);
+      }
+    }
+  }
+
+  private void start(Scenario scenario, long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    cluster = new SimulatedCluster(scenario, timeline, random.split());
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    cluster.narrowLinks(100, host -> host.outbound);
+    cluster.narrowLinks(100, host -> host.inbound);
+    timeline.runUntil(Epochs.startMs(FIRST));
+  }
+
+  private double count(String name) {
+    return cluster.seen.metrics.stream()
+        .flatMap(each -> each.find(name).counters().stream())
+        .mapToDouble(Counter::count)
+        .sum();
+  }
+
+  private List<Revision> firstAnswers(long epoch) {
+    return cluster.seen.queries.keySet().stream()
+        .map(query -> cluster.seen.revisions(query, epoch).get(0))
+        .toList();
+  }
+
+  /** From the close until every coordinator that read them had every answer. */
+  private long waitMs(long epoch) {
+    return firstAnswers(epoch).stream()
+            .flatMap(first -> first.readMs().values().stream())
+            .reduce(0L, Math::max)
+        - Epochs.closeMs(epoch);
+  }
+
+  private int contributorsTo(long epoch) {
+    return firstAnswers(epoch).stream()
+        .mapToInt(first -> first.answer().contributors().size())
+        .min()
+        .orElseThrow();
+  }
+}
