@@ -45,7 +45,7 @@ public final class ReportPath implements AutoCloseable {
       TimeBudget budget) {}
 
   private final EventExecutor thread =
-      new DefaultEventExecutor(new DefaultThreadFactory("reports", Thread.MAX_PRIORITY));
+      new DefaultEventExecutor(new DefaultThreadFactory("reports"));
   private final EventLoopGroup switchThreads;
 
   /** Apart from the switches', so that a rush of handshakes cannot delay heartbeats. */
@@ -60,9 +60,9 @@ public final class ReportPath implements AutoCloseable {
       throws IOException {
     this.clock = clock;
     int cores = Runtime.getRuntime().availableProcessors();
-    switchThreads = sockets("switches", Math.min(6, cores / 2), Thread.NORM_PRIORITY);
+    switchThreads = sockets("switches", Math.min(6, cores / 2));
     inbox = new SwitchInbox(this::run);
-    peerThreads = sockets("peers", Math.min(4, cores / 2), Thread.MAX_PRIORITY);
+    peerThreads = sockets("peers", Math.min(4, cores / 2));
     workers =
         Executors.newFixedThreadPool(workerThreads(), new DefaultThreadFactory("merge", true));
     ChunkPool pool = new ChunkPool(Runtime.getRuntime().maxMemory() / 2);
@@ -115,9 +115,9 @@ public final class ReportPath implements AutoCloseable {
     return Math.min(MAX_WORKERS, Runtime.getRuntime().availableProcessors());
   }
 
-  private static EventLoopGroup sockets(String name, int threads, int priority) {
+  private static EventLoopGroup sockets(String name, int threads) {
     return new MultiThreadIoEventLoopGroup(
-        Math.max(1, threads), new DefaultThreadFactory(name, priority), NioIoHandler.newFactory());
+        Math.max(1, threads), new DefaultThreadFactory(name), NioIoHandler.newFactory());
   }
 
   private void run(Runnable task) {

@@ -210,8 +210,7 @@ final class RaftRequestDispatcher implements AutoCloseable {
   }
 
   private static ExecutorService thread(String name) {
-    return Executors.newSingleThreadExecutor(
-        new DefaultThreadFactory(name, true, Thread.MAX_PRIORITY));
+    return Executors.newSingleThreadExecutor(new DefaultThreadFactory(name, true));
   }
 
   @Override
