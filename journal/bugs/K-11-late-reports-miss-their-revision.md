@@ -29,6 +29,9 @@ The run with 4,000 switches has not been repeated.
 Without any excuse, 2 of the simulation's first 300 seeds fail, 46 and 241. Each kills a contributor and all coordinators.
 In seed 6 of `FULL_LINKS`, with one coordinator lossy and another flapping, a revision came 25 s after its report, once the flapping had ended. That a contributor's only copy was there is inferred.
 
+On real processes, `lab chaos --seed 7303 --live --workload wide,switches=9,load=0.1 --queries 150 --kinds kill-all --faults 2` showed what remains. The two kills left almost no coordinator for 30 s of a storm.
+The busiest switch is absent from three of those epochs, and the epoch before them never got its exporters. Its send buffer is the inferred cause of both. The run ended too soon for `lab check` to judge these epochs.
+
 ## Cost
 
 After an election or an outage, epochs that lack a switch are held up to 15 s or 45 s longer, within the same pool. `Tick` and `PeerHeartbeat` have a new field each; a tick without it replays as before.

@@ -26,12 +26,12 @@ One excuse remains, because a sweep without it would fail until [K-11](K-11-late
 These conditions are the contract's own:
 
 - Nothing is published without a majority, so a revision's time begins again when that is back.
-- A busy switch that reaches no coordinator for longer than its 2.5 MB last cannot report.
+- A busy switch that reaches no coordinator for longer than its 2.5 MB last cannot report. `lab check` cannot tell which are busy, so it skips an epoch around which all coordinators were down for over 10 s. That also hides some of K-11.
 - `lab check` cannot see when a report arrives, so it gives a held switch the 10 s that a full send buffer takes at 2 Mbps. The simulation counts from the arrival itself.
 
 ## Test
 
-`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. `CheckerTest.noOutageExcusesASwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
+`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
 
 ## Cost
 

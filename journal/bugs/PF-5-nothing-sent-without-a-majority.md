@@ -17,6 +17,7 @@ A coordinator that has not caught up since its own start stores nothing, since i
 ## Test
 
 `OutagesTest.aBusySwitchLosesNoEpochWhileItsCoordinatorsCannotReachEachOther` failed before, and passes. In `aBusySwitchLosesNoEpochWhileOneCoordinatorIsLeft` both of its holders are dead.
+On real processes, `lab chaos --seed 7301 --isolate --workload wide,switches=15,load=0.25 --kinds no-majority-minute --faults 1` had every switch in revision 0 of all 14 epochs.
 
 ## Cost
 

@@ -80,6 +80,20 @@ final class Conditions {
     return 2 * sound.size() > history.run.coordinators().size() ? sound : List.of();
   }
 
+  /** For how long of this while no switch could hand a report to any coordinator. */
+  long allStoppedMs(long fromMs, long untilMs) {
+    long sum = 0;
+    for (Fault fault : history.faults) {
+      // That fault only parts the coordinators from each other.
+      if (fault.coordinators().containsAll(history.run.coordinators())
+          && !fault.kind().startsWith("no-majority")) {
+        long backMs = Math.min(untilMs, firstReadyFrom(fault.endMs()));
+        sum += Math.max(0, backMs - Math.max(fromMs, fault.startMs()));
+      }
+    }
+    return sum;
+  }
+
   /** When the first outage ends that has not ended by then. */
   long firstReadyFrom(long fromMs) {
     return outages.stream()

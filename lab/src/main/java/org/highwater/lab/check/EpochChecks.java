@@ -165,8 +165,12 @@ final class EpochChecks {
     if (answers.isEmpty()) {
       return;
     }
-    long dueMs = dueMs(answers.get(0).name.epoch(), arrivedMs);
-    if (dueMs > history.run.endMs()) {
+    long epoch = answers.get(0).name.epoch();
+    long dueMs = dueMs(epoch, arrivedMs);
+    // A busy switch's send buffer fills as fast as it empties, and then its reports never arrive.
+    if (dueMs > history.run.endMs()
+        || conditions.allStoppedMs(Epochs.startMs(epoch) - SENT_WITHIN_MS, dueMs)
+            > SENT_WITHIN_MS) {
       return;
     }
     Function<PublishedAnswer, DeviceSet> absent =
@@ -179,7 +183,7 @@ final class EpochChecks {
             "still lacks %s %d ms after the close".formatted(absent.apply(a), dueMs - a.closeMs()));
   }
 
-  /** An outage of the majority excuses no report. It has all its time again from the return. */
+  /** After an outage of the majority, a report has all its time again from the return. */
   private long dueMs(long epoch, long arrivedMs) {
     long fromMs = Epochs.startMs(epoch);
     long dueMs = arrivedMs + REVISED_WITHIN_MS;

@@ -200,13 +200,21 @@ class CheckerTest {
   }
 
   @Test
-  void noOutageExcusesASwitchThatIsNeverRevisedIn() throws IOException {
+  void anOutageExcusesNoSwitchThatIsNeverRevisedIn() throws IOException {
     endMs = CLOSE_MS + 42_000;
     loseTheMajorityUntil(CLOSE_MS + 1_000);
     publish(1, PARTIAL, 2_000, 2_000, 2_000);
     assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
 
     publish(2, ANSWER.replace("'revision': 0", "'revision': 1"), 9_000, 9_000, 9_000);
+    assertThat(check().broken()).isEmpty();
+  }
+
+  @Test
+  void unlessAllCoordinatorsWereDownForLongerThanASendBufferLasts() throws IOException {
+    endMs = CLOSE_MS + 60_000;
+    loseTheMajorityUntil(CLOSE_MS + 4_100);
+    publish(1, PARTIAL, 5_000, 5_000, 5_000);
     assertThat(check().broken()).isEmpty();
   }
 
