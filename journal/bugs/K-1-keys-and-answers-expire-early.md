@@ -29,7 +29,7 @@ To reserve for thirty revisions of every answer would refuse nearly everything o
 ## Test
 
 `IdempotencyKeysTest` and `RetentionTest.theDefaultLimitLeavesTheHourWhileTheDiskHasRoom` are new. Each case fails with the fix switched off.
-`AdmissionPolicyTest.keysThatASmallDiskCannotKeepAreRefused` and `RetentionTest.admissionIsToldWhatHalfOfTheDiskKeepsForTheHour` cover the budget.
+`AdmissionPolicyTest.keysThatASmallDiskCannotKeepAreRefused` and `RetentionTest.admissionIsToldWhatHalfOfTheDiskKeepsForTheHour` cover the budget, which was not run on a real small disk.
 `RetentionTest.answersLastTheHourOnADiskThatIsTooSmallForThem` shows what remains. The early drop itself was not run on a real disk.
 
 ## Cost

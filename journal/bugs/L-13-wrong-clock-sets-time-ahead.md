@@ -29,6 +29,7 @@ The clock still names the first plan version and stream position, and a forced s
 The script with a wrong clock on real processes was run again: the cancelled query ended with the present epoch, and the new one began 4 s after its 201.
 For the later three, `QueriesTest.aRevocationTakesNoTimeFromACoordinatorsOwnClock`, `noTokenExpiresOrLivesOnByACoordinatorsOwnClock` and `AlertDeliveryTest.leasesAreRenewedThoughTheLeaderBeganWithAWrongClock` each failed before the fix.
 `SavedStateFaultsTest.aClusterThatWasFormedByAFastClockBeginsItsQueriesInTime` failed before the change to forming, and passes. `StartConfirmationTest` has the same case through the API.
+A real coordinator formed a cluster with its clock a day ahead, and was restarted with the right one. Its first query began 3 s after the 201, and was answered.
 
 ## Cost
 

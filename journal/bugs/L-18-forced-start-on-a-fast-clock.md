@@ -18,7 +18,7 @@ A query that is added while the fast clock is the cluster's still begins by that
 
 ## Test
 
-`StartConfirmationTest.aFastClockDropsNoAnswerAndClosesNoEpochThatIsStillToCome`, and `HistoriesIT.asTheyDoAfterAFastOne` in `system-tests`, on real processes.
+`StartConfirmationTest.aFastClockDropsNoAnswerAndClosesNoEpochThatIsStillToCome`, and `HistoriesIT.asTheyDoAfterAFastOne` in `system-tests`, on real processes. The latter waited in vain for an answer before the fix, and passes.
 
 ## Cost
 

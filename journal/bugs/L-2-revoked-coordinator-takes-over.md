@@ -43,7 +43,8 @@ With five voters, a node also stops relying once it has heard three others, of w
 Three cases of `HistoriesIT` in `consensus`, and `aRevokedCoordinatorTakesOverNothingAndARestoreKeepsItsRevocation` in `system-tests`, all on real processes.
 They fail with parts of the fix taken out. The three original cases were run again and showed nothing:
 the forced start, the forged status, and the heartbeat of term 2^63-1. Data directories of 71beb445 refused a revoked coordinator that was forced to start beside them.
-`HistoriesIT.whatARevokedNodeTellsAnOldDiskReplacesNothing` and `norDoesWhatItTellsAnEmptyOne` have forged entries under the same history number, on real processes. Both fail without the reliance.
+`HistoriesIT.whatARevokedNodeTellsAnOldDiskReplacesNothing` and `norDoesWhatItTellsAnEmptyOne` have forged entries under the same history number, on real processes. Both lose saved entries without the reliance.
+`lab chaos --kinds revoked-coordinator` passes, and at 71beb445 it finds lost queries and changed answers.
 `RejoinPolicyTest` has the two variants, and `aDiskThatMissedARevocationIsNotMisledWhileThoseWhoKnowAreDown` is marked as expected to fail.
 
 ## Cost

@@ -23,7 +23,8 @@ If the forced clock and most of the others have all gone back together, nothing 
 
 ## Test
 
-`HistoriesIT` in `system-tests` runs real processes. In `theSwitchesKeepASlowClockFromPublishingAnEpochAgain` the forced coordinator is 25 s behind and stays alone. In `andAnswersGoOnOnceTheOthersOutvoteThatClock` it is a day behind.
+`HistoriesIT` in `system-tests` runs real processes. In `theSwitchesKeepASlowClockFromPublishingAnEpochAgain` the forced coordinator is 25 s behind and stays alone. In `andAnswersGoOnOnceTheOthersOutvoteThatClock` it is a day behind. Both published the lost epoch again before the confirmation was added, and pass.
+`lab chaos --kinds forced-start` passes, and at 71beb445 it finds an id given out twice and 140 failures of `FINAL`.
 `StartConfirmationTest` has switches that are ahead, and one that is slow and comes first. `SavedStateFaultsTest` and `AlertDeliveryTest.anAlertIsResolvedAcrossTheEpochsThatAForcedStartClosed` cover the state.
 The original case was run again after the first fix, on a lab of three coordinators, and all seven of its checks passed.
 
