@@ -1,23 +1,33 @@
 # K-12. Other ways in which answers are degraded inside their envelope
 
-**Open.** A flood of small packets, which adds many keys and few bytes, can degrade a sum of bytes inside its envelope. So can a router that begins to sample, or a fleet that grows. The stated bounds still hold.
+**Open.** A router that begins to sample, or a fleet that grows, can degrade answers inside their envelopes. So can many queries that arrive at once on a nearly full switch, or a query and a change of a list that arrive together. The stated bounds still hold.
 
 ## How it showed
 
-Small packets to random addresses added 13% to one switch's bytes, and a sum was `degraded` with an epsilon of 9.2. In the last run with 4,000 switches, 14 of 23,665 answers were degraded inside their envelopes, which is not explained.
+Small packets to random addresses added 13% to one switch's bytes, and a sum was `degraded` with an epsilon of 9.2. In two runs with 4,000 switches, 14 of 23,665 answers and 9 of 28,037 were degraded inside their envelopes.
 
 ## Cause
 
 An envelope limits bytes, and counters are spent on keys. Queries are not assessed again when a router begins to sample or the fleet grows.
 
+The answers that the reports of those runs list are from a storm's first epoch. In the second run they were services with absolute thresholds, at 82 to 88% of their envelopes. `lab study storm --workload wide,seed=1 --one-in 3` showed two of the same kind, with no fault at all.
+That storm makes other switches busy, so they are short of counters within a second, before any query has used its envelope up. They then degraded whatever had overrun its reservation most. That was the absolute thresholds, partly because
+a surge has them counted more finely than their envelopes need. All the busy switches chose the same ones, and their errors added up. The real runs were not repeated, so that they had this cause is inferred.
+
 ## Fix
 
-None has been tried yet. The fixes of [Q-8](Q-8-other-shape-inside-the-envelope.md) and [Q-9](Q-9-fallen-traffic-is-degraded.md) come first.
+**The flood of small packets is fixed,** with [Q-8](Q-8-other-shape-inside-the-envelope.md): admission reserves for it, or refuses the query.
+
+**The storm's first epoch is fixed as far as it was reproduced.** Before a switch degrades a sum that is inside its envelope, absolute thresholds give up the accuracy that nothing was reserved for. Then the sums give way whose pace will take them out of their envelopes,
+down to 2% of the budget. Such a switch still has more traffic than was reserved there, which is Q-8. Granting error budget only as an advance on later traffic was also tried, and degraded more answers, probably because count-min filters clog when their budget stops growing.
+
+Nothing was tried for the rest. A sampling router leaves too few samples for a query that was admitted on every packet, so its switch would have to be `missing`. A growing fleet needs its distinct counts to be reserved without the reports that small fleets withhold.
 
 ## Test
 
-`InsideEnvelopeTest.aFloodOfSmallPacketsThatAddsFewBytesIsAnsweredAsAsked` is marked as expected to fail. `CrowdedSwitchTest` asserts the same degraded answer, with an envelope that no admission gave.
+`InsideEnvelopeTest.aFloodOfSmallPacketsThatAddsFewBytesIsAnsweredAsAsked`, whose query is now refused, and `aFloodOfSmallPacketsThatFillsTheEnvelopeIsAnsweredAsAsked`, whose queries are admitted, fail without the fix and pass with it.
+So does `CrowdedSwitchTest.theOneOnItsWayOutOfItsEnvelopeGivesWayFirst`. The study now shows no sum degraded inside its envelope. `InsideEnvelopeTest.aRouterThatBeginsToSampleDegradesNothing` is marked as expected to fail. The other cases have no test.
 
 ## Cost
 
-None, since nothing has been changed.
+That of Q-8. In a storm, sums that are beyond their envelopes can be degraded further than before.

@@ -1,6 +1,6 @@
 # Q-7. An answer with too many keys is degraded inside its envelope
 
-**Open.** If traffic that stays inside a query's envelope brings over 20,000 keys above its threshold, as a botnet can, the answer is `degraded`. So it can be with fewer, if the query lists more than it reserved while the epoch's keys are used up, and all the envelopes together have room for over 200,000 more.
+**Open.** A distinct count is `degraded` if traffic inside its envelope brings over 20,000 keys above its threshold. So is a share of the total under 0.007% or so, if the other traffic falls far enough. And any answer can be with fewer, if it lists more than it reserved while the epoch's keys are used up, and all the envelopes together have room for over 200,000 more.
 
 ## How it showed
 
@@ -9,22 +9,24 @@ The same happened to a query that an idle network had admitted, and to one whose
 
 ## Cause
 
-An envelope has room for its total divided by the threshold in keys. Admission compares only the keys that today's traffic suggests with what an answer can list.
+An envelope has room for its total divided by the threshold in keys. Admission compared only the keys that today's traffic suggests with what an answer can list.
 
 ## Fix
 
-Two of the three cases are fixed. The envelope of traffic that has not been seen now has no room for more than 20,000 keys at the threshold. A list is refused if a standing query's answers
+All three cases are fixed. The envelope of traffic that has not been seen now has no room for more than 20,000 keys at the threshold. A list is refused if a standing query's answers
 would then have more keys than that.
 
-For traffic that has been seen, the worst case was measured on `wide`, seed 1, and not enforced. Refusing a query whose worst case is over 20,000 keys would refuse 32 of the 495, all of them service queries.
-It would also refuse `superspreaders` on any network with 1.6 times the pairs of `wide`, where its worst case is already 12,899. And it would not be enough: the worst cases of the other 463 add up to
-240,618 keys, and an epoch has 200,000. What remains to try is to make keys cheaper, by keeping long answers out of the log, so that the worst case can be reserved.
+A sum on traffic that has been seen is refused if its envelope has room for more, and its envelope does not grow to that. The values that its key and filter allow count too, so a low threshold on one customer's hosts still fits.
+
+Two worst cases were measured on `wide`, seed 1, and are not enforced. A share of the total is taken of today's total: allowing for all other traffic to stop would refuse 33 of the 495, and real processes would then admit fewer than 450.
+Distinct counts are left out, since `superspreaders` has room for 21,499 keys there, and for more on any larger network. What remains to try is to make keys cheaper, by keeping long answers out of the log, so that those can be reserved.
 
 ## Test
 
-`OverbookingTest.trafficThatWasSeenGetsNoEnvelopeWithMoreKeysThanAnAnswerCanList` shows what remains, and is marked as expected to fail. Its neighbours `anIdleNetworkPromisesNoMoreTrafficThanAnAnswerCanList`
-and `aListIsRefusedIfAnAnswerCouldThenNotListItsKeys` fail without the fix and pass with it. On real processes the list got a 422, and the idle network's query was degraded only outside its envelope.
+In `OverbookingTest`, `trafficThatWasSeenGetsNoEnvelopeWithMoreKeysThanAnAnswerCanList`, `noEnvelopeGrowsToMoreKeysThanAnAnswerCanList`, `anIdleNetworkPromisesNoMoreTrafficThanAnAnswerCanList`
+and `aListIsRefusedIfAnAnswerCouldThenNotListItsKeys` fail without the fixes and pass with them. `aDistinctCountGetsNoEnvelopeWithMoreKeysThanAnAnswerCanList` shows what remains, and is marked as expected to fail. REAL7
+On real processes the list got a 422, and the idle network's query was degraded only outside its envelope.
 
 ## Cost
 
-A query with a very low threshold gets a smaller envelope on an idle network.
+A query with a very low threshold gets a smaller envelope on an idle network, and under traffic such a sum is refused. None of the mix is refused for that on `wide` or `kestrel`.

@@ -1,6 +1,7 @@
 # Q-8. Traffic of another shape, or at another switch, is degraded inside its envelope
 
-**Open.** If the same volume comes from far more keys, or many queries' traffic moves to one switch, answers can be `degraded` although the traffic is inside their envelopes. Their stated bounds still hold.
+**Open.** Answers can be `degraded` inside their envelopes if many queries' traffic moves to one switch, or takes a shape that costs more than was reserved: thousands of keys that are each just heavy enough to be reported,
+a flood that matches many narrow filters or reaches most of a large fleet, or keys that turn to IPv6. Their stated bounds still hold.
 
 ## How it showed
 
@@ -8,16 +9,34 @@ Forty-seven queries were admitted while each switch had 200 sources. The same pa
 
 ## Cause
 
-`SumCost` limits the cost to the keys that today's sample suggests, and charges it only where the traffic is today. The envelope promises any keys, at any switch.
+`SumCost` limited the cost to the keys that today's sample suggests, and charges it only where the traffic is today. The envelope promises any keys, at any switch.
 
 ## Fix
 
-None has been tried yet. A sum's worst case is its traffic over its local threshold. Reserve that, with spare uplink standing in for counters, and measure how many queries are still admitted.
+**A flood of forged keys is fixed.** A sum reserves at least what its envelope takes if every packet has a key of its own and may be as small as 40 bytes ([how](../../docs/admission.md#what-a-query-would-cost)).
+The constants were fitted to 21 floods at two switches that admission had filled, of 40 to 1,000 bytes a packet and at up to 95% of the envelopes. None of those now degrades an answer, so they are no independent test.
+
+Two changes at the switch make a flood cheaper. Sums that would not fit the close are reported before it, where they used to be degraded beside an idle uplink. And a sum that could evict nothing is
+reported early without rounding, which had used up the error budget that its count-min filter needed.
+
+Reserving more was tried, and the service would then not carry its 500 queries:
+
+| reserved, where the traffic is today | admitted on `wide`, seed 1 | on `kestrel` |
+| --- | ---: | ---: |
+| today's keys, as before | 495 | 497 |
+| **forged keys, by the root of the filter's part of the records, unless the switch evicts by sampling** | 495 | 487 |
+| the same, at every switch | 495 | 434 |
+| forged keys, in full for every filter | 390 | not run |
+| the worst shape, by the filter's part of the records | 372 | not run |
+| the worst shape in full: the traffic over the local threshold | 209 | not run |
+
+Reserving every envelope at every switch would cost more than the last row, and was not tried.
 
 ## Test
 
-`InsideEnvelopeTest.theSamePacketsFromForgedSourcesAreAnsweredAsAsked` is marked as expected to fail. `theSameTrafficIsAnsweredAsAsked` is its control.
+In `InsideEnvelopeTest`, `theSamePacketsFromForgedSourcesAreAnsweredAsAsked` and `aFloodOfLongKeysIsReportedBeforeTheClose` fail without the fix and pass with it. `aBotnetOfTheMostExpensiveSizeIsAnsweredAsAsked` and
+`customersThatAllMoveToOneSwitchAreAnsweredAsAsked` show what remains, and are marked as expected to fail. REAL8
 
 ## Cost
 
-None, since nothing has been changed.
+Small fleets admit fewer sums with tight shares or low thresholds. Of the standard mix, in virtual time, `demo` admits 360 where it admitted 449, `backbone` 146 for 159, and `kestrel` 487 for 497. `wide` (495) and `dense` (150) admit as many as before.
