@@ -21,16 +21,18 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Three queries are admitted while ICMP has a few hundred pairs of addresses. It then becomes a
- * sweep of the same volume, so they stay inside their envelopes and need several times the switch.
+ * Three queries are admitted while ICMP has a few hundred pairs of addresses. The same volume then
+ * comes from IPv6 pairs that are each just heavy enough to be reported, for which admission does
+ * not reserve. So they stay inside their envelopes and need several times the switch.
  */
 class OverrunIT {
   private static final int SWITCHES = 2;
   private static final int PINGS = 120_000;
+  private static final int HEAVY_PAIRS = 20_000;
 
   private static final List<String> OVERRUNNING =
       Stream.of("src_ip, dst_ip", "src_ip", "dst_ip")
-          .map(key -> "SELECT " + key + " WHERE proto = 1 HAVING SUM(packets) > 12 WITHIN 15%")
+          .map(key -> "SELECT " + key + " WHERE proto = 1 HAVING SUM(packets) > 80 WITHIN 15%")
           .toList();
 
   private static final List<String> NEIGHBOURS =
@@ -50,7 +52,7 @@ class OverrunIT {
     Path sweep = directory.resolve("sweep");
     for (int id = 0; id < SWITCHES; id++) {
       MixedTrace.write(traces, id, PINGS, 200);
-      MixedTrace.write(sweep, id, PINGS, Integer.MAX_VALUE);
+      MixedTrace.write(sweep, id, PINGS, HEAVY_PAIRS, true);
     }
     long shiftMs = Epochs.startMs(Epochs.at(System.currentTimeMillis()));
     LabSpec spec =

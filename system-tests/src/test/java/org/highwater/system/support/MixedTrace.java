@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
@@ -21,6 +22,12 @@ public final class MixedTrace {
    * @param pingPairs how many different pairs of addresses those are drawn from
    */
   public static void write(Path traces, int device, int pings, int pingPairs) throws IOException {
+    write(traces, device, pings, pingPairs, false);
+  }
+
+  /** The same, with pings of either family. */
+  public static void write(Path traces, int device, int pings, int pingPairs, boolean v6)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(device);
     Path file = Files.createDirectories(traces).resolve("switch-" + device + ".ipfix");
     Files.deleteIfExists(file);
@@ -31,8 +38,9 @@ public final class MixedTrace {
         long timeMs = record * Epochs.LENGTH_MS / records;
         if (random.nextInt(records) < pings) {
           long pair = random.nextInt(pingPairs);
-          long icmp = Header.of(false, 0, 0, 1, 0);
-          batch.add(timeMs, 0, address(2 * pair), 0, address(2 * pair + 1), icmp, 1, 32);
+          long icmp = Header.of(v6, 0, 0, 1, 0);
+          long high = v6 ? Hashing.scramble(pair) : 0;
+          batch.add(timeMs, high, address(2 * pair), high, address(2 * pair + 1), icmp, 1, 32);
         } else {
           long tcp = Header.of(false, 443, random.nextInt(1 << 16), 6, 16);
           int packets = 1 + random.nextInt(20);
