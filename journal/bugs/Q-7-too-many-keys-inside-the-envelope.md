@@ -1,6 +1,6 @@
 # Q-7. An answer with too many keys is degraded inside its envelope
 
-**Open.** A distinct count is `degraded` if traffic inside its envelope brings over 20,000 keys above its threshold. So is a share of the total under 0.007% or so, if the other traffic falls far enough. And any answer can be with fewer, if it lists more than it reserved while the epoch's keys are used up, and all the envelopes together have room for over 200,000 more.
+**Open.** A distinct count is `degraded` if traffic inside its envelope brings over 20,000 keys above its threshold. So is a share of the total that has a filter and is under 0.007% or so. And any answer can be with fewer, if it lists more than it reserved while the epoch's keys are used up, and all the envelopes together have room for over 200,000 more.
 
 ## How it showed
 
@@ -18,7 +18,8 @@ would then have more keys than that.
 
 A sum on traffic that has been seen is refused if its envelope has room for more, and its envelope does not grow to that. The values that its key and filter allow count too, so a low threshold on one customer's hosts still fits.
 
-Two worst cases were measured on `wide`, seed 1, and are not enforced. A share of the total is taken of today's total: allowing for all other traffic to stop would refuse 33 of the 495, and real processes would then admit fewer than 450.
+Two worst cases were measured on `wide`, seed 1, and are not enforced. Filtered shares of the total are left out: allowing for all other traffic to stop would refuse 33 of the 495, and real processes could then admit fewer than 450.
+Taking them of today's total refused none there, but it refused one of the mix's first 25 on a lone switch, and `ScenariosIT` failed.
 Distinct counts are left out, since `superspreaders` has room for 21,499 keys there, and for more on any larger network. What remains to try is to make keys cheaper, by keeping long answers out of the log, so that those can be reserved.
 
 ## Test

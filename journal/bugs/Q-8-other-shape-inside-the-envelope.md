@@ -18,6 +18,7 @@ The constants were fitted to 21 floods at two switches that admission had filled
 
 Two changes at the switch make a flood cheaper. Sums that would not fit the close are reported before it, where they used to be degraded beside an idle uplink. And a sum that could evict nothing is
 reported early without rounding, which had used up the error budget that its count-min filter needed.
+The first form of the former let an overrun take the uplink of its neighbours, which `OverrunIT` found. It now keeps off their reservations, and early reports count towards an overrun.
 
 Reserving more was tried, and the service would then not carry its 500 queries:
 

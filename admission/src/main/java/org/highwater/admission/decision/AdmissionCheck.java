@@ -489,14 +489,15 @@ final class AdmissionCheck {
           limits.of(Budget.COUNTERS),
           "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
     }
-    if (alone.floodCounters > usable * limits.of(Budget.COUNTERS)) {
+    boolean floodMustFit = !FilteredTraffic.isShareOfOtherTraffic(query);
+    if (floodMustFit && alone.floodCounters > usable * limits.of(Budget.COUNTERS)) {
       return Shortage.of(
           Budget.COUNTERS,
           alone.floodCounters,
           limits.of(Budget.COUNTERS),
           "A flood of forged keys inside its envelope would need %,.0f counters on one switch, and there are %,.0f.");
     }
-    if (alone.floodBytes > usable * limits.of(Budget.UPLINK)) {
+    if (floodMustFit && alone.floodBytes > usable * limits.of(Budget.UPLINK)) {
       return Shortage.of(
           Budget.UPLINK,
           alone.floodBytes,

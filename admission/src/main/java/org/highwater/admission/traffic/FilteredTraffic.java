@@ -236,21 +236,22 @@ public final class FilteredTraffic {
   }
 
   /**
-   * The most keys that traffic inside the envelope can have an answer of a sum list. A share of the
-   * total is taken of today's total. It is 0 for a distinct count, whose worst case is not
-   * reserved: the envelope of one that is sure to be wanted can have room for ten times what an
-   * answer lists.
+   * The most keys that traffic inside the envelope can have an answer list, or 0 where that is not
+   * reserved. Ordinary distinct counts have room for more than an answer lists.
    */
   public double mostListedKeys(Query query, Envelope envelope) {
-    if (query.measure().isDistinct() || total <= 0) {
-      return 0;
-    }
-    double keys = envelope.mostKeys(query);
-    if (query.threshold().basis() == Threshold.Basis.TOTAL) {
-      double leastListed = (1 - query.epsilon()) * query.threshold().value() * wholeTotal;
-      keys = Math.min(keys, envelope.total() / leastListed);
-    }
-    return Math.min(networkKeyDomain, keys);
+    return query.measure().isDistinct() || isShareOfOtherTraffic(query) || total <= 0
+        ? 0
+        : Math.min(networkKeyDomain, envelope.mostKeys(query));
+  }
+
+  /**
+   * Such a query's threshold falls with traffic that its envelope says nothing of. So its worst
+   * case is far beyond any switch, even for an ordinary alarm on rare traffic, and refuses nothing.
+   */
+  public static boolean isShareOfOtherTraffic(Query query) {
+    return query.threshold().basis() == Threshold.Basis.TOTAL
+        && !query.effectiveFilter().equals(Filter.ALL);
   }
 
   /** A filter that picks one-packet flows has more of the sampled flows than of the records. */

@@ -38,6 +38,8 @@ public final class CounterBudget {
 
   private static int fixedCounters(CompiledPlan compiled) {
     return BASE
+        // Half a word of each, for the bytes that it has reported early.
+        + (compiled.sums.length + 1) / 2
         // A class has three totals, and a byte for each of its two least sampling thresholds.
         + (13 * compiled.classes + 3) / 4
         + Budgets.COUNTERS_PER_MEASUREMENT * (compiled.sums.length + compiled.pairs.length);

@@ -48,6 +48,9 @@ final class ErrorBudget {
    */
   private static final double EARLY_PART = 0.96;
 
+  /** So that a sum which has next to nothing left to give is not degraded for ever. */
+  private static final double MAX_EARLY_TIMES_HELD = 8;
+
   private final TrafficTotals totals;
   private final NetworkVolumeEstimate network;
 
@@ -75,6 +78,9 @@ final class ErrorBudget {
   /** How many times {@link #degrade} has doubled the error budget in this epoch. */
   private byte[] doublings = {};
 
+  /** Roughly the bytes that have been reported before the close. */
+  private int[] earlyBytes = {};
+
   /** See {@link #settleForEnvelopes}. */
   private boolean[] settled = {};
 
@@ -91,6 +97,7 @@ final class ErrorBudget {
     evictionThresholds = new long[slots.length];
     highestThresholdCodes = new byte[slots.length];
     doublings = new byte[slots.length];
+    earlyBytes = new int[slots.length];
     settled = new boolean[slots.length];
   }
 
@@ -152,17 +159,32 @@ final class ErrorBudget {
     return heldBeyondEnvelope;
   }
 
+  /** What is left of the uplink that admission reserved for it. */
+  long reservedBytesLeft(int slot) {
+    return Math.max(0, slots[slot].reserved().uplinkBytes() - earlyBytes[slot]);
+  }
+
+  void noteReportedEarly(int slot, int bytes) {
+    earlyBytes[slot] += bytes;
+  }
+
   /**
    * Returns the slot to degrade next: the one furthest over what admission reserved for it, or else
-   * the largest.
+   * the largest. Early reports beyond its reservation count too, as they have taken the uplink that
+   * was to stand in for the others' counters.
    *
    * @param amounts the counters or uplink bytes that each slot takes, of which one must be above 0
    * @param reserved picks the same resource from a reservation
+   * @param bytesEach what one of that resource is worth on the uplink
    */
-  int nextToDegrade(int[] amounts, ToLongFunction<Reservation> reserved) {
+  int nextToDegrade(int[] amounts, ToLongFunction<Reservation> reserved, double bytesEach) {
     IntToDoubleFunction overrun =
-        slot ->
-            amounts[slot] == 0 ? 0 : amounts[slot] - reserved.applyAsLong(slots[slot].reserved());
+        slot -> {
+          Reservation own = slots[slot].reserved();
+          double early = Math.max(0, earlyBytes[slot] - own.uplinkBytes()) / bytesEach;
+          early = Math.min(early, MAX_EARLY_TIMES_HELD * amounts[slot]);
+          return amounts[slot] == 0 ? 0 : amounts[slot] + early - reserved.applyAsLong(own);
+        };
     int slot = LoadShedding.next(amounts.length, overrun, this::isDegraded);
     return slot >= 0
         ? slot

@@ -196,7 +196,7 @@ final class SumReports {
       }
       // Degrading roughly halves a measurement's reports.
       while (over > 0) {
-        int slot = errorBudget.nextToDegrade(bytes, Reservation::uplinkBytes);
+        int slot = errorBudget.nextToDegrade(bytes, Reservation::uplinkBytes, 1);
         errorBudget.degrade(slot);
         quanta[slot] = errorBudget.quantum(slot, 1);
         int saved = 1 + bytes[slot] / 2;
@@ -247,6 +247,7 @@ final class SumReports {
     for (int slot = 0; slot < slots.length; slot++) {
       long quantum = Math.max(1, Math.abs(quanta[slot]));
       errorBudget.spendOnRounding(slot, quanta[slot], lost[slot]);
+      long bytesBefore = reporter.epochBytes();
       for (int i = 0; i < first.length; i++) {
         report(tables.get(i), first[i][slot] - 1, slot, quantum);
       }
@@ -258,6 +259,7 @@ final class SumReports {
       } else if (block.size() > 0) {
         reporter.report(slots[slot].id(), block, quantum, null);
       }
+      errorBudget.noteReportedEarly(slot, (int) (reporter.epochBytes() - bytesBefore));
     }
   }
 

@@ -2,6 +2,7 @@ package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.plan.Budgets;
@@ -30,6 +31,9 @@ final class TableFullPolicy {
 
   /** What an even flood adds in an epoch's last second, when it is too late to report early. */
   private static final double MAX_LATE_GROWTH = 1.25;
+
+  /** The least uplink that admission lets stand in for a counter. */
+  private static final double BYTES_A_COUNTER = 20;
 
   private final SumTables tables;
   private final ErrorBudget errorBudget;
@@ -100,22 +104,37 @@ final class TableFullPolicy {
         && growth * reports.closingBytes(false) > Budgets.CLOSING_BYTES;
   }
 
-  /** Reports the largest sums early, until the others take half of the close. */
+  /**
+   * Reports the largest sums early, until the others take half of the close. None takes the uplink
+   * that is reserved for another, or over half of what is spare, since its keys may come back.
+   */
   void relieveClose() {
     int[] bytes = reports.closingBytesBySlot();
     long closing = Arrays.stream(bytes).asLongStream().sum();
     long room = reporter.roomUntilClose() - reporter.pairBytesToCome();
+    long spare = reporter.room() - reporter.pairBytesToCome() - reservedBytesLeft();
     long[] quanta = new long[slots.length];
     long chosen = 0;
     while (closing - chosen > Budgets.CLOSING_BYTES / 2 && chosen < room) {
       int slot = LoadShedding.next(slots.length, some -> bytes[some], unused -> false);
-      quanta[slot] = earlyQuantum(slot);
-      chosen += bytes[slot];
+      if (slot < 0) {
+        break;
+      }
+      long unreserved = Math.max(0, bytes[slot] - errorBudget.reservedBytesLeft(slot));
+      if (unreserved <= Math.max(0, spare / 2)) {
+        quanta[slot] = earlyQuantum(slot);
+        chosen += bytes[slot];
+        spare -= unreserved;
+      }
       bytes[slot] = 0;
     }
     if (chosen > 0) {
       reports.reportEarly(quanta);
     }
+  }
+
+  private long reservedBytesLeft() {
+    return IntStream.range(0, slots.length).mapToLong(errorBudget::reservedBytesLeft).sum();
   }
 
   private int[] countersBySlot() {
@@ -139,7 +158,7 @@ final class TableFullPolicy {
         return;
       }
       while (wanted > 0) {
-        int slot = errorBudget.nextToDegrade(each, Reservation::counters);
+        int slot = errorBudget.nextToDegrade(each, Reservation::counters, BYTES_A_COUNTER);
         errorBudget.degrade(slot);
         int freed = 1 + each[slot] / 2;
         wanted -= freed;
