@@ -196,7 +196,7 @@ class AdmissionPolicyTest {
 
   @Test
   void keysThatASmallDiskCannotKeepAreRefused() {
-    Query query = QueryText.parse("SELECT src_ip HAVING SUM(packets) > 20 WITHIN 10%");
+    Query query = QueryText.parse("SELECT src_ip HAVING SUM(packets) > 50 WITHIN 10%");
     AdmissionSettings settings = AdmissionSettings.withHeadroom(2);
     long keys = new TestNetwork(settings).carry(20_000).assess(query).cost().answerKeys();
 
