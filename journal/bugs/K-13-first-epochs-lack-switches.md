@@ -14,7 +14,8 @@ A query's first epoch was fixed when it was saved, whether or not any switch got
 Saving takes [two steps](../../docs/protocol.md#the-plan). The query is pending until the switches have confirmed it, with the contents of its lists. A second command then fixes its first epoch, and only then is it acknowledged, listed or answered.
 Holding the 201 alone would not do: a retry after the outage would get a first epoch that no switch had measured.
 
-A switch that does not confirm within 2.5 s of the coordinators' working time is taken to be unhealthy, and is not waited for.
+A switch that does not confirm within 1.5 s, or 2.5 s of an outage's end, is taken to be unhealthy, and is not waited for.
+At first it always had 2.5 s, and a restarted coordinator waited for every enrolled switch. That outlasted a client's first attempt, and failed `AdmissionIT`.
 
 ## Test
 
@@ -26,5 +27,5 @@ On real processes `lab chaos --seed 11 --kinds list-failover,list-outage,changes
 ## Cost
 
 A submission takes a second commit and a round of the fleet. With 3 coordinators and 5 idle switches on three shared cores, its median went from about 50 ms to about 60 ms (180 submissions each).
-In a fleet of 4,000, one that closely follows another should wait up to 250 ms, which was not measured. For up to 4 s after a switch fails, submissions wait up to 2.5 s.
+In a fleet of 4,000, one that closely follows another should wait up to 250 ms, which was not measured. For up to 3 s after a switch fails, submissions wait up to 1.5 s.
 The log has the new command `Delivered`, and commands, snapshots, heartbeats and messages to switches have new fields. Earlier entries are applied as before.

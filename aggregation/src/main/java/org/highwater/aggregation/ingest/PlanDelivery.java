@@ -22,8 +22,11 @@ import org.highwater.wire.message.PeerHeartbeat;
  * in an outage of the coordinators, which is no fault of the switch.
  */
 public final class PlanDelivery {
-  /** Long enough for a switch to change homes, or to connect again after an outage. */
-  private static final int PATIENCE_MS = 2_500;
+  /** Long enough for a switch to change homes, and shorter than a client's first attempt. */
+  private static final int PATIENCE_MS = TimeBudget.EXPIRY_MS;
+
+  /** After an outage the patience is stretched to this, in which switches connect again. */
+  private static final int RECONNECT_MS = 2_500;
 
   private record Due(long version, long atMs) {}
 
@@ -50,6 +53,9 @@ public final class PlanDelivery {
   private Catalog catalog = Catalog.EMPTY;
   private long tickedMs;
 
+  /** False just after the whole cluster has started, when every switch may yet connect. */
+  private boolean knowsWhoIsThere;
+
   /** Counts only the time in which this node runs, and has a majority. */
   private long servedMs;
 
@@ -61,9 +67,6 @@ public final class PlanDelivery {
   }
 
   void setCatalog(Catalog next) {
-    if (catalog == Catalog.EMPTY) {
-      seen.add(new Seen(next.enrolled().toBitSet(), servedMs));
-    }
     Plan plan = next.plan();
     if (plan.version() != catalog.plan().version()) {
       long bytes =
@@ -88,8 +91,15 @@ public final class PlanDelivery {
     seen.getLast().switches().or(switches);
   }
 
-  public void tick(long nowMs, boolean hasMajority) {
-    servedMs += hasMajority ? Math.min(nowMs - tickedMs, TimeBudget.PAUSE_TOLERANCE_MS) : 0;
+  /**
+   * @param sinceOutageMs how long the cluster has had a majority, which may be longer than this
+   *     node has run
+   */
+  public void tick(long nowMs, boolean hasMajority, long sinceOutageMs) {
+    boolean steady = sinceOutageMs >= RECONNECT_MS;
+    long passedMs = hasMajority ? Math.min(nowMs - tickedMs, TimeBudget.PAUSE_TOLERANCE_MS) : 0;
+    servedMs += steady ? passedMs : (passedMs * PATIENCE_MS + RECONNECT_MS / 2) / RECONNECT_MS;
+    knowsWhoIsThere |= (hasMajority && steady) || servedMs >= PATIENCE_MS;
     tickedMs = nowMs;
     plans.advanceTo(servedMs);
     lists.advanceTo(servedMs);
@@ -97,7 +107,7 @@ public final class PlanDelivery {
       seen.remove();
     }
     if (!isWhole(delivered)) {
-      BitSet awaited = new BitSet();
+      BitSet awaited = knowsWhoIsThere ? new BitSet() : catalog.enrolled().toBitSet();
       seen.forEach(each -> awaited.or(each.switches()));
       awaited.and(catalog.enrolled().toBitSet());
       delivered =

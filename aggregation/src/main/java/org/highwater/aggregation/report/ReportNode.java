@@ -171,7 +171,7 @@ public final class ReportNode {
       workers.holdBackOlderEpochs(
           mesh.isBehindSwitches() || watermark.isClosing(mesh.clusterTimeMs()));
       sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
-      ingest.delivery().tick(now, inTouch && mesh.hasMajority());
+      ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
       merges.tick();
       if (!log.awaitsClocks()) {

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 class PlanDeliveryTest {
   private final PlanDelivery delivery = new PlanDelivery();
   private long nowMs;
+  private long sinceOutageMs = 60_000;
 
   @BeforeEach
   void save() {
@@ -44,15 +45,25 @@ class PlanDeliveryTest {
   @Test
   void theWaitStandsStillInAnOutageAndThenEnds() {
     assertThat(deliveredAfter(60_000, false)).isEqualTo(1);
-    nowMs += 60_000;
     assertThat(deliveredAfter(2_000, true)).isEqualTo(1);
     assertThat(deliveredAfter(500, true)).isEqualTo(2);
   }
 
   @Test
+  void aSwitchThatWasNeverHeardOfIsWaitedForOnlyAtTheClustersStart() {
+    Plan plan = new Plan(2, 1, 0, 0, 5, List.of());
+    delivery.setCatalog(new Catalog(plan, DeviceSet.parse("0-4"), List.of(), Set.of()));
+    hear("b", "2-3", 2);
+    sinceOutageMs = 0;
+    assertThat(deliveredAfter(100, true)).isZero();
+    sinceOutageMs = 60_000;
+    assertThat(deliveredAfter(100, true)).isEqualTo(2);
+  }
+
+  @Test
   void aSwitchThatLetItsTimePassHoldsUpNoLaterVersion() {
     assertThat(delivery.least(new Delivery(2, 2), 1, 1)).isEqualTo(new Delivery(1, 1));
-    deliveredAfter(2_500, true);
+    deliveredAfter(1_500, true);
     setVersion(3);
     assertThat(delivery.least(new Delivery(3, 3), 1, 1)).isEqualTo(new Delivery(3, 3));
   }
@@ -60,7 +71,8 @@ class PlanDeliveryTest {
   private long deliveredAfter(int ms, boolean hasMajority) {
     for (int passed = 0; passed < ms; passed += 100) {
       nowMs += 100;
-      delivery.tick(nowMs, hasMajority);
+      sinceOutageMs = hasMajority ? sinceOutageMs + 100 : 0;
+      delivery.tick(nowMs, hasMajority, sinceOutageMs);
     }
     return delivery.delivered().planVersion();
   }
