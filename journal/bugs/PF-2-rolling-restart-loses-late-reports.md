@@ -23,6 +23,7 @@ What several deaths at once can still lose is [K-11](K-11-late-reports-miss-thei
 `OutagesTest.aLateReportIsRevisedAfterARollingRestart` failed before, and passes. `coordinatorsThatRestartInTurnHandTheReportsOn` restarts each as soon as the last is ready, while a contributor is dead.
 `aLateReportIsRevisedAfterAllCoordinatorsWereKilled` needs the switches' own copies, and `SendBufferTest` has their order.
 On real processes, `lab/promises/promise_scenarios.py rolling-restart` with seed 7502 passed with 0, 1, 2 and 3 restarts.
+In `lab chaos --seed 7303 --live --kinds kill-all --faults 1`, the exporting switches came into the epochs from before the kill, 26 and 30 s after their closes.
 
 ## Cost
 

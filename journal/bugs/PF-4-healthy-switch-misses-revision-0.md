@@ -31,6 +31,7 @@ Next, let a switch whose home says that copies are behind send them to its stand
 
 `KnownGapsTest.aBusySwitchLeavesAHomeWhoseLinkHasBecomeNarrow`, the cases for seeds 3, 22 and 48, and `MembershipViewTest.aCoordinatorWhoseLinkIsCrowdedDoesNotGetAHealthyPeerLeftOut` cover the fixes.
 Of 48 simulated cases with one link at 250 to 900 kbit/s, 7 lacked a switch before the last three changes, and 1 does now.
+On real processes, seed 7305 with 6 of its 36 faults had every switch in revision 0 of all 24 epochs. That is too few to show that a failure of 1 epoch in 70 is gone.
 
 `everyInvariantHoldsOnFullLinks` and `aNarrowLinkWithAShortQueueCostsNoHealthySwitchInAnySeed` are marked as expected to fail. Each runs seeds until one fails: 3 of 60 did in the first, and 3 of 200 in the second's first fault.
 
