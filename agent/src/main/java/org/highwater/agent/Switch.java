@@ -189,11 +189,13 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     while (!heldSeals.isEmpty() && source.isSettled(heldSeals.firstKey())) {
       Map.Entry<Long, byte[]> held = heldSeals.pollFirstEntry();
       byte[] frame = held.getValue();
+      String problem = "";
       if (!source.quality(held.getKey()).complete()) {
         frame = Frame.sealedAsPartial(frame);
         events.count("epochs_incomplete");
-        stats.withdrawn(held.getKey(), source.problem());
+        problem = source.problem();
       }
+      stats.released(clock.unixMs() - Epochs.closeMs(held.getKey()), problem);
       uplink.enqueue(held.getKey(), frame, true);
     }
   }

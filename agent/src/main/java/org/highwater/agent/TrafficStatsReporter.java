@@ -26,6 +26,8 @@ final class TrafficStatsReporter {
   private final int delayMs;
   private int helpers;
   private int countersPeak;
+  private int heldSealDelayMs;
+  private String heldSealProblem = "";
   private StatsMessage.@Nullable Builder dueStats;
   private StatsMessage.@Nullable Builder dueForecast;
   private @Nullable StartupSample startupSample;
@@ -87,11 +89,14 @@ final class TrafficStatsReporter {
     dueForecast = null;
   }
 
-  /** The epoch has turned out to be incomplete since it was sealed. */
-  void withdrawn(long epoch, String problem) {
-    if (dueStats != null && dueStats.getEpoch() == epoch) {
-      dueStats.setProblem(problem);
-    }
+  /**
+   * A seal that was held has left. The next message tells of it, since its own may have gone.
+   *
+   * @param problem empty unless the epoch has turned out to be incomplete
+   */
+  void released(long sourceDelayMs, String problem) {
+    heldSealDelayMs = (int) sourceDelayMs;
+    heldSealProblem = problem.isEmpty() ? heldSealProblem : problem;
   }
 
   /**
@@ -101,7 +106,14 @@ final class TrafficStatsReporter {
   void sendDue(long nowMs, Consumer<StatsMessage.Builder> addCounters) {
     if (dueStats != null && nowMs > Epochs.closeMs(dueStats.getEpoch()) + delayMs) {
       addCounters.accept(dueStats);
-      dueStats = offer(dueStats) ? null : dueStats;
+      dueStats.setSourceDelayMs(Math.max(dueStats.getSourceDelayMs(), heldSealDelayMs));
+      dueStats.setProblem(
+          dueStats.getProblem().isEmpty() ? heldSealProblem : dueStats.getProblem());
+      if (offer(dueStats)) {
+        dueStats = null;
+        heldSealDelayMs = 0;
+        heldSealProblem = "";
+      }
     }
     if (dueForecast != null && offer(TrafficStatsCodec.put(source.recentSampling(), dueForecast))) {
       dueForecast = null;

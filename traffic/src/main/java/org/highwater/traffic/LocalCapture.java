@@ -24,6 +24,8 @@ final class LocalCapture implements PipeWriter {
   private static final Pattern SNAPSHOT =
       Pattern.compile("\0(?:-s|--snapshot-length=?)\0?([1-9][0-9]{0,5})\0");
 
+  private static final Pattern INTERFACE = Pattern.compile("\0(?:-i|--interface=?)\0?([^\0/]+)\0");
+
   /** libpcap gives each frame a slot of the snapshot length, up to a whole IP packet, and this. */
   private static final int SLOT_HEADER_BYTES = 80;
 
@@ -31,7 +33,7 @@ final class LocalCapture implements PipeWriter {
 
   private final Path process;
 
-  private LocalCapture(Path process) {
+  LocalCapture(Path process) {
     this.process = process;
   }
 
@@ -63,6 +65,20 @@ final class LocalCapture implements PipeWriter {
     long bytes =
         Long.parseUnsignedLong(ring.group(2), 16) - Long.parseUnsignedLong(ring.group(1), 16);
     return bytes / (Math.min(frameBytes, LONGEST_SNAPSHOT) + SLOT_HEADER_BYTES);
+  }
+
+  /** These are the two counts that libpcap reports as dropped by the interface. */
+  @Override
+  public long cardDrops() {
+    Matcher card = INTERFACE.matcher(read(process, "cmdline"));
+    if (!card.find()) {
+      return 0;
+    }
+    String folder = "root/sys/class/net/" + card.group(1) + "/statistics/";
+    return Stream.of("rx_missed_errors", "rx_fifo_errors")
+        .map(name -> read(process, folder + name).strip())
+        .mapToLong(count -> count.isEmpty() ? 0 : Long.parseUnsignedLong(count))
+        .sum();
   }
 
   private static boolean isPromptTcpdump(Path process) {

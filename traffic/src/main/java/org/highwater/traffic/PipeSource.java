@@ -22,7 +22,6 @@ import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.live.Collector;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.PipeInput;
-import org.highwater.traffic.live.RecentMaximum;
 import org.highwater.traffic.live.RecordQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,9 +57,6 @@ final class PipeSource implements RecordSource {
    */
   private static final int SETTLE_MS = 500;
 
-  /** Disorder is remembered for one or two of these, which is at most three epochs. */
-  private static final int DISORDER_WINDOW_MS = 7_500;
-
   /** So long after its close an epoch is given up, just before no revision would take it. */
   private static final int GIVE_UP_MS = Epochs.LATE_REPORT_MS - 2_000;
 
@@ -95,9 +91,7 @@ final class PipeSource implements RecordSource {
   private final IncompleteEpochs losses = new IncompleteEpochs();
   private final LossCounts lossCounts = new LossCounts();
 
-  /** How far records have lately been behind those before them. */
-  private final RecentMaximum disorderMs = new RecentMaximum(DISORDER_WINDOW_MS);
-
+  private final Disorder disorder = new Disorder(SETTLE_MS);
   private final LossLog log = new LossLog();
 
   private @Nullable PipeInput input;
@@ -130,6 +124,10 @@ final class PipeSource implements RecordSource {
 
   private long sealedEpoch;
 
+  // The card's count of drops, and when it was last read.
+  private long cardDrops;
+  private long cardReadMs;
+
   /** For a pipe whose writer cannot be seen. */
   PipeSource(String name, Opener opener, SourceOptions options, int delayMs, Clock clock) {
     this(name, opener, () -> PipeWriter.UNSEEN, options, delayMs, clock);
@@ -160,7 +158,7 @@ final class PipeSource implements RecordSource {
 
   @Override
   public synchronized void read(RecordBatch batch) {
-    disorderMs.add(0, clock.monotonicMs());
+    disorder.add(0, clock.monotonicMs());
     if (!held.isEmpty()
         && clock.monotonicMs() - heldSinceMs >= holdMs()
         && requireNonNull(input).isDrainedFor(0)) {
@@ -213,7 +211,7 @@ final class PipeSource implements RecordSource {
 
   /** How far into an epoch its first records wait for stragglers. */
   private long holdMs() {
-    return Math.max(DISORDER_MS, disorderMs.get() + disorderMs.get() / 4);
+    return Math.max(DISORDER_MS, disorder.expectedMs() * 5 / 4);
   }
 
   @Override
@@ -221,6 +219,7 @@ final class PipeSource implements RecordSource {
     long nowMs = clock.unixMs();
     long closeMs = Epochs.closeMs(epoch);
     boolean ended = input == null || lastEpoch != Long.MAX_VALUE;
+    checkCard(nowMs);
     if (!ended && nowMs < closeMs + GIVE_UP_MS) {
       return losses.gap(epoch) != null
           || (stragglersAreIn(closeMs, nowMs) && lossCounts.havePassed(closeMs));
@@ -231,6 +230,16 @@ final class PipeSource implements RecordSource {
       lossCounts.giveUp(closeMs);
     }
     return true;
+  }
+
+  private void checkCard(long nowMs) {
+    long drops = writer.cardDrops();
+    if (drops > cardDrops) {
+      counters.add(Counter.CARD_DROPS, drops - cardDrops);
+      lose(Counter.CARD_DROPS, cardReadMs, nowMs);
+    }
+    cardDrops = drops;
+    cardReadMs = nowMs;
   }
 
   private boolean stragglersAreIn(long closeMs, long nowMs) {
@@ -267,6 +276,7 @@ final class PipeSource implements RecordSource {
     queuedMs = 0;
     passedMs = 0;
     promisedMs = 0;
+    cardReadMs = clock.unixMs();
     firstEpoch = input == null ? Long.MAX_VALUE : Epochs.at(clock.unixMs());
     lastEpoch = lastEpoch == Long.MAX_VALUE ? lastEpoch : Long.MIN_VALUE;
     notifyAll();
@@ -356,6 +366,8 @@ final class PipeSource implements RecordSource {
   private synchronized void begin(PipeInput pipe, PipeWriter found) {
     input = pipe;
     writer = found;
+    cardDrops = writer.cardDrops();
+    cardReadMs = clock.unixMs();
     backlog = new CaptureBacklog(delayMs, writer);
     firstEpoch = Epochs.at(clock.unixMs());
   }
@@ -408,7 +420,7 @@ final class PipeSource implements RecordSource {
       batch.timeMs[row] += options.shiftMs();
       long behindMs = Math.min(Math.max(latestMs, passedMs), nowMs) - batch.timeMs[row];
       if (behindMs > 0 && behindMs <= SourceOptions.MAX_EXPORT_DELAY_MS) {
-        disorderMs.add(behindMs, monotonicMs);
+        disorder.add(behindMs, monotonicMs);
       }
       if (!closed && admit(batch.timeMs[row], nowMs)) {
         enqueue(batch, row, nowMs);
@@ -505,6 +517,7 @@ final class PipeSource implements RecordSource {
       case CAPTURE_BACKLOGS ->
           "the capture was held up for so long that its buffer may have overflowed; give tcpdump -s 160 -B 65536, and if its writer holds frames back, raise export_delay_ms";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
+      case CARD_DROPS -> "the network card dropped packets; enlarge its ring with ethtool -G";
       case FRAMES_DAMAGED -> "frames are cut short within their headers; capture 160 bytes of each";
       case FRAMES_UNKNOWN_LINK ->
           "an interface's link type cannot be read; leave it out of the capture or of edge_interfaces";

@@ -11,4 +11,9 @@ interface PipeWriter {
   default long bufferFrames() {
     return CaptureBacklog.DOCUMENTED_FRAMES;
   }
+
+  /** The frames that its network card has had no room for, so far; 0 if that cannot be seen. */
+  default long cardDrops() {
+    return 0;
+  }
 }

@@ -18,6 +18,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.export.ExportSink;
+import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.Exporters.Exporter;
 import org.jspecify.annotations.Nullable;
@@ -235,9 +236,6 @@ public final class Collector {
 
   /** The evidence that the open epoch, which is due, still lacks; null if it has all. */
   private @Nullable Doubt doubt() {
-    if (exporters.awaited(each -> true) == null) {
-      return new Doubt(Counter.EXPORTER_SILENCES, "an exporter", patienceMs());
-    }
     if (settings.streams() > 1 && exporters.allAwaited().size() < settings.streams()) {
       return new Doubt(Counter.EXPORTER_SILENCES, "one of the stated streams", patienceMs());
     }
@@ -245,8 +243,11 @@ public final class Collector {
     if (lacking != null) {
       return new Doubt(Counter.EXPORTER_SILENCES, lacking.id, patienceMs(lacking));
     }
+    if (exporters.awaited(each -> each.heardTraffic) == null) {
+      return new Doubt(Counter.EXPORTER_SILENCES, "an exporter", patienceMs());
+    }
     lacking =
-        exporters.awaited(each -> each.carriesFlows && !each.statedTimeout && !each.showedTimeout);
+        exporters.awaited(each -> mayHoldFlows(each) && !each.statedTimeout && !each.showedTimeout);
     if (lacking != null && !settings.timeoutStated()) {
       return new Doubt(Counter.EXPORTER_TIMEOUT_UNKNOWN, lacking.id, patienceMs());
     }
@@ -274,6 +275,11 @@ public final class Collector {
         && drainedMs >= stream.stalls.settledMs()
         && (!stream.carriesFlows
             || drainedMs >= Math.min(stream.stalls.firstRecordByMs(), lastMomentMs));
+  }
+
+  /** A stream that is only remembered may export flows, until its traffic shows otherwise. */
+  private boolean mayHoldFlows(Exporter stream) {
+    return stream.heardTraffic ? stream.carriesFlows : settings.protocol() == Protocol.FLOWS;
   }
 
   private boolean delayIsFixed() {
@@ -358,7 +364,9 @@ public final class Collector {
     previousMs = exporter.heardMs;
     exporter.heardMs = earliestArrivalMs();
     boolean changed = exporter.superseded;
-    exporter.superseded = false;
+    if (exporter.superseded) {
+      exporters.revive(exporter);
+    }
     exporter.stalls.heard(earliestArrivalMs(), nowMs);
     lastHeardMs = nowMs;
     exportMs = 0;
@@ -369,9 +377,9 @@ public final class Collector {
       lose(Counter.EXPORTER_ARRIVALS);
     }
     byte[] preamble = exporter.stream.preamble();
-    if (exporter.stream.read(datagram, length, sink) && !exporter.carriesTraffic) {
-      exporter.carriesTraffic = true;
-      exporters.supersedeOthers(id);
+    exporter.heardTraffic |= exporter.stream.read(datagram, length, sink);
+    if (exporter.heardTraffic && !exporter.carriesTraffic) {
+      exporters.arrive(exporter);
       lose(Counter.EXPORTER_ARRIVALS);
       changed = true;
     }
@@ -391,14 +399,14 @@ public final class Collector {
 
   /** Takes what the datagram's header and its arrival show of how far its stream has come. */
   private void checkTiming(Exporter stream) {
-    boolean byArrival = settings.stampByArrival() || !stream.carriesFlows;
+    boolean byArrival = settings.stampByArrival() || !mayHoldFlows(stream);
     if (byArrival ? !headerAgrees(stream.clockLagMs, MAX_SKEW_MS) : !clockIsSound()) {
       lose(byArrival ? Counter.EXPORTER_STALLS : Counter.EXPORTER_CLOCK_WRONG);
       stream.stalls.mistimed(nowMs);
       stream.clockLagMs = nowMs - exportMs - HEADER_ERROR_MS / 2;
     } else if (byArrival && stream.stalls.endsInterruption()) {
       lose(Counter.EXPORTER_STALLS);
-    } else if (!stream.carriesFlows && stream.stalls.endsSamplerSilence()) {
+    } else if (!mayHoldFlows(stream) && stream.stalls.endsSamplerSilence()) {
       lose(Counter.EXPORTER_STALLS);
     }
     if (byArrival) {

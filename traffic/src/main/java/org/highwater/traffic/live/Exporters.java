@@ -2,6 +2,7 @@ package org.highwater.traffic.live;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -64,11 +65,18 @@ final class Exporters {
     /** It is known from before the switch started, and has not been heard since. */
     boolean remembered;
 
+    /** Its traffic since the switch started has shown what it exports, and how it samples. */
+    boolean heardTraffic;
+
     /** The {@link ExportStream#preamble} in hex, as it was last saved. */
     String preamble = "";
 
-    /** Whether it has been silent since its domain began to export from another port. */
+    /** Whether it has been silent since a stream from another port took its place. */
     boolean superseded;
+
+    // The listener's count of datagrams at its first traffic, and when it was last heard.
+    private long firstDatagram;
+    private long lastDatagram;
 
     private Exporter(StreamId id, ExportStream stream) {
       this.id = id;
@@ -82,6 +90,7 @@ final class Exporters {
 
   private final Map<StreamId, Exporter> byId = new HashMap<>();
   private final Function<StreamId, ExportStream> newStream;
+  private long datagrams;
 
   Exporters(Function<StreamId, ExportStream> newStream) {
     this.newStream = newStream;
@@ -112,15 +121,41 @@ final class Exporters {
       exporter = new Exporter(id, newStream.apply(id));
       byId.put(id, exporter);
     }
+    if (exporter != null) {
+      exporter.lastDatagram = ++datagrams;
+    }
     return exporter;
   }
 
+  /** Waits from now on for a stream that has begun to carry traffic. */
+  void arrive(Exporter stream) {
+    stream.carriesTraffic = true;
+    stream.firstDatagram = datagrams;
+    supersedeOne(stream);
+  }
+
+  /** Waits again for a stream that was taken to have restarted, and is alive after all. */
+  void revive(Exporter stream) {
+    stream.superseded = false;
+    supersedeOne(stream);
+  }
+
   /**
-   * Takes a new stream for the restart of any that differ from it only in their source port. One of
-   * those that is alive after all is waited for again from its next datagram.
+   * Streams that differ only in their source port may be runs of one exporter, or of several on one
+   * host. The newest is taken for the restart of just one: that which has been silent for longest,
+   * if any has been silent ever since.
    */
-  void supersedeOthers(StreamId successor) {
-    byId.forEach((id, exporter) -> exporter.superseded |= id.differsOnlyInPort(successor));
+  private void supersedeOne(Exporter heard) {
+    List<Exporter> others =
+        byId.values().stream().filter(each -> each.id.differsOnlyInPort(heard.id)).toList();
+    long newest =
+        others.stream()
+            .mapToLong(each -> each.firstDatagram)
+            .reduce(heard.firstDatagram, Math::max);
+    others.stream()
+        .filter(each -> each.isAwaited() && each.lastDatagram < newest)
+        .min(Comparator.comparingLong(each -> each.lastDatagram))
+        .ifPresent(quietest -> quietest.superseded = true);
   }
 
   /** A stream that is waited for and meets the condition; null if there is none. */
