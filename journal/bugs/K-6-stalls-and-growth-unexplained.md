@@ -1,23 +1,30 @@
-# K-6. Stalls and growth whose fix is only inferred
-
-**Open.** A leader's stall of 22 s, and a process of 1,000 switches that grew to 10 GB, were each seen once and never reproduced. No test shows either, so it has no marked test.
+# K-6. Stalls and growth whose fix was only inferred
 
 ## How it showed
 
-A resumed leader held a third of the answers for 22 s. In `churn`, a process of 1,000 switches grew to 10.2 GB in 11 minutes, twice its usual size. There had been no soak since the report path was rewritten.
+A resumed leader held a third of the answers for 22 s. In `churn`, a process of 1,000 switches grew to 10.2 GB in 11 minutes, twice its usual size. Each was seen once. There had been no soak since the report path was rewritten.
 
 ## Cause
 
-Not known. One possible cause of the stall was removed. [S-4](S-4-cancelled-queries-run-for-ever.md), by which a switch ran cancelled queries for ever, may explain the growth, but that has not been shown.
+**The growth** is the collector's, as far as a run of a tenth of the size can show. [A process of 100 switches](../runs/soak.md#why-a-process-of-many-switches-grows) rose from 715 to 1,201 MB in `churn`, within a heap
+whose size never changed, and only 229 MB were live. [S-4](S-4-cancelled-queries-run-for-ever.md) was a real leak, but it needs a switch that is away, which `churn` does not have.
+
+**The stall** was [a coordinator that heard the leader and could not call it](../log-transport.md#a-coordinator-that-heard-the-leader-and-could-not-call-it), and still said that it was ready. One way into that state was reproduced and removed.
+That it was the way of that one run remains an inference, since there is no thread dump.
 
 ## Fix
 
-No fix has been made. The next step is a soak on an idle machine, with switches that go away for minutes and a rolling restart, and `churn` at full size.
+Neither needed a new fix. A coordinator in that state leaves the view within 1.8 s, however it got there. The other periodic tasks were read for the same fault, an exception that ends them for good, and each catches it.
+
+Reading for state that is not bounded found two ways to exhaust a coordinator's heap, which are fixed: [R-13](R-13-large-plan-fills-the-heap.md) and [A-14](A-14-old-lists-keep-their-labels.md).
 
 ## Test
 
-[An hour's soak with churn](../runs/soak.md#again-after-the-first-fixes) kept memory and disk flat, with no stall. It had no faults.
+`GrowthTest` runs 16 virtual minutes of churn of queries and lists, with switches that are paused or cut off for two minutes. No collection in a switch or a report path may be much larger at the end than after four minutes.
+It fails if the fix of S-4 is taken out. `MembershipIT.aFollowerThatHearsTheLeaderButCannotAppendIsOutOfTouch` holds the stall's state.
+
+[An hour's soak with faults](../runs/soak.md#with-faults), on 91 switches, kept memory, disk and upstream bytes flat. After six pauses of the leader the longest wait was 1.2 s. Five other epochs were late, by up to 4.6 s, while other work filled its cores.
 
 ## Cost
 
-None, since nothing has been changed.
+None.

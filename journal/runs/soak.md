@@ -46,3 +46,45 @@ other tests, at a load average of 25 to 70, and had 17 of those cores for its la
 | the wait | 60 ms | 86 ms |
 
 It admitted 143 of 150 queries at first, and 3,481 of 3,636 arrivals. All 101,710 answers were `ok`, with every switch, and the slowest was read after 358 ms. None was missing, and none of the 3,258 that were counted exactly was wrong.
+
+## With faults
+
+```
+lab/promises/soak.py DIR
+```
+
+One run at `f3a83809`, with seed 403105: three coordinators, and 91 switches in four processes, one of which had a single switch. It had three cores, which builds and other tests shared, on a machine with a load average of 18 to 110.
+In the hour 3,213 queries were saved and 3,172 cancelled, and lists were changed 319 times. Thirty switches were paused for three minutes six times, and thirty others were dead for two minutes six times.
+The leader was paused for 5 s six times. The coordinators were restarted in turn from the seventh minute on.
+
+**It passed: memory, disk and upstream bytes stayed flat, and no answer was missing.**
+
+| medians | first third | middle third | last third |
+| --- | ---: | ---: | ---: |
+| the three coordinators' live heaps, MB | 85 to 96 | 91 to 103 | 92 to 105 |
+| their resident memory, MB | 856 to 1,068 | 1,021 to 1,125 | 1,055 to 1,159 |
+| their disks, MB | 2.4 to 2.5 | 2.8 to 3.1 | 3.2 to 3.3 |
+| the live heap of a process of 30 switches, MB | 36 to 37 | 37 to 39 | 38 to 39 |
+| its resident memory, MB | 280 to 306 | 281 to 306 | 279 to 301 |
+| the single switch's live heap and resident memory, MB | 10, 83 | 10, 84 | 9, 84 |
+| upstream bytes of all switches, kB a second | 253 | 260 | 262 |
+
+Threads and open files were level too. The disks gained 0.4 MB in each third, which we take to be the audit log. It is limited to a million entries.
+Class histograms showed two things still growing at the end, and both have a limit: the outcomes of commands (20,000) and the cache in `PairLevels` (8,192).
+
+After the leader's pauses the longest wait was 1.2 s. **In 5 of 722 epochs an answer came after 3 s,** the latest after 7.6 s, and in one of them 33 answers were `no_data`. The other 27,728 were `ok`.
+None of those epochs had a fault of a coordinator. Two came while a build and a fuzz test ran on the same cores, and all three coordinators logged pauses of about half a second. Three came while another cluster and unit tests did.
+So the run says nothing about the deadline, and the script allows 10 s.
+
+### Why a process of many switches grows
+
+`lab bench churn --switches 100 --switches-per-process 100` ran beside the soak's last minutes, with seed 295565, and with the JVM's log of collections on. It ends `FAILED`, because so small a fleet admits only half of the mix.
+
+| after | resident, MB | heap that the JVM had reserved, MB | in use after a young collection, MB |
+| --- | ---: | ---: | ---: |
+| 1.5 minutes | 715 | 1,045 | 354 |
+| 3.5 minutes | 880 | 1,045 | 350 |
+| 10 minutes | 1,201 | 1,045 | 436 |
+
+A full collection then left 229 MB. So resident memory rises as the collector comes to use all of the heap that it took at the start, which is five times what is live. That makes 12 MB a switch,
+where the run that raised the question had 10 MB. The lab lets such a process take 16 MB a switch. It was not run again with 1,000 switches.
