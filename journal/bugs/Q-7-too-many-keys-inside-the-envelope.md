@@ -25,8 +25,7 @@ Distinct counts are left out, since `superspreaders` has room for 21,499 keys th
 ## Test
 
 In `OverbookingTest`, `trafficThatWasSeenGetsNoEnvelopeWithMoreKeysThanAnAnswerCanList`, `noEnvelopeGrowsToMoreKeysThanAnAnswerCanList`, `anIdleNetworkPromisesNoMoreTrafficThanAnAnswerCanList`
-and `aListIsRefusedIfAnAnswerCouldThenNotListItsKeys` fail without the fixes and pass with them. `aDistinctCountGetsNoEnvelopeWithMoreKeysThanAnAnswerCanList` shows what remains, and is marked as expected to fail. REAL7
-On real processes the list got a 422, and the idle network's query was degraded only outside its envelope.
+and `aListIsRefusedIfAnAnswerCouldThenNotListItsKeys` fail without the fixes and pass with them. `aDistinctCountGetsNoEnvelopeWithMoreKeysThanAnAnswerCanList` shows what remains, and is marked as expected to fail. On real processes the botnet's query and the list got a 422, and the idle network's query was degraded only outside its envelope.
 
 ## Cost
 

@@ -36,7 +36,7 @@ Reserving every envelope at every switch would cost more than the last row, and 
 ## Test
 
 In `InsideEnvelopeTest`, `theSamePacketsFromForgedSourcesAreAnsweredAsAsked` and `aFloodOfLongKeysIsReportedBeforeTheClose` fail without the fix and pass with it. `aBotnetOfTheMostExpensiveSizeIsAnsweredAsAsked` and
-`customersThatAllMoveToOneSwitchAreAnsweredAsAsked` show what remains, and are marked as expected to fail. REAL8
+`customersThatAllMoveToOneSwitchAreAnsweredAsAsked` show what remains, and are marked as expected to fail. On real processes, the first case now has 2 queries admitted where it had 47, and both were `ok` in the flood.
 
 ## Cost
 

@@ -33,12 +33,17 @@ The only ways out are to refuse every share on samples, or to leave a healthy sw
 ## Test
 
 In `InsideEnvelopeTest`, `theEpochInWhichAStormEndsIsAnsweredAsAsked` and `sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost` fail without the fixes and pass with them.
-`soAreSharesThatLeaveNothingSpare` and `aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` show what remains, and are marked as expected to fail. REAL9
+`soAreSharesThatLeaveNothingSpare` and `aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` show what remains, and are marked as expected to fail. On real processes, all 5 counts were `ok` in the storm's last epoch, and so were all 16 shares when 80 of 120 switches were killed.
 
 ## Cost
 
 Every epoch of a storm now costs what its first does, and what is *beyond* its envelope is less accurate. These figures are for the second epoch of a tripled storm (`lab study storm --workload wide,seed=1 --one-in 3`):
 
-STORMTABLE
+| | `ok` of 495 | worst epsilon, times that asked | million pairs | ms to the last seal |
+| --- | ---: | ---: | ---: | ---: |
+| before | 467 | 4 | 14.1 | 948 |
+| after | 407 | 231 | 20.6 | 1,260 |
+
+The last figure is over the 1.2 s that the study allows and the 1.22 s that a switch plans for. What a storm's first epoch risks for the deadline at full size, every epoch of it now risks. That was not measured.
 
 A full switch that was held up also catches up more slowly in a storm. A large fleet with few queries sends more reports, by at most 40 million an epoch.
