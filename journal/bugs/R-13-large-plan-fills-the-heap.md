@@ -16,7 +16,7 @@ counts for 2 s, and a silent one is sent a plan only while the window is nearly 
 
 ## Test
 
-In `PlanSenderTest`, 1.7 GB was on its way at once without the fix, and under 70 MB is with it. On real processes, with the same heap, the coordinator lived.
+In `PlanSenderTest`, 1.7 GB was on its way at once without the fix, and under 70 MB is with it. On real processes, with the same heap, the coordinator lived in both of two runs. In the longer, all 300 switches were back in the seventh answer, on three cores that another cluster shared.
 
 ## Cost
 

@@ -20,6 +20,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Against pmacct and packet sampling](against-packet-sampling.md)
 - [The scenarios at full size](scenarios.md)
 - [An hour's soak](soak.md)
+- [Extreme requests](fuzz.md)
 - [How cost grows with switches and queries](growth.md)
 - [`kestrel`: 4,000 switches on separate machines](kestrel.md), with storms and faults
 - [`kestrel` and `growth` with the merge in shards](kestrel-with-shards.md)
