@@ -23,6 +23,8 @@ import org.slf4j.LoggerFactory;
 public final class KernelSockets {
   private static final int SOL_TCP = 6;
   private static final int TCP_INFO = 11;
+  private static final int SND_MSS_AT = 16;
+  private static final int UNACKED_SEGMENTS_AT = 24;
   private static final int BYTES_ACKED_AT = 120;
   private static final int NOTSENT_BYTES_AT = 144;
   private static final int BYTES_SENT_AT = 200;
@@ -56,15 +58,21 @@ public final class KernelSockets {
       return null;
     }
     try {
-      ByteBuffer info = socket.config().getOption(INFO).order(ByteOrder.nativeOrder());
-      long resent = info.getLong(BYTES_RETRANS_AT);
-      // The SYN is among the acknowledged bytes, and not among those sent.
-      long acknowledged = Math.max(0, info.getLong(BYTES_ACKED_AT) - 1);
-      long unacknowledged = Math.max(0, info.getLong(BYTES_SENT_AT) - resent - acknowledged);
-      return new Connection.Transmission(
-          info.getInt(NOTSENT_BYTES_AT), Math.toIntExact(unacknowledged), resent);
+      return read(socket.config().getOption(INFO).order(ByteOrder.nativeOrder()));
     } catch (ChannelException closedMeanwhile) {
       return null;
     }
+  }
+
+  static Connection.Transmission read(ByteBuffer info) {
+    long resent = info.getLong(BYTES_RETRANS_AT);
+    // The SYN is among the acknowledged bytes, and not among those sent.
+    long acknowledged = Math.max(0, info.getLong(BYTES_ACKED_AT) - 1);
+    long unacknowledged = Math.max(0, info.getLong(BYTES_SENT_AT) - resent - acknowledged);
+    // A segment that this host's own queue or firewall refuses is later sent as if it were new. It
+    // is then twice among the bytes sent, and would seem unacknowledged for ever.
+    long inFlight = (long) info.getInt(UNACKED_SEGMENTS_AT) * info.getInt(SND_MSS_AT);
+    return new Connection.Transmission(
+        info.getInt(NOTSENT_BYTES_AT), Math.toIntExact(Math.min(unacknowledged, inFlight)), resent);
   }
 }

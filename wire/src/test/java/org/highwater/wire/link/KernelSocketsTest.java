@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,6 +54,28 @@ class KernelSocketsTest {
     } finally {
       threads.shutdownGracefully();
     }
+  }
+
+  /** The figures are a real socket's, after a second behind a short queue at its own interface. */
+  @Test
+  void whatTheHostItselfDroppedIsNotWaitedForOnceAllIsAcknowledged() {
+    assertThat(KernelSockets.read(tcpInfo(354_176, 176_656, 160_001, 0)))
+        .isEqualTo(new Connection.Transmission(0, 0, 176_656));
+  }
+
+  @Test
+  void whatIsInFlightIsWaitedFor() {
+    assertThat(KernelSockets.read(tcpInfo(10_000, 2_000, 5_001, 3)))
+        .isEqualTo(new Connection.Transmission(0, 3_000, 2_000));
+  }
+
+  private static ByteBuffer tcpInfo(long sent, long resent, long acknowledged, int segments) {
+    return ByteBuffer.allocate(216)
+        .putInt(16, 1_448)
+        .putInt(24, segments)
+        .putLong(120, acknowledged)
+        .putLong(200, sent)
+        .putLong(208, resent);
   }
 
   private static int outstandingIn(Channel socket) {
