@@ -253,7 +253,7 @@ final class Merge {
     return pieces.size() > 1 ? parts : DividedTask.done(parts.runHere());
   }
 
-  private static boolean ran(Runnable piece) {
+  static boolean ran(Runnable piece) {
     piece.run();
     return true;
   }

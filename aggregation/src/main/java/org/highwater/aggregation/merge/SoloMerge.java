@@ -10,11 +10,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
+import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.KeyAllowance;
@@ -30,11 +34,29 @@ import org.slf4j.LoggerFactory;
 /**
  * First answers of one epoch over some of the switches that this coordinator holds whole, the
  * busiest first. It takes the steps of a {@link Merge} with a single participant, so its answers
- * are as true. But it passes no message, each answer needs only one turn of one worker, and it
- * proposes nothing. Used by one thread.
+ * are as true. But it passes no message, and it proposes nothing. An answer needs only one turn of
+ * one worker, unless it has so many rows that all workers share them. Used by one thread.
  */
 public final class SoloMerge {
   private static final Logger LOG = LoggerFactory.getLogger(SoloMerge.class);
+
+  /** The answers that a worker has made, and the work in several pieces that it has left. */
+  private record Outcome(List<Answer> made, List<DividedTask<Outcome>> left) {
+    static final Outcome NOTHING = new Outcome(List.of(), List.of());
+
+    static Outcome of(List<Outcome> some) {
+      return new Outcome(
+          some.stream().flatMap(each -> each.made().stream()).toList(),
+          some.stream().flatMap(each -> each.left().stream()).toList());
+    }
+
+    /** Goes on at once, unless the task is in several pieces. */
+    static <T> Outcome after(DividedTask<T> task, Function<T, Outcome> next) {
+      return task.pieces().size() > 1
+          ? new Outcome(List.of(), List.of(task.then(next)))
+          : next.apply(task.runHere());
+    }
+  }
 
   private final Merge merge;
   private final List<Contribution> busiestFirst;
@@ -113,13 +135,37 @@ public final class SoloMerge {
     }
     for (List<PlannedQuery> group :
         merge.queries.values().stream().collect(Collectors.groupingBy(merge::groupOf)).values()) {
-      merge.run(
-          () -> answersTo(group, contributors, indexes, batches),
-          made -> made.forEach(answer -> answers.put(answer.query(), answer)));
+      merge.run(() -> answersTo(group, contributors, indexes, batches), this::take);
     }
   }
 
-  private List<Answer> answersTo(
+  private void take(Outcome outcome) {
+    outcome.made().forEach(answer -> answers.put(answer.query(), answer));
+    for (DividedTask<Outcome> task : outcome.left()) {
+      AtomicInteger left = new AtomicInteger(task.pieces().size());
+      for (Runnable piece : task.pieces()) {
+        merge.run(
+            () -> attempt(() -> Merge.ran(piece), false),
+            ran -> {
+              if (ran && left.decrementAndGet() == 0) {
+                merge.run(() -> attempt(task.join(), Outcome.NOTHING), this::take);
+              }
+            });
+      }
+    }
+  }
+
+  /** If the work throws, the other measurements are still answered. */
+  private static <T> T attempt(Supplier<T> work, T otherwise) {
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      LOG.error("A measurement could not be merged", e);
+      return otherwise;
+    }
+  }
+
+  private Outcome answersTo(
       List<PlannedQuery> queries,
       List<Contributor> contributors,
       Map<Integer, Integer> indexes,
@@ -133,7 +179,7 @@ public final class SoloMerge {
       devices[index] = each.device();
       rates[index] = each.seal().samplingRate();
     }
-    List<Answer> made = new ArrayList<>();
+    List<Outcome> outcomes = new ArrayList<>();
     merge
         .answers
         .byContributors(queries, contributors)
@@ -143,26 +189,25 @@ public final class SoloMerge {
                   alike.stream()
                       .collect(Collectors.groupingBy(query -> query.measurement().id()))
                       .values()) {
-                try {
-                  RowScan all =
-                      new RowScan(
-                          merge.rows.schema(),
-                          ofMeasurement.get(0).measurement(),
-                          devices,
-                          rates,
-                          merge.request.getSeed());
-                  made.addAll(answersTo(ofMeasurement, eligible, all, batches));
-                } catch (RuntimeException e) {
-                  // The other measurements are still answered.
-                  LOG.error("A measurement could not be merged", e);
-                }
+                Supplier<RowScan> all =
+                    () ->
+                        new RowScan(
+                            merge.rows.schema(),
+                            ofMeasurement.get(0).measurement(),
+                            devices,
+                            rates,
+                            merge.request.getSeed());
+                outcomes.add(
+                    attempt(
+                        () -> answersTo(ofMeasurement, eligible, all.get(), batches),
+                        Outcome.NOTHING));
               }
             });
-    return made;
+    return Outcome.of(outcomes);
   }
 
   /** All the queries have one measurement, and could have the same contributors. */
-  private List<Answer> answersTo(
+  private Outcome answersTo(
       List<PlannedQuery> queries, List<Contributor> eligible, RowScan all, List<RowBatch> batches) {
     AnswerBuilder.Basis basis = AnswerBuilder.Basis.of(eligible);
     ErrorSummary declared = all.only(basis.devices()::contains).declared(batches);
@@ -184,16 +229,20 @@ public final class SoloMerge {
           .computeIfAbsent(question.basis().devices(), unused -> new ArrayList<>())
           .add(question);
     }
-    List<Answer> made = new ArrayList<>();
+    List<Outcome> outcomes = new ArrayList<>();
     byContributors.forEach(
-        (devices, questions) -> {
-          KeyTable keys = heavyKeys(questions, all.only(devices::contains), batches);
-          int[] allowed = takeKeys(questions, keys);
-          for (int i = 0; i < allowed.length; i++) {
-            made.add(merge.answers.answer(questions.get(i), keys, allowed[i]));
-          }
-        });
-    return made;
+        (devices, questions) ->
+            outcomes.add(scan(questions, all.only(devices::contains), batches)));
+    return Outcome.of(outcomes);
+  }
+
+  private Outcome answersFrom(List<AnswerBuilder.Question> questions, KeyTable keys) {
+    List<Answer> made = new ArrayList<>();
+    int[] allowed = takeKeys(questions, keys);
+    for (int i = 0; i < allowed.length; i++) {
+      made.add(merge.answers.answer(questions.get(i), keys, allowed[i]));
+    }
+    return new Outcome(made, List.of());
   }
 
   /** How many keys each may list. Measurements are served in turn, since none waits for another. */
@@ -213,37 +262,47 @@ public final class SoloMerge {
     }
   }
 
-  private KeyTable heavyKeys(
+  private Outcome scan(
       List<AnswerBuilder.Question> questions, RowScan rows, List<RowBatch> batches) {
     long query = questions.get(0).wanted().query().number();
     ErrorSummary declared = questions.get(0).declared();
     KeyTable keys = merge.newTable(query);
     long words = batches.stream().mapToLong(rows::words).sum();
-    if (words > 0 && questions.stream().anyMatch(AnswerBuilder.Question::needsKeys)) {
-      long cutoff =
-          questions.stream()
-              .filter(AnswerBuilder.Question::needsKeys)
-              .mapToLong(AnswerBuilder.Question::cutoff)
-              .min()
-              .orElseThrow();
-      Scan scan =
-          Scan.newBuilder()
-              .setQuery(query)
-              .setLevel(declared.level())
-              .setCutoff(cutoff)
-              .setPartitions(1)
-              .setBuckets(Sketch.sizeFor((double) declared.mass(), cutoff, words))
-              .build();
-      RowScan.Sketched sketched = rows.sketch(batches, scan, 0).runHere();
-      byte[] sketch = sketched.sketch().toBytes().toByteArray();
-      long[] candidates = Sketch.bitsOf(Sketch.candidates(List.of(sketch), scan.getBuckets()));
-      List<byte[]> counts =
-          rows.count(batches, scan, 0, candidates, sketched.slices()).runHere().stream()
-              .map(ByteString::toByteArray)
-              .toList();
-      keys.addSums(new Reducer(merge, 0, 0).totals(scan, counts).runHere().toByteArray());
+    if (words == 0 || questions.stream().noneMatch(AnswerBuilder.Question::needsKeys)) {
+      return answersFrom(questions, keys);
     }
-    return keys;
+    long cutoff =
+        questions.stream()
+            .filter(AnswerBuilder.Question::needsKeys)
+            .mapToLong(AnswerBuilder.Question::cutoff)
+            .min()
+            .orElseThrow();
+    Scan scan =
+        Scan.newBuilder()
+            .setQuery(query)
+            .setLevel(declared.level())
+            .setCutoff(cutoff)
+            .setPartitions(1)
+            .setBuckets(Sketch.sizeFor((double) declared.mass(), cutoff, words))
+            .build();
+    Function<ByteString, Outcome> answer =
+        totals -> {
+          keys.addSums(totals.toByteArray());
+          return answersFrom(questions, keys);
+        };
+    Function<List<ByteString>, Outcome> reduce =
+        counts ->
+            Outcome.after(
+                new Reducer(merge, 0, 0)
+                    .totals(scan, counts.stream().map(ByteString::toByteArray).toList()),
+                answer);
+    return Outcome.after(
+        rows.sketch(batches, scan, 0),
+        sketched -> {
+          byte[] sketch = sketched.sketch().toBytes().toByteArray();
+          long[] candidates = Sketch.bitsOf(Sketch.candidates(List.of(sketch), scan.getBuckets()));
+          return Outcome.after(rows.count(batches, scan, 0, candidates, sketched.slices()), reduce);
+        });
   }
 
   /** Null unless it has been made, and has some contributor. */
