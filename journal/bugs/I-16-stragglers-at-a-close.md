@@ -1,6 +1,6 @@
 # I-16. A pipe dropped packets that were slightly out of order across a close
 
-**Open.** A packet that reaches a pipe over 500 ms after its epoch's close, and later than any recent disorder, comes after the seal. It is dropped and counted as `records_late`, and its epoch's `ok` answers lack it. *No fix is possible.*
+**Open.** A packet that reaches a pipe over 500 ms after its epoch's close, and later than any disorder that is recent or has recurred, comes after the seal. It is dropped and counted as `records_late`, and its epoch's `ok` answers lack it. *No fix is possible.*
 
 ## How it showed
 
@@ -17,14 +17,17 @@ A straggler that comes after that spoils its epoch, however little it is out of 
 
 At first the seal left with that wait's end, which on a fast link came after a few milliseconds, and a later straggler was only counted. Now the switch keeps the epoch's last frame until 500 ms after the close, or for `export_delay_ms`, and measures on meanwhile ([I-9](I-9-unreadable-frames-in-a-pipe.md)).
 Both waits also grow to a quarter more than the worst disorder that was seen anywhere in the last 7.5 to 15 s, so a writer that is always far out of order is late and whole.
+A second reader found that a straggler every 20 s was then forgotten in between, and gave a wrong answer each time. `Disorder` now remembers disorder that returns within an hour, for twice as long as it stayed away.
 
 No wait covers every disorder. Until its first such straggler, a pipe is byte for byte a sound one, which must be in the first answer within 3 s. That answer never changes, and a revision must have more contributors, so it cannot put the same ones right.
+Nor can the first straggler be remembered for good, since a writer that has had only one is healthy again, and a wait of over a second would keep it out of every first answer.
 A longer wait would only move the limit, and by under a second if the switch is to stay in the first answer. An operator who knows of worse disorder can state it as `export_delay_ms`.
 
 ## Test
 
 `PipeGapsTest.aRecordThatIsSlightlyOutOfOrderAcrossACloseComesFirst` and `oneThatComesAfterAllThatCanWaitSpoilsItsEpoch` fail without the fix. With it, the first case had 10,200 packets in revision 0 of all five answers.
 `oneThatComesAfterTheSealDoesNotLeaveItsEpochShort` and `disorderThatHasBeenSeenIsWaitedFor` cover the second fix. With it, a real tcpdump was in revision 0 of every epoch, on a busy link and on an idle one.
+`disorderThatReturnsIsRememberedForLonger` covers the third. On real processes, stragglers that were 900 ms late every 20 s made four answers of four wrong before it, and only the first two after it.
 `norDoesTheFirstOneThatIsASecondLate` is marked as expected to fail.
 
 ## Cost

@@ -14,19 +14,20 @@ An sFlow sample has no time. Its datagram has only the agent's uptime, which may
 
 However coarse an uptime is, it took each new value between two datagrams. `UptimeLag` compares the promptest of those moments in each second, and spoils the open epoch whenever the delay has changed by over the 250 ms that clocks are allowed.
 A pause of under a second changes no second's promptest moment, and so costs nothing.
+At first it took each uptime to be fresh. pmacct's is as old as its last burst, which is a second when traffic is light, so a recording of a healthy pmacct whose traffic rose and fell lost 4 epochs of 10. The moment is now sought from one burst earlier, and that recording loses none.
 
 No fix exists for a delay that stays. An agent whose datagrams take 2 s gives the same bytes at the same times as a sound one that started 2 s later, with traffic 2 s later.
 Correcting times by a change that was seen was considered. It would be wrong for good after an agent's uptime had stood still, which looks the same.
 
-Nor does one exist for regular batches. Declaring every batch that follows a close as lost in both epochs was tried, and took out an agent with 100 samples once a second.
+Nor does one exist for regular batches, which pmacct too sends, once a second, on a link with under about 600 packets a second. Declaring every batch that follows a close as lost in both epochs was tried, and took out an agent with 100 samples once a second.
 A prompt agent sends the same datagrams when its traffic comes in bursts, and that one is healthy and must be in the answer.
 
 ## Test
 
 In `ExportGapsTest`, `aQueueThatGrowsSlowlyDoesNotThinTheSamplesOfAnEpoch`, `norDoesItAtAnAgentThatCountsWholeSeconds` and `aQueueThatEmptiesSlowlyDoesNotAddToTheSamplesOfAnEpoch` fail without the fix.
-`aPauseWithinAnEpochIsNoChangeOfTheWay` and `anUptimeThatIsCoarseOrDriftsOrWrapsOrStandsStillCostsNoEpoch` are their controls. The real pmacct was in revision 0 of 15 epochs of 15, at 10,000 packets a second and at 300.
+`aPauseWithinAnEpochIsNoChangeOfTheWay` and `anUptimeThatIsCoarseOrDriftsOrWrapsOrStandsStillCostsNoEpoch` are their controls, and so is `anUptimeThatIsStalerWhenTrafficFallsCostsNoEpoch`, which failed at first. The real pmacct was in revision 0 of 15 epochs of 15, at 10,000 packets a second and at 300.
 `samplesThatAreSteadilyLateAreInTheirOwnEpochs` is marked as expected to fail.
 
 ## Cost
 
-An agent whose uptime strays by over 250 ms for more than a second is `missing` from that epoch.
+An agent whose uptime strays by over 250 ms for more than a second is `missing` from that epoch. A change shows only once it is over 250 ms and two of the gaps between the agent's bursts.

@@ -42,5 +42,5 @@ With 15 samples a second, the epoch was complete in 12 of 20 runs, with 49 to 72
 
 ## Cost
 
-A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener: in a model of traffic that is on or off for 2 s on average, that cost 6 of 440 epochs. A later model, with 200 samples a second while on and no datagram while off, lost 272 of 440, and as many without the rule for samples over a close. An epoch of flows is now given up after 29 s, and not 28.
+A stall costs the epochs that were open, even if nothing was lost. Steady traffic that really stops for a moment looks like a stall to an sFlow listener: in a model of traffic that is on or off for 2 s on average, that cost 6 of 440 epochs. A later model, with 200 samples a second while on and no datagram while off, lost 272 of 440, and as many without the rule for samples over a close. That is open as [I-22](I-22-traffic-that-comes-and-goes.md). An epoch of flows is now given up after 29 s, and not 28.
 An agent with irregular gaps of over 1.25 s has a wider bound and lower estimates, and is `missing` if over 150 of an epoch's samples are in doubt.

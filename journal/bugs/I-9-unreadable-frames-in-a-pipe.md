@@ -19,8 +19,9 @@ Nor does a short frame whose ports or flags were captured and are really 0. The 
 At first the sequence numbers of IPFIX were not read in a pipe, and drops that were declared after a seal were too late. `PipeSequences` now checks the numbers as a listener does, unless they are all 0.
 The switch measures on into the next epoch, but keeps the last frame of the one before until the pipe says that it is *settled*. If a loss shows meanwhile, that frame leaves the switch out.
 An epoch is settled only once each IPFIX domain with flows, and each pcapng interface that has written two statistics blocks within 25 s, has spoken after its close (`LossCounts`).
+At first `/v1/devices` did not name a loss that showed after the epoch's statistics had left, as a silent domain's always does. The next statistics now carry it, and the time for which the frame was kept.
 
-No fix exists for drops that are declared later. Until that block, the stream is byte for byte that of a link with less traffic, whose switch must be in the answer. The block may come hours later, and an answer never changes or loses a contributor.
+No fix exists for drops that are declared later. Until that block, the stream is byte for byte that of a link with less traffic, whose switch must be in the answer. The block may come hours later, and an answer never changes or loses a contributor. What a switch could find out about a capture on its own host is left to [I-20](I-20-drops-before-a-capture.md).
 
 ## Test
 

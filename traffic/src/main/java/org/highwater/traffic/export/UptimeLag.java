@@ -5,8 +5,9 @@ package org.highwater.traffic.export;
  * states. Samples are stamped by arrival, so such a change moves traffic between epochs.
  *
  * <p>Any one datagram's lag is known only to within {@link #JITTER_MS}. But however coarse an
- * uptime is, it took a new value between the first datagram that has that value and the one before.
- * The promptest of those moments in each second shows a lasting change much more finely.
+ * uptime is, it took a new value before the first datagram that has that value, and after the burst
+ * before the last without it, since pmacct reads its clock only after each burst. The promptest of
+ * those moments in each second shows a lasting change much more finely.
  */
 final class UptimeLag {
   /** Some agents count whole seconds, and some stamp a datagram a second before they send it. */
@@ -17,6 +18,9 @@ final class UptimeLag {
 
   /** A lag must last so long, and for two values of the uptime, to be more than a pause. */
   private static final int LASTING_MS = 900;
+
+  /** pmacct's bursts took a millisecond or two. */
+  private static final int BURST_MS = 15;
 
   /** Chosen, not measured: an uptime that has never kept time for so long is no clock. */
   private static final int PROVEN_AFTER_MS = 4_000;
@@ -32,7 +36,12 @@ final class UptimeLag {
   private long steadySinceMs;
   private double leastMs;
   private double mostMs;
-  private long lastAfterMs;
+
+  private long burstReadMs;
+
+  // The last datagram's burst began no earlier than this, and so did the one before it.
+  private long burstMs;
+  private long earlierBurstMs;
 
   // Of the moments at which the uptime took a new value.
   private double promptestMs;
@@ -52,9 +61,13 @@ final class UptimeLag {
     promptestMs += driftMs;
     lastingMs -= driftMs;
     if (ticked) {
-      tick(lastAfterMs - uptimeMs, nowMs - uptimeMs, nowMs);
+      tick(earlierBurstMs - uptimeMs, nowMs - uptimeMs, nowMs);
     }
-    lastAfterMs = afterMs;
+    if (Math.abs(nowMs - burstReadMs) > BURST_MS) {
+      burstReadMs = nowMs;
+      earlierBurstMs = burstMs;
+      burstMs = afterMs;
+    }
     boolean shifted = proven && lastingMs - promptestMs > LASTING_CHANGE_MS;
     if (heard && mostMs - leastMs <= JITTER_MS && !shifted) {
       proven |= afterMs - steadySinceMs >= PROVEN_AFTER_MS;
