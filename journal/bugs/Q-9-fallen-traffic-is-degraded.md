@@ -1,6 +1,6 @@
 # Q-9. Answers are degraded because traffic has fallen
 
-**Open.** Shares can be `degraded` when much more than a third of a large fleet's traffic is lost, if the plan is too full to leave spare counters and uplink, or the switches that are left are very busy. So can a share of sampled traffic that falls by over a quarter. Their stated bounds still hold.
+**Open.** Shares can be `degraded` when much more than a third of a large fleet's traffic is lost, if the plan is too full to leave spare counters and uplink, or the switches that are left are very busy. So can a share of sampled traffic that falls by over a quarter, and a distinct count in the epoch in which a storm ends. Their stated bounds still hold.
 
 ## How it showed
 
@@ -13,7 +13,11 @@ A storm lasted 0.26 s into an epoch at 90% of the envelope, and 4 of 4 distinct 
 
 ## Fix
 
-**A storm's last epoch is fixed.** A measurement is beyond its envelope only once it has used it up in this epoch. Its pace decides only who gives way when a switch has nothing else left to give.
+**A storm's last epoch is fixed for sums only.** A sum is beyond its envelope only once it has used it up in this epoch. Its pace decides only who gives way when a switch has nothing else left to give.
+
+The same rule was tried for distinct counts, and undone. It cured the case, on real processes too, but every epoch of a storm then cost what the first does, and healthy switches missed revision 0 when a coordinator failed:
+`SimulationTest` failed on seed 2 of `FULL_UPLINKS` and seed 7 of `TENFOLD_STORM`, and both pass without it. In the second epoch of `lab study storm --workload wide,seed=1 --one-in 3`, 407 of 495 answers were `ok` for 467, and the last seal left after 1,260 ms for 948.
+What to try next is to give that rule a switch's spare uplink only, or to leave more room for a failover at the close.
 
 **A lost fleet is fixed for plans that leave room.** `StandingAlone` has each switch keep a share's epsilon on its own traffic, as far as the reservations leave counters and uplink spare.
 Doing that for every share, and reserving it, was tried in two ways. Both left no answer degraded with 2 of the 4,000 switches of `wide` remaining, and both cost too many queries, since real processes admit up to 20 fewer than these:
@@ -32,18 +36,9 @@ The only ways out are to refuse every share on samples, or to leave a healthy sw
 
 ## Test
 
-In `InsideEnvelopeTest`, `theEpochInWhichAStormEndsIsAnsweredAsAsked` and `sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost` fail without the fixes and pass with them.
-`soAreSharesThatLeaveNothingSpare` and `aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` show what remains, and are marked as expected to fail. On real processes, all 5 counts were `ok` in the storm's last epoch, and so were all 16 shares when 80 of 120 switches were killed.
+In `InsideEnvelopeTest`, `sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost` fails without the fix and passes with it. The rule for sums has no test of its own.
+`theEpochInWhichAStormEndsIsAnsweredAsAsked`, `soAreSharesThatLeaveNothingSpare` and `aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` show what remains, and are marked as expected to fail. On real processes, all 16 shares were `ok` when 80 of 120 switches were killed.
 
 ## Cost
 
-Every epoch of a storm now costs what its first does, and what is *beyond* its envelope is less accurate. These figures are for the second epoch of a tripled storm (`lab study storm --workload wide,seed=1 --one-in 3`):
-
-| | `ok` of 495 | worst epsilon, times that asked | million pairs | ms to the last seal |
-| --- | ---: | ---: | ---: | ---: |
-| before | 467 | 4 | 14.1 | 948 |
-| after | 407 | 231 | 20.6 | 1,260 |
-
-The last figure is over the 1.2 s that the study allows and the 1.22 s that a switch plans for. What a storm's first epoch risks for the deadline at full size, every epoch of it now risks. That was not measured.
-
-A full switch that was held up also catches up more slowly in a storm. A large fleet with few queries sends more reports, by at most 40 million an epoch.
+Sums can use more of the uplink in a lasting storm. A large fleet with few queries sends more reports, by at most 40 million an epoch.

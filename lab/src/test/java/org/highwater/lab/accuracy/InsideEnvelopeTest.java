@@ -203,6 +203,7 @@ class InsideEnvelopeTest {
 
   /** The storm goes on for a tenth of its last epoch, whose pairs are 86% of the envelope. */
   @Test
+  @ExpectedToFail("Q-9: a distinct count is taken to be beyond its envelope if it was last epoch")
   void theEpochInWhichAStormEndsIsAnsweredAsAsked() {
     admit(
         1,

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.count.account.EnvelopeMonitor;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.CompiledPlan;
@@ -68,6 +69,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private final TrafficTotals totals;
   private final ReportWriter writer;
   private final PairThrottle throttle;
+  private final EnvelopeMonitor envelopes;
   private final ToLongFunction<Boolean> closingBytes;
   private final SplittableRandom random;
 
@@ -115,6 +117,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     this.writer = writer;
     this.random = random;
     throttle = new PairThrottle(writer);
+    // The estimator reads low, which is margin enough.
+    envelopes = new EnvelopeMonitor(cardinalities::used, this::matchedRecords, 1);
   }
 
   /**
@@ -133,6 +137,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     progressPairs = new float[slots.length];
     progressReports = 0;
     throttle.open(slots.length);
+    envelopes.open(previousSlot);
     cardinalities.open(slots);
     budget.setAside(cardinalities.counters());
     slotSalt = random.nextLong();
@@ -289,7 +294,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   @Override
   public double envelopePart(int slot) {
-    return cardinalities.used(slot);
+    return envelopes.part(slot, writer.elapsedMs());
   }
 
   @Override
@@ -382,6 +387,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         writer.report(id(slot), block, levels[slot], summary);
       }
     }
+    envelopes.close();
   }
 
   private long matchedRecords(int slot) {
