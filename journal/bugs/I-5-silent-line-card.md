@@ -1,6 +1,6 @@
 # I-5. A line card that stopped exporting was taken to be idle after a minute
 
-**Open.** If a line card's exporter has been silent ever since its switch first started (or last started, if it may write nowhere), and `streams` does not say how many there are, `ok` answers lack that card's traffic until it speaks. *No fix is possible.*
+**Open.** If a line card's exporter has been silent ever since its switch first started (or last started, if it may write nowhere), and `streams` does not say how many there are, `ok` answers lack that card's traffic until it speaks.
 
 ## How it showed
 
@@ -19,6 +19,7 @@ A second reader found two wrong answers beyond that. A remembered stream that se
 And where two probes shared an address and a domain, the restart of one took the place of both, so a dead one was forgotten. A new source port now replaces only the stream that has been silent for longest.
 
 No fix exists for a stream that was never heard or stated: the router's datagrams are then those of a sound router with one card fewer, whose switch must contribute.
+One does exist for a switch that may write nowhere, which now only logs a warning. It could refuse to start without `streams`, which would stop such switches at an upgrade, or the coordinators could keep the number for it. Neither has been tried.
 
 ## Test
 

@@ -29,7 +29,8 @@ The first run of the two pmacct cases is void, since its script gave both agents
 
 - **I-20: withdrawn.** A local card's drops can be read, and now are. More can be tried for a local capture.
 - **I-16: too wide,** since it covered disorder that had been seen before. It holds for what is now left.
-- **I-5, I-9, I-17, I-18, I-19, K-2 and S-11 hold.** In each, a healthy input that must contribute gives the same bytes at the same times, or the data comes after any revision. I-5 now also names a switch that may write nowhere.
+- **I-5: withdrawn.** It holds for a stream that was never heard, but not for a switch that cannot write its file, and so forgets.
+- **I-9, I-17, I-18, I-19, K-2 and S-11 hold.** In each, a healthy input that must contribute gives the same bytes at the same times, or the data comes after any revision.
 
 ## The changed tests
 
