@@ -1,7 +1,7 @@
 # K-7. One switch's key degrades all answers, and its frames outlived its revocation
 
 **Open.** Until its certificate is revoked, a switch that declares a false error makes every answer that counts it `degraded`, and one that claims false traffic can have queries refused.
-Its frames no longer outlive the revocation.
+With a second report and a coordinator's restart, or a second key, it can also keep late switches out of a revision. Its frames no longer outlive the revocation.
 
 ## How it showed
 
@@ -22,14 +22,17 @@ A thief can send, byte for byte, what an honest switch would send under such a f
 Only revoking the certificate ends it, and the answer's `reason` names the switch.
 
 The other attacks were read, and not run. A switch gets at most one grant of backfill and one chunk of a list in a message, four times a second, which is under 2% of either allowance, or about 12% if it keeps reconnecting.
-A restarted switch's trust in a revoked coordinator ends with `tls.revoked`. One attack has a fix left to try: a second, different report of a closed epoch, sent to a coordinator that holds no copy of the first,
-may be chosen for a revision and spoil it. A revision should use the run that the answer before it used.
+A restarted switch's trust in a revoked coordinator ends with `tls.revoked`.
+
+A second report of a closed epoch, sent to a coordinator that held no copy of the first, could be chosen for a revision. One by an old plan then kept every late switch out for good.
+Now a revision that improves nothing is tried again with each coordinator to which a switch has reported. That does not help if the first report's home has restarted since, or against several keys at once:
+for those a revision would have to name the runs that the answer before it used, which the log does not record. A second report with a false error still makes the revision `degraded`.
 
 ## Test
 
-`RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` shows what remains, and is expected to fail.
+`SecondReportTest`, `RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` shows what remains, and is expected to fail.
 `StolenKeyIT` still passes, but no attack with frames sent ahead was run on real processes.
 
 ## Cost
 
-A spare copy is 8 bytes longer. If a switch's old certificate is revoked before its last epoch under that certificate has an answer, the switch is `missing` from that epoch.
+A spare copy is 8 bytes longer. A revision that improves nothing is repeated, once for each other coordinator, if a switch had two homes in that epoch. If a switch's old certificate is revoked before its last epoch under that certificate has an answer, the switch is `missing` from that epoch.

@@ -102,6 +102,14 @@ public final class MergeScheduler {
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
+
+    /** A second report of a switch may be what spoiled a revision, so each home gets a turn. */
+    int turn;
+
+    /** The switches of the last revision that improved nothing, and how often they were tried. */
+    @Nullable BitSet tried;
+
+    int tries;
   }
 
   private final MergeDispatcher.Host host;
@@ -394,7 +402,7 @@ public final class MergeScheduler {
             .setWithinMs((int) Math.max(0, withinMs));
     queries.forEach(query -> request.addQueries(query.number()));
     locations
-        .assign(epoch, attempt.participants, switches)
+        .assign(epoch, attempt.participants, switches, state.turn)
         .forEach(share -> request.addSwitches(ReportLocations.bytesOf(share)));
     Counter.builder("highwater.merges")
         .description("Merges that this coordinator started, by what set them off")
@@ -448,11 +456,20 @@ public final class MergeScheduler {
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
     lastRevisionMs = attempt.isRevision ? now - attempt.startedMs : lastRevisionMs;
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
+    boolean inVain = attempt.isRevision && attempt.answers == 0;
     state.switchesThatImprovedNothing =
-        attempt.isRevision && attempt.answers == 0 ? attempt.switches : null;
+        inVain && !takesAnotherTurn(epoch, state, attempt) ? attempt.switches : null;
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     List.copyOf(state.attempts).forEach(each -> end(state, each));
+  }
+
+  private boolean takesAnotherTurn(long epoch, EpochState state, Attempt inVain) {
+    state.tries = inVain.switches.equals(state.tried) ? state.tries + 1 : 1;
+    state.tried = inVain.switches;
+    state.turn++;
+    return state.tries < inVain.participants.size()
+        && locations.hasSecondReport(epoch, inVain.participants);
   }
 
   /** Messages to or from that peer may have been lost. */

@@ -28,6 +28,13 @@ public final class ReportLocations {
     static Held of(Holding holding) {
       return new Held(SwitchSets.read(holding.getWhole()), SwitchSets.read(holding.getOwn()));
     }
+
+    /** A new set. */
+    BitSet atHome() {
+      BitSet both = (BitSet) whole.clone();
+      both.and(own);
+      return both;
+    }
   }
 
   private final ReportStore store;
@@ -123,20 +130,33 @@ public final class ReportLocations {
     return excused;
   }
 
+  /** Whether some switch has reported straight to two of these, and perhaps not the same. */
+  boolean hasSecondReport(long epoch, List<String> coordinators) {
+    BitSet seen = new BitSet();
+    for (String each : coordinators) {
+      BitSet reported = Held.of(heldBy(each, epoch)).atHome();
+      if (seen.intersects(reported)) {
+        return true;
+      }
+      seen.or(reported);
+    }
+    return false;
+  }
+
   /**
    * Gives each of these switches to exactly one of the coordinators that have it whole. That is its
    * home if possible, which has decoded it, and otherwise the holder with the least to decode.
+   *
+   * @param turn which coordinator comes first for a switch that has had several homes
    */
-  List<BitSet> assign(long epoch, List<String> coordinators, BitSet switches) {
+  List<BitSet> assign(long epoch, List<String> coordinators, BitSet switches, int turn) {
     BitSet left = (BitSet) switches.clone();
     List<Held> all = coordinators.stream().map(each -> Held.of(heldBy(each, epoch))).toList();
-    List<BitSet> shares = new ArrayList<>();
-    for (Held held : all) {
-      BitSet share = (BitSet) left.clone();
-      share.and(held.whole());
-      share.and(held.own());
+    List<BitSet> shares = all.stream().map(Held::atHome).toList();
+    for (int i = 0; i < shares.size(); i++) {
+      BitSet share = shares.get((turn + i) % shares.size());
+      share.and(left);
       left.andNot(share);
-      shares.add(share);
     }
     int[] spares = new int[all.size()];
     for (int id = left.nextSetBit(0); id >= 0; id = left.nextSetBit(id + 1)) {
