@@ -235,7 +235,7 @@ public final class PeerMesh implements Connection.Listener {
     if (awaitsRepairs && majority.isReached()) {
       awaitsRepairs =
           majority.steadyForMs() < REPAIR_WAIT_MS
-              && peers.values().stream().anyMatch(peer -> peer.isOpen() && peer.owesRepairs);
+              && peers.values().stream().anyMatch(peer -> peer.owesRepairs && isAlive(peer, now));
     }
     starvedUntilMs = starved ? now + TimeBudget.HOLD_DOWN_MS : starvedUntilMs;
     // During an election no log is current, and afterwards they do not all catch up at once.
@@ -251,6 +251,12 @@ public final class PeerMesh implements Connection.Listener {
     ownLinks = links.setHeldDown(now < heldDownUntilMs).build();
     updateView(now);
     servingMs = isServing() ? now : servingMs;
+  }
+
+  /** A third coordinator may tell of it before its own connections are up. */
+  private boolean isAlive(Peer peer, long now) {
+    Heard heard = linkStates.get(peer.member.name());
+    return peer.isOpen() || (heard != null && now - heard.atMs() < TimeBudget.SILENCE_MS);
   }
 
   private void limitWhatArrives(long now) {

@@ -38,6 +38,7 @@ public final class ReportStore {
   private final Map<Outcome, Counter> outcomes = new EnumMap<>(Outcome.class);
   private final Counter evicted;
   private LongSet revoked = LongSet.of();
+  private LongFunction<BitSet> spared = epoch -> new BitSet();
   private long firstEpoch = Long.MAX_VALUE;
   private long oldestArrival = Long.MAX_VALUE;
 
@@ -80,7 +81,7 @@ public final class ReportStore {
     FrameHead head = FrameHead.read(message);
     long epoch = head.epoch();
     Outcome outcome = Outcome.OUT_OF_WINDOW;
-    if (revoked.contains(certificate)) {
+    if (revoked.contains(certificate) && (fromSwitch || !spared.apply(epoch).get(device))) {
       outcome = Outcome.REVOKED;
     } else if (epoch >= firstEpoch
         && epoch <= currentEpoch.getAsLong() + EPOCHS_AHEAD
@@ -97,10 +98,12 @@ public final class ReportStore {
   /**
    * Drops what was sent with these certificates, and takes no more of it.
    *
-   * @param spared by epoch, the switches whose frames stay all the same
+   * @param spared by epoch, the switches whose frames stay all the same, and are still taken from
+   *     peers
    */
   public void revoke(Set<BigInteger> serials, LongFunction<BitSet> spared) {
     revoked = certificates(serials);
+    this.spared = spared;
     epochs.forEach((epoch, held) -> held.drop(revoked, spared.apply(epoch)));
   }
 

@@ -36,6 +36,19 @@ class ReportStoreTest {
     assertThat(store.epochs().get(EPOCH).whole().stream()).containsExactly(8, 9);
   }
 
+  /** As at a holder that has restarted since the revocation. */
+  @Test
+  void whatAnAnswerHasIsTakenBackFromAPeerButNotFromTheRevokedSwitch() {
+    store.revoke(Set.of(BigInteger.TWO), epoch -> BitSet.valueOf(new long[] {3 << 8}));
+
+    store.add(7, 1, 2, frame(EPOCH, 0, true), false);
+    store.add(8, 1, 2, frame(EPOCH, 0, true), false);
+    store.add(9, 1, 2, frame(EPOCH, 0, true), true);
+
+    assertThat(store.epochs()).containsKey(EPOCH);
+    assertThat(store.epochs().get(EPOCH).whole().stream()).containsExactly(8);
+  }
+
   @Test
   void aSwitchIsWholeWithEveryFrameUpToItsSealInAnyOrderAndByAnyRoute() {
     store.add(7, 1, frame(EPOCH, 2, true), true);

@@ -76,6 +76,31 @@ class OutagesTest {
     assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
   }
 
+  /** A dead switch's two holders restart in turn. In some of the cases the third leads the log. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aRestartedCoordinatorIsNotReadyBeforeASlowPeerHasHandedTheReportsOn(int dead) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    reportLate((dead + 1) % 3, 20_000);
+    cluster.network.crash(cluster.switches.get(dead), false);
+    CoordinatorProcess first = cluster.coordinators.get(dead);
+    Host second = cluster.coordinatorHosts().get((dead + 1) % 3);
+    cluster.network.crash(first.host, false);
+    List<Host> both = List.of(first.host, second);
+    cut(both, both, 1);
+    timeline.after(3_000, () -> cut(both, both, -1));
+    timeline.after(500, first.host::start);
+    do {
+      timeline.runUntil(timeline.nowMs() + 1);
+    } while (!first.isReady());
+    cluster.network.crash(second, false);
+    timeline.after(500, second::start);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 29_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
   @Test
   @ExpectedToFail("K-11: reports are in memory only, so a revision can lose a contributor's")
   void aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled() {
