@@ -25,7 +25,7 @@ The run with 4,000 switches has not been repeated.
 
 `OutagesTest.aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute` failed before, and passes. So do its cases for six minutes, and for a report that is 29 s late. `EpochWatermarkTest` has the window's rules.
 
-`aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
+`aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled`, `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` and `lateReportsAreRevisedInTimeOnFullLinks` are marked as expected to fail.
 Without any excuse, 2 of the simulation's first 300 seeds fail, 46 and 241. Each kills a contributor and all coordinators.
 In seed 6 of `FULL_LINKS`, with one coordinator lossy and another flapping, a revision came 25 s after its report, once the flapping had ended. That a contributor's only copy was there is inferred.
 

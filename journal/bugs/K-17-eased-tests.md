@@ -12,7 +12,7 @@ Tests were changed where the system should have been.
 
 ## Fix
 
-- `FULL_LINKS` has all invariants. `SimulationTest` still leaves two of them to a marked test. About one seed in twenty fails `HealthySwitchesContribute`, and asking for `LateReportsRevised` there failed in seed 6, for [K-11](K-11-late-reports-miss-their-revision.md).
+- `FULL_LINKS` has all invariants. `SimulationTest` still leaves two of them to marked tests, one for each. About one seed in twenty fails `HealthySwitchesContribute`, and asking for `LateReportsRevised` there failed in seed 6, for [K-11](K-11-late-reports-miss-their-revision.md).
 - `NARROW_LINK` draws a queue of 50 ms or of a second.
 - Five coordinators at 0.7 must keep the deadline, and a full link must give 70% of itself to whole switches.
 - `PlanArrives`, `LateNotLost` and `NEW_QUERY` no longer excuse a query that was saved as the majority fell.
@@ -26,7 +26,7 @@ One excuse remains, because a sweep without it would fail until [K-11](K-11-late
 These conditions are the contract's own:
 
 - Nothing is published without a majority, so a revision's time begins again when that is back.
-- A busy switch that reaches no coordinator for longer than its 2.5 MB last cannot report. `lab check` cannot tell which are busy, so it skips an epoch around which all coordinators were down for over 10 s. That also hides some of K-11.
+- A busy switch that reaches no coordinator for longer than its 2.5 MB last cannot report. After all coordinators were down for over 10 s, `lab check` excuses a switch that says that it has dropped an epoch, and no other. At first it skipped the whole epoch, which hid some of K-11.
 - `lab check` cannot see when a report arrives, so it gives a held switch the 10 s that a full send buffer takes at 2 Mbps. The simulation counts from the arrival itself.
 
 ## Test

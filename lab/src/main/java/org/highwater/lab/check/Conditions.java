@@ -2,7 +2,9 @@ package org.highwater.lab.check;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -92,6 +94,21 @@ final class Conditions {
       }
     }
     return sum;
+  }
+
+  /** The switches that say they have since given up an epoch, for lack of room to keep it. */
+  DeviceSet overflowedSince(long fromMs) {
+    Map<String, Long> before = new HashMap<>();
+    Map<String, Long> after = new HashMap<>();
+    for (Call call : history.calls(Ask.DEVICES)) {
+      if (call.status() == 200) {
+        Map<String, Long> counts = call.receivedMs() < fromMs ? before : after;
+        for (var each : call.requiredReply().path("epochs_dropped").properties()) {
+          counts.merge(each.getKey(), each.getValue().asLong(), Math::max);
+        }
+      }
+    }
+    return enrolled(id -> after.getOrDefault("" + id, 0L) > before.getOrDefault("" + id, 0L));
   }
 
   /** When the first outage ends that has not ended by then. */

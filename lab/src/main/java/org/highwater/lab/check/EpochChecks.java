@@ -167,14 +167,16 @@ final class EpochChecks {
     }
     long epoch = answers.get(0).name.epoch();
     long dueMs = dueMs(epoch, arrivedMs);
-    // A busy switch's send buffer fills as fast as it empties, and then its reports never arrive.
-    if (dueMs > history.run.endMs()
-        || conditions.allStoppedMs(Epochs.startMs(epoch) - SENT_WITHIN_MS, dueMs)
-            > SENT_WITHIN_MS) {
+    if (dueMs > history.run.endMs()) {
       return;
     }
-    Function<PublishedAnswer, DeviceSet> absent =
-        a -> switches.minus(revisedBy(a, dueMs).contributors);
+    // A busy switch's send buffer fills as fast as it empties, and then its reports never arrive.
+    long startMs = Epochs.startMs(epoch);
+    DeviceSet owed =
+        conditions.allStoppedMs(startMs - SENT_WITHIN_MS, dueMs) > SENT_WITHIN_MS
+            ? switches.minus(conditions.overflowedSince(startMs))
+            : switches;
+    Function<PublishedAnswer, DeviceSet> absent = a -> owed.minus(revisedBy(a, dueMs).contributors);
     checkNone(
         promise,
         answers.stream().filter(answer -> !absent.apply(answer).isEmpty()).toList(),

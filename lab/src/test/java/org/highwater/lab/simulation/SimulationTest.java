@@ -108,7 +108,7 @@ class SimulationTest {
         .toList();
   }
 
-  /** {@link KnownGapsTest#everyInvariantHoldsOnFullLinks} asks for these too. */
+  /** Each is promised, and {@link KnownGapsTest} has a marked test that asks for it. */
   private static boolean isOfContributors(String violation) {
     return violation.startsWith("HealthySwitchesContribute")
         || violation.startsWith("LateReportsRevised");
