@@ -26,7 +26,8 @@ Checking the files again just before Ratis started left a moment in which an err
 `RecoveryIT.theWholeClusterStartsFromTornTails` and the tests of L-6 still pass.
 `soAreThoseWhoseSizeCannotBeRead` lost every acknowledged write before the second check was added, and passes.
 `soAreThoseWhoseErrorBeginsJustAsRatisReadsThem` and `andThoseThatAlsoHaveATornTail` hold Ratis up as it takes its lock, and begin the error then, so they hit the moment every time. Both lost acknowledged writes before the second names were added, and pass.
+A second reader found that a coordinator could then never start again on a file system without hard links. `aFileSystemWithoutHardLinksStartsAgain` failed until copies took their place there.
 
 ## Cost
 
-A start takes three more syncs, and the data directory needs hard links. The log is opened through two of Ratis's private fields. The newest segment is read once more at each start, and one with a bad entry twice more again. A coordinator whose open segment cannot be read, while a majority is sound, now sets its log aside and copies a snapshot.
+A start takes three more syncs. Where there are no hard links it copies the segments, and needs room for that. The log is opened through two of Ratis's private fields. The newest segment is read once more at each start, and one with a bad entry twice more again. A coordinator whose open segment cannot be read, while a majority is sound, now sets its log aside and copies a snapshot.

@@ -6,11 +6,13 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -135,13 +137,22 @@ final class Segments {
       String[] range = rangeOf(segment);
       long last = isOpen(range) ? lastSoundIndex(segment, mayCut) : Long.parseLong(range[2]);
       if (last >= 0) {
-        Files.createLink(kept.resolve(segment.getPath().getFileName()), segment.getPath());
+        linkOrCopy(segment.getPath(), kept.resolve(segment.getPath().getFileName()));
         lastIndexes.add(last);
       }
     }
     DurableFiles.sync(kept);
     DurableFiles.sync(requireNonNull(kept.getParent()));
     return lastIndexes;
+  }
+
+  /** A copy that a crash cut short is never put back, since Ratis has then deleted nothing. */
+  private static void linkOrCopy(Path file, Path second) throws IOException {
+    try {
+      Files.createLink(second, file);
+    } catch (FileSystemException | UnsupportedOperationException noLinks) {
+      DurableFiles.sync(Files.copy(file, second));
+    }
   }
 
   /** Returns -1 if the open segment has no sound entry. */
@@ -173,14 +184,15 @@ final class Segments {
   /** Puts back the kept segments that have been deleted, and drops the second names. */
   static void putBack(Path directory, Path kept) throws IOException {
     for (Path file : DurableFiles.children(kept)) {
+      Path first = directory.resolve(file.getFileName());
       try {
-        Files.createLink(directory.resolve(file.getFileName()), file);
+        // Only its success shows that the second name is not the last.
+        Files.readAttributes(first, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      } catch (NoSuchFileException deleted) {
+        DurableFiles.move(file, first);
         LOG.warn("Put back {}, which was deleted after an error in reading it", file.getFileName());
-        DurableFiles.sync(directory);
-      } catch (FileAlreadyExistsException stillThere) {
-        // Only this shows that the second name is not the last.
       }
-      Files.delete(file);
+      Files.deleteIfExists(file);
     }
     if (Files.deleteIfExists(kept)) {
       DurableFiles.sync(requireNonNull(kept.getParent()));
