@@ -61,7 +61,9 @@ final class ServiceChecks {
             || (call.reply() != null
                 && call.requiredReply().path("status").asInt() == call.status());
     boolean isPositionLost =
-        call.ask() == Ask.FOLLOW && call.status() == 410 && history.wasForcedBefore(call.sentMs());
+        call.ask() == Ask.FOLLOW
+            && call.status() == 410
+            && history.mayHaveLostItsPlace(call.subject(), call.sentMs());
     boolean namesField =
         call.status() != 400 || (explained && call.requiredReply().hasNonNull("field"));
     findings.check(

@@ -131,9 +131,16 @@ public final class History {
         .anyMatch(fault -> atMs >= fault.startMs() - FOLLOWER_LAG_MS && atMs <= fault.endMs());
   }
 
-  /** Whether a forced start had begun by this time, after which a stream may not resume. */
-  public boolean wasForcedBefore(long atMs) {
-    return forcedStarts().anyMatch(fault -> fault.startMs() <= atMs);
+  /** Whether a forced start had begun by then, and the reader had yet to see what followed it. */
+  public boolean mayHaveLostItsPlace(String reader, long atMs) {
+    long newestMs =
+        streams.getOrDefault(reader, List.of()).stream()
+            .filter(seen -> seen.atMs() < atMs)
+            .flatMap(seen -> Stream.ofNullable(answer(seen.digest())))
+            .mapToLong(PublishedAnswer::closeMs)
+            .max()
+            .orElse(0);
+    return forcedStarts().anyMatch(fault -> fault.startMs() <= atMs && newestMs <= fault.endMs());
   }
 
   /** Whether a forced start may have closed the epoch without its answers. */

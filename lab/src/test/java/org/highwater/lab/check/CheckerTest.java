@@ -304,6 +304,19 @@ class CheckerTest {
   }
 
   @Test
+  void aForcedStartExcusesOnlyThePositionsFromBeforeIt() throws IOException {
+    faults.add(
+        new Fault(
+            1, "forced-start", CLOSE_MS - 30_000, CLOSE_MS - 20_000, COORDINATORS, null, null));
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.FOLLOW, "a", "a", CLOSE_MS - 10_000, 410, "{'status': 410}");
+    assertThat(check().broken()).doesNotContainKey(Promise.REPLIES);
+
+    call(Ask.FOLLOW, "a", "a", CLOSE_MS + 200, 410, "{'status': 410}");
+    assertThat(check().broken()).containsKey(Promise.REPLIES);
+  }
+
+  @Test
   void aGapInAStream() throws IOException {
     publish(1, ANSWER, 100, 100, 100);
     call(Ask.FOLLOW, "a", "roaming", CLOSE_MS, 200, "{}");
