@@ -27,7 +27,11 @@ Such a history is now disowned like a forced one.
 
 A node that is empty or old could still be given forged entries under the cluster's own history number, and these then replaced saved ones. It cannot refuse them, as shown below, but it can keep them to itself.
 A node that is admitted without hearing enough of its configured voters now writes down whose word it took, and whom it has not heard (`Reliance`). It exchanges no entry or vote with those, and they ignore its status, until it has heard what they know.
-If one of them shows that a source was revoked and taken out of the log, the node sets its log aside and copies a sound one. If the source is revoked but still a member, the revocation may never have been committed, and either log may hold saved data. The two then stay apart.
+If one of them shows that a source was revoked, and the voters that know this overlap every majority, the node sets its log aside and copies a sound one. Otherwise either log may hold saved data, and the two stay apart until more voters return.
+
+At first the log was given up whenever the source was no longer a member, and never while it was one. A second reader broke both halves with honest nodes only.
+A node that had once heard a non-voter, which was later retired and revoked, set aside the only log with the last saved entries. And a node that was away while its source got a new certificate was kept from one voter for good.
+Hence the rule above. A node also forgets a revoked source once it is at work beside a voter that knows of the revocation, and that would pass their log on in any case.
 
 **Believing the revoked one meanwhile has no fix.** Let A restart while B is dead, and let C say that it saw B die. If C is honest, A must go on, or two crashes of three would stop the cluster though a majority is back.
 If C was revoked while only B's disk still says so, A must not. A's disk and all that it receives are the same in both cases, since C holds the same key and can send the same bytes.
@@ -46,6 +50,8 @@ the forced start, the forged status, and the heartbeat of term 2^63-1. Data dire
 `HistoriesIT.whatARevokedNodeTellsAnOldDiskReplacesNothing` and `norDoesWhatItTellsAnEmptyOne` have forged entries under the same history number, on real processes. Both lose saved entries without the reliance.
 `lab chaos --kinds revoked-coordinator` passes, and at 71beb445 it finds lost queries and changed answers.
 `RejoinPolicyTest` has the two variants, and `aDiskThatMissedARevocationIsNotMisledWhileThoseWhoKnowAreDown` is marked as expected to fail.
+So is `HistoriesIT.norDoesWhatItTellsOneThatWasPaused`, in which a node that kept running takes a forged log, and the sound one loses saved entries to it.
+`aRetiredNonVoterCostsNoNodeItsLog` and `aVoterThatWasAwayWhileItsSourceGotANewCertificateComesBack` failed with the first rule for giving up a log, and pass.
 
 ## Cost
 

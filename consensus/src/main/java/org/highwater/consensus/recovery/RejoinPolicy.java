@@ -309,7 +309,7 @@ public final class RejoinPolicy {
   }
 
   /** Whether any {@code count} of the voters overlap every majority of them: 2 of 3, or 3 of 5. */
-  private static boolean meetsEveryMajority(long count, Set<String> voterSet) {
+  static boolean meetsEveryMajority(long count, Set<String> voterSet) {
     return count + (voterSet.size() / 2 + 1) > voterSet.size();
   }
 

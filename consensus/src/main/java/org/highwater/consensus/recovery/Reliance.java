@@ -1,12 +1,16 @@
 package org.highwater.consensus.recovery;
 
+import static java.util.Objects.requireNonNull;
+
 import java.math.BigInteger;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Whose word a node went on with, when it was admitted without hearing enough voters to be sure
@@ -46,24 +50,54 @@ public record Reliance(Map<BigInteger, String> sources, Set<String> unheard) {
         .forEach(witness -> left.remove(witness.name()));
     boolean heardEnough =
         left.size() < unheard.size() && areFew(left.size(), self, configuredVoters);
-    return left.isEmpty() || heardEnough ? NONE : new Reliance(sources, left);
+    return left.isEmpty() || heardEnough ? NONE : new Reliance(suspects(poll, self, history), left);
   }
 
   /**
-   * Whether one of those unheard shows that a source was revoked and taken out of the log. Nothing
-   * can then have been saved through that source, so this node's log is of no worth. A revocation
-   * alone shows less: it may never have been committed, while this node and the source went on.
+   * The sources, less those that a voter at work beside this node knows to be revoked. That voter
+   * passes their common log on to the unheard, so keeping it from them would guard nothing.
    */
-  public boolean isRefutedBy(StatusPoll poll, long history) {
+  private Map<BigInteger, String> suspects(StatusPoll poll, String self, long history) {
+    Map<BigInteger, String> suspects = new HashMap<>(sources);
+    NodeStatus own = requireNonNull(poll.present().get(self));
+    for (NodeStatus witness : accusers(poll, self, history)) {
+      if (own.inTouch()
+          && witness.inTouch()
+          && own.members().voters().containsKey(witness.name())
+          && !unheard.contains(witness.name())
+          && Collections.disjoint(unheard, witness.unheard())) {
+        suspects.keySet().removeAll(witness.revoked());
+      }
+    }
+    return suspects;
+  }
+
+  /**
+   * Whether one of those unheard shows that a source was revoked, and this node's log can be
+   * spared: those who know of it overlap every majority of the voters, so all that was saved is on
+   * their disks. A revocation alone shows less, since this node may have gone on with honest ones.
+   */
+  public boolean isRefutedBy(StatusPoll poll, String self, long history) {
+    List<NodeStatus> accusers = accusers(poll, self, history);
+    Set<String> names = accusers.stream().map(NodeStatus::name).collect(Collectors.toSet());
+    return !Collections.disjoint(names, unheard)
+        && accusers.stream()
+            .max(Comparator.comparing(NodeStatus::last))
+            .orElseThrow()
+            .members()
+            .voterSets()
+            .stream()
+            .allMatch(
+                voters ->
+                    RejoinPolicy.meetsEveryMajority(
+                        voters.stream().filter(names::contains).count(), voters));
+  }
+
+  private List<NodeStatus> accusers(StatusPoll poll, String self, long history) {
     return poll.present().values().stream()
-        .filter(witness -> unheard.contains(witness.name()) && accuses(witness, history))
+        .filter(witness -> !witness.name().equals(self) && accuses(witness, history))
         .filter(witness -> !witness.members().voters().isEmpty())
-        .anyMatch(
-            witness ->
-                witness.revoked().stream()
-                    .map(sources::get)
-                    .anyMatch(
-                        name -> name != null && !witness.members().everyone().containsKey(name)));
+        .toList();
   }
 
   /** Between histories, the lineage decides. */

@@ -144,7 +144,7 @@ final class RaftSupervisor {
   /** Hears those that this node went on without, and gives up its log if they refute it. */
   private boolean keepsLog(StatusPoll poll) throws IOException {
     long history = recovery.contents().history();
-    if (recovery.reliance().isRefutedBy(poll, history)) {
+    if (recovery.reliance().isRefutedBy(poll, name, history)) {
       stop();
       recovery.giveUpLog();
       inspected = false;

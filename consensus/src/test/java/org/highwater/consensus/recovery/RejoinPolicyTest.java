@@ -199,6 +199,26 @@ class RejoinPolicyTest {
         .isInstanceOf(StartDecision.Wait.class);
   }
 
+  /** It went on with c and the non-voter d, while b was down. */
+  @Test
+  void aLogIsGivenUpOnlyIfThoseWhoKnowOfTheRevocationHoldAllThatWasSaved() {
+    Reliance reliance = new Reliance(Map.of(serial("c"), "c", serial("d"), "d"), Set.of("b"));
+    Set<String> voters = THREE.voters().keySet();
+    NodeStatus a = working("a", 9);
+    NodeStatus b = with(starting("b", 5), HISTORY, -1, "d");
+    NodeStatus c = with(working("c", 9), HISTORY, 9, "d");
+    assertThat(reliance.isRefutedBy(poll(voters, Set.of(), a, b), "a", HISTORY)).isFalse();
+    assertThat(reliance.isRefutedBy(poll(voters, Set.of(), a, c), "a", HISTORY)).isFalse();
+    assertThat(reliance.isRefutedBy(poll(voters, Set.of(), a, b, c), "a", HISTORY)).isTrue();
+
+    c = with(serving("c", HISTORY, THREE), HISTORY, 9, "d");
+    assertThat(reliance.after(poll(voters, Set.of(), a, c), "a", HISTORY, voters))
+        .isEqualTo(reliance);
+    a = serving("a", HISTORY, THREE);
+    assertThat(reliance.after(poll(voters, Set.of(), a, c), "a", HISTORY, voters))
+        .isEqualTo(new Reliance(Map.of(serial("c"), "c"), Set.of("b")));
+  }
+
   @Test
   void ofTwoThatAccuseEachOtherAnEmptyDiskBelievesNeither() {
     NodeStatus b = with(working("b", 5), HISTORY, 5, "c");

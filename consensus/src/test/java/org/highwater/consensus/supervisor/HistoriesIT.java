@@ -14,6 +14,7 @@ import org.highwater.identity.NodeCertificate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which history wins, and who is believed, on real processes. */
 class HistoriesIT {
@@ -148,6 +149,132 @@ class HistoriesIT {
         revoked.kill();
       }
     }
+  }
+
+  /**
+   * The lies are a forced start's state under the cluster's own history number. The sound node is
+   * put back by an operator here, since the forged log names whom it likes.
+   */
+  @Test
+  @ExpectedToFail("L-2: a node that kept running through a revocation passes on forged entries")
+  void norDoesWhatItTellsOneThatWasPaused() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node sound = cluster.nodes.get(0);
+      Node paused = cluster.nodes.get(1);
+      Node revoked = cluster.nodes.remove(2);
+      try {
+        revoked.read();
+        revoked.kill();
+        Path before = revoked.copyDisk();
+        revoked.start();
+        awaitInTouch(List.of(sound, paused, revoked));
+        paused.freeze();
+        // Until the others have given up their connections to it.
+        Thread.sleep(3_000);
+        cluster.write(sound, 5, 0);
+        sound.append(RecordingState.REVOKE + serialOf(revoked), 0, Cluster.PATIENCE_MS).join();
+        sound.kill();
+        revoked.kill();
+
+        revoked.swapDisk(before);
+        String history = Files.readString(revoked.file("history"));
+        revoked.members = Cluster.describe(List.of(revoked));
+        new BootstrapRequests(revoked.disk).forceStart();
+        revoked.start();
+        revoked.append("forged", 0, Cluster.PATIENCE_MS).join();
+        revoked.kill();
+        Files.writeString(revoked.file("history"), history);
+        revoked.start();
+        awaitInTouch(List.of(revoked));
+        paused.thaw();
+        for (Node node : List.of(revoked, paused)) {
+          node.ask("members " + Cluster.describe(List.of(paused))).join();
+        }
+        Cluster.await("the forged log", () -> paused.ask("voters").join().equals(paused.name));
+        paused.append("forged", 0, Cluster.PATIENCE_MS).join();
+        paused.read();
+        revoked.kill();
+
+        sound.start();
+        cluster.want(cluster.nodes);
+        cluster.assertNothingLost();
+      } finally {
+        revoked.kill();
+      }
+    }
+  }
+
+  @Test
+  void aVoterThatWasAwayWhileItsSourceGotANewCertificateComesBack() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node away = cluster.nodes.get(0);
+      Node unheard = cluster.nodes.get(1);
+      Node source = cluster.nodes.get(2);
+      restartWithoutAndLeave(cluster, away, unheard);
+      String old = serialOf(source);
+      source.kill();
+      cluster.renewCertificate(source);
+      source.start();
+      source.append(RecordingState.REVOKE + old, 0, Cluster.PATIENCE_MS).join();
+      cluster.write(source, 5, 0);
+      cluster.running().forEach(Node::read);
+
+      away.start();
+      cluster.assertNothingLost();
+      source.kill();
+      cluster.write(away, 5, 0);
+      cluster.assertNothingLost();
+    }
+  }
+
+  /** Nobody lies. The last entries are left on one disk, which once heard the retired node. */
+  @Test
+  void aRetiredNonVoterCostsNoNodeItsLog() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node holder = cluster.nodes.get(0);
+      Node unheard = cluster.nodes.get(1);
+      Node lost = cluster.nodes.get(2);
+      Node retired = cluster.newNode(false);
+      retired.start();
+      cluster.want(cluster.nodes);
+      awaitInTouch(cluster.nodes);
+      restartWithoutAndLeave(cluster, holder, unheard);
+      retired.kill();
+      cluster.nodes.remove(retired);
+      cluster.want(cluster.nodes);
+      lost.append(RecordingState.REVOKE + serialOf(retired), 0, Cluster.PATIENCE_MS).join();
+      cluster.write(lost, 5, 0);
+      awaitForgetting(unheard, retired);
+
+      unheard.kill();
+      holder.start();
+      cluster.write(holder, 5, 0);
+      cluster.assertNothingLost();
+      awaitForgetting(holder, retired);
+      lost.kill();
+      unheard.start();
+      cluster.assertNothingLost();
+    }
+  }
+
+  private static void awaitForgetting(Node node, Node source) throws Exception {
+    node.read();
+    LogDisk disk = new LogDisk(node.disk, Clock.SYSTEM);
+    Cluster.await("a poll", () -> !disk.reliance().sources().containsValue(source.name));
+  }
+
+  /** The first is left dead, with a disk that has yet to hear the second. */
+  private static void restartWithoutAndLeave(Cluster cluster, Node relying, Node unheard)
+      throws Exception {
+    cluster.write(relying, 5, 0);
+    cluster.assertNothingLost();
+    unheard.kill();
+    relying.kill();
+    relying.start();
+    cluster.assertNothingLost();
+    relying.kill();
+    unheard.start();
+    cluster.assertNothingLost();
   }
 
   private static void startAll(List<Node> nodes) throws Exception {
