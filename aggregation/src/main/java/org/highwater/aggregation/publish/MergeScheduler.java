@@ -328,7 +328,11 @@ public final class MergeScheduler {
     if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
       return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
     }
-    int cutoffMs = Math.min(cutoffMs(epoch, catalog, awaited), times.cutoffMs());
+    int cutoffMs = cutoffMs(epoch, catalog, awaited);
+    // Beginning sooner gains nothing with fewer switches than the last resort would have.
+    if (available.cardinality() * (mesh.view().members().size() - 1L) >= awaited.cardinality()) {
+      cutoffMs = Math.min(cutoffMs, times.cutoffMs());
+    }
     return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation;
 
+import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,19 @@ class ShortOfProcessorsTest {
       assertThat(contributorsTo(epoch)).isGreaterThan(all * 9 / 10);
     }
     assertThat(contributorsTo(FIRST + EPOCHS + 1)).isEqualTo(all);
+  }
+
+  /** All switches seal after the early cutoff, and well before the usual one. */
+  @Test
+  void aSlowMergeDoesNotBeginSoonerWithNoSwitch() {
+    start(Scenario.STANDARD, 4);
+    cluster.switches.forEach(each -> each.stepClock(-1_300));
+    cluster.coordinators.forEach(each -> each.taskMs = 190);
+    timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS));
+
+    for (long epoch = FIRST + 2; epoch < FIRST + EPOCHS; epoch++) {
+      assertThat(contributorsTo(epoch)).isPositive();
+    }
   }
 
   /** Every coordinator stands still for about half of the time, and none for long. */
