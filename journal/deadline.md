@@ -76,10 +76,46 @@ The script still ends with `FAILED`, since `lab bench` asks for 99.9% of the swi
 - **Ending the pacing when a delay outlasted the arrivals** is meant for a route that has become longer. It also fired when a queue overflowed and little got through. Heartbeats must now be steady too.
 - **The leader always first** let a leader that had just come back publish 3 switches, where another held 29.
 
+## Statistics out of the heartbeats
+
+These are single runs of `lab/narrow-links`, of six narrow epochs, at a load average of 40 to 100. The last column is what the links could carry if they carried nothing but reports.
+
+| code | link; coordinators | late epochs | switches in revision 0 | of |
+| --- | --- | ---: | --- | ---: |
+| statistics in heartbeats | 2 Mbit/s; 5 | 1, at 5.2 s | 0, 2, 3, 5, 8, 8 | 42 |
+| | 3; 3 | 0 | 9, 16, 18, 18, 17, 21 | 37 |
+| statistics apart and thinned; shorter heartbeats | 2; 5 | 0 | 1, 13, 20, 5, 11, 16 | 42 |
+| | 3; 3 | 0 | 11, 18, 27, 27, 24, 29 | 37 |
+| and credit that follows the real cutoff | 3; 3 | 0 | 15, 24, 29, 28, 28, 30 | 37 |
+| | 3.5; 5 | 0 | 10, 32, 38, 9, 34, 50 | 60 |
+| | 2; 5 | 0 | 5, 13, 22, 22, 4, 15 | 42 |
+| | 9; 3 | 0 | 60 in each, with no exclusion, failover or new term | 60 |
+
+In each run all 60 were back in the second epoch after the links were widened. At 2 Mbit/s the log, heartbeats, merges and headers take about 45% of a link.
+
+`lab/overload` then had all switches and only `ok` answers in all 12 epochs, with a longest wait of 1.86 s for seed 2494 and 1.69 s for seed 7309. It ended with `FAILED`, having admitted 498 and 497 queries of 500.
+
+## Short of processors
+
+`lab bench` ran on `wide` with 1,300 switches on eight cores, ten of them with clocks 1.85 to 2 s behind. The three coordinators started on ten cores, and were then confined to two others, of which they need nearly all.
+Five busy loops joined them there for three epochs. Other work kept the machine's load average at 60 to 115, and at times stopped whole processes for most of a second, so these runs are noisy.
+
+| code | the coordinators had run queries for | outcome |
+| --- | --- | --- |
+| `f3a83809` | 15 s, twice | collapsed before the loops began, and stayed so. Revisions took up to 9 s, three at a time |
+| | 60 s | all was well until the loops. Afterwards 19 to 509 switches on average, to the end, and 3 of 4 epochs late |
+| the earlier cutoff and the log's patience | 15 s | back in the third epoch after the loops, with one relapse. The slow switches seldom forced the cutoff |
+| and one worker for older epochs | 15 s, twice | collapsed before the loops, and stayed so, mostly on time |
+| all of that | 60 s, twice | the same, with no switch at all in most answers. In one of the runs other work shared the two cores throughout |
+| with the `reports`, `peers` and `log-*` threads at nice -5 | 60 s | all was well until the loops. Afterwards 977, 121, 1,238, 1,274 and 232 switches on average |
+
+Some answers with no switch came from a merge that began early, before any was whole. It now waits for one coordinator's share. That has been run only in the simulation.
+The priorities need `-XX:ThreadPriorityPolicy=1` and the right to raise them. One run is too little to ship them on.
+
 ## Next steps
 
-1. **The first narrow epoch** ([K-3](bugs/K-3-full-links-stop-answers.md)). Start paced where `network.link_bits_per_second` is near the traffic, and keep the last known rate for longer than 15 s.
-2. **Very narrow links.** A fleet's statistics are about 1 MB an epoch whatever its size, and go to every coordinator. Send fewer samples while paced. Take the cutoff from the last merge's bytes and the link's rate.
-3. **Processors** ([R-10](bugs/R-10-cold-switches-starve-coordinators.md)). Nothing here lengthens the log's own election timeout in an overload.
+1. **The first narrow epoch** ([K-3](bugs/K-3-full-links-stop-answers.md)). Start paced where `network.link_bits_per_second` is near the traffic, and spread the switches' statistics over the epoch.
+2. **Very narrow links.** Pace or compress a merge's sketches. Give no credit for revisions while the current epoch lacks switches, since each revision costs the link a whole merge.
+3. **Processors** ([R-10](bugs/R-10-cold-switches-starve-coordinators.md)). Raise the priority of the threads that must not wait, and give credit by processor time as by a link's rate.
 4. **Admission** takes a report for 4 bytes. A budget of its own, in bytes, would be exact, and would let a refusal name the links.
-5. The runs with 4,000 switches, `growth` and `kestrel` have not been repeated, nor have the whole fault campaign, `lab/overload` with seed 2494, and the links of 2 Mbit/s.
+5. The runs with 4,000 switches, `growth` and `kestrel` have not been repeated.

@@ -1,6 +1,6 @@
 # K-3. Full links between coordinators stopped all answers
 
-**Open.** Full links now cost contributors and not time, with two exceptions. In the first epoch on a link that has just become narrow, some switches move and the leader may change. Links that barely carry the heartbeats and statistics, such as 2 Mbit/s for five coordinators, can still make answers late.
+**Open.** Full links cost contributors and not time. But in the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry.
 
 ## How it showed
 
@@ -9,18 +9,23 @@ With three coordinators on links of 9 Mbit/s, which was 1.9 times their reports,
 ## Cause
 
 Nothing limited what was sent to a link, so it dropped heartbeats and the log's messages. Each exclusion then moved switches and the lead, which added load.
+Heartbeats also carried the switches' statistics, which take 4 s of a link of 2 Mbit/s, and the statistics took a third or more of what switches could send on it.
 
 ## Fix
 
 A coordinator measures the queue on its link, and once that has been full it paces switches, spare copies and statistics. In an overload, an exclusion must last 2.25 s before it moves switches or the lead.
-Pacing begins only after a queue has stood for 240 ms, and that is what remains. [The journal](../deadline.md) has the design, every run and the next steps.
+Statistics now travel beside the heartbeats, with a slow start, and are thinned on a paced link. Spare copies stop while acknowledgements are overdue, and the log waits longer for its leader.
+
+The switches' first burst on a link of 2 Mbit/s still silences all heartbeats for a second, before anybody can know why. On five narrow links a merge's own messages take up to a fifth of the link, and overflow its queue. [The journal](../deadline.md) has the design, every run and the next steps.
 
 ## Test
 
-`KnownGapsTest.fullLinksThatDropPacketsKeepTheDeadline...` (four cases) failed before, and passes. So does `InboundLinkTest`. On real processes the links of 9 Mbit/s had no late epoch and all 60 switches, and `lab/overload` had every epoch on time.
+`KnownGapsTest.fullLinksThatDropPacketsKeepTheDeadline...` (four cases) failed before, and passes. So do `InboundLinkTest` and `TrafficStatsQueueTest`. `lab/narrow-links` checks the waits and the 70% on real processes.
+It passes at 9 Mbit/s. At 2 Mbit/s with five coordinators no epoch is late, and it fails for the switches. `lab/overload` has every switch on time with seeds 2494 and 7309.
 `KnownGapsTest.linksThatBecomeVeryNarrowHaveNobodyLeftOut` is marked as expected to fail.
 
 ## Cost
 
-Heartbeats and the messages between switches and coordinators have new fields. On a paced link a burst waits for a round trip, and the cutoff is 200 ms sooner.
-A coordinator that freezes keeps its switches for 0.75 s longer while links are paced, and 2.25 s in an overload, so they can miss revision 0 of that epoch.
+Heartbeats and the messages between switches and coordinators have new fields, and statistics have a message of their own. They reach the other coordinators up to about a second later.
+On a paced link a burst waits for a round trip, the cutoff is at least 200 ms sooner, and admission has up to 32 times fewer samples.
+A coordinator that freezes keeps its switches for 0.75 s longer while links are paced, and 2.25 s in an overload, so they can miss revision 0 of that epoch. Just after a queue has stood, it is noticed 470 ms later too.

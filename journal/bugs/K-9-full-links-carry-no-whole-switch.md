@@ -15,7 +15,7 @@ On a paced link the home gives credit to whole switches, the busiest first, and 
 ## Test
 
 `KnownGapsTest.aFullLinkIsSpentOnWholeSwitches...` (three cases) failed before. It now asks for 70% of the link in place of 50%, and passes with about 34, 38 and 60 switches. `CreditSchedulerTest` checks the order, and `AdmissionPolicyTest.whatTheConfiguredLinksCannotTakeInIsRefused` the budget.
-On real processes, links of 9 Mbit/s had all 60 switches. Links of 3 Mbit/s had 18, which is half of what they could carry if they carried nothing else. Narrower ones belong to [K-3](K-3-full-links-stop-answers.md).
+On real processes, links of 9 Mbit/s had all 60 switches. Links of 3 Mbit/s had 18 at first, and later 28 to 30, which is three quarters of what they could carry if they carried nothing else. Narrower ones belong to [K-3](K-3-full-links-stop-answers.md).
 
 ## Cost
 

@@ -1,32 +1,37 @@
 # R-10. Coordinators that are short of processors miss the deadline
 
-**Open.** Where other processes take most of the coordinators' processors, as thousands of newly started switches on the same machine do, the log keeps losing its leader. Answers are then late by seconds, or on time with few switches. With 4,000 switches on one machine and no fault, that lasted for whole runs, and the last resort may prolong it.
+**Open.** Coordinators with too little processor time to take in their switches' reports publish answers with few switches or none, some of them late, and switches move. If they have no time to spare afterwards, as while their compilers are still at work, that can outlast the overload by many epochs.
 
 ## How it showed
 
 With 4,000 switches on one machine of 32 cores, one coordinator was killed just after the first queries. Answers took up to 8 s, and some were `no_data`. With cores of their own for the coordinators, they took under 3 s.
+After the fix of K-4, [two of three runs of `wide`](../runs/cost-of-the-first-fixes.md) fell behind in their warm-up, with no fault, and stayed behind.
 
-After the fix of K-4, [two of three runs of `wide`](../runs/cost-of-the-first-fixes.md) fell behind in their warm-up, with no fault, and stayed behind: 2% and 39% of the switches contributed, though no answer was late.
-One of three runs of `71beb445` fell behind too, on a busy host. A fourth run of the new code, on another machine, had every switch and waits of at most 500 ms.
+It also shows with 1,300 switches, ten of them slow, and three coordinators that share two cores. After 15 s of other work on those cores, `f3a83809` had few switches or none until the run ended, four epochs later.
 
 ## Cause
 
-For five epochs the switches' optimizing compilers take half of the machine. The coordinators stall for longer than the log's election timeout, and take each other for faulty.
+1. The last resort overtook every merge that began at the cutoff and took over about 0.9 s. Nothing learned from that, so each epoch cost a merge, three solo merges and revisions.
+2. Up to three revisions ran at once on all workers, for up to 9 s each, across the next closes.
+3. The log replaced a leader after 240 ms without a word. Ratis also deposes one that was paused for 500 ms.
+4. The one thread that takes in reports competes with the compilers, the workers and the API. It needs about 2 s an epoch over the three coordinators, and got 0.5 to 0.9 s. It shares that evenly, so no switch is whole. **This remains.**
 
-Why those two runs stayed behind is not known. A merge that the last resort overtakes is thrown away and made again as a revision, which may keep the next one late. A shortage of processors may also be taken for a full link.
-With 1,000 switches on 8 cores, 20 s of other work did not bring it about: the last resort was not used, and all switches were back within two epochs, as at `71beb445`.
+A shortage was taken for a full link in one run, at rates far over the traffic.
 
 ## Fix
 
-Coordinators that mostly keep stalling now count as overloaded, and then keep their switches and the lead. A late merge no longer holds up an answer ([K-4](K-4-a-merge-has-no-deadline.md)).
-In six simulated runs with stalls, switches moved 42 times in place of 87, and answers were still late in four. The run with 4,000 switches was not repeated.
+Slow merges begin sooner (`MergeTimes`), and the last resort allows for the stalls that were seen. Older epochs get one worker while first answers are due, and a coordinator that is behind its switches puts off late frames and spare copies.
+In an overload the log waits 990 ms for its leader, unless that process has ended. [The protocol](../../docs/protocol.md#the-view) has the rules.
 
-Next, starve a run with 4,000 switches until the last resort is used, and see whether it recovers. Then lengthen the log's election timeout in an overload, bound the compilers' share of a host, and give coordinators priority over switches in the lab and in the service units.
+That did not end the collapse on two cores: see [the runs](../deadline.md#short-of-processors). Next, give the `reports`, `peers` and `log-*` threads a higher priority, which brought most switches back in the one run that tried it.
+Then pace a coordinator that is behind as if its link were full, so that it takes in whole switches, and bound the compilers. The run with 4,000 switches was not repeated.
 
 ## Test
 
-`KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsKeepTheDeadline` is marked as expected to fail. No test shows the lasting loss of switches.
+`ShortOfProcessorsTest` and `PatienceIT` fail without the earlier cutoff and the log's patience, and pass with them. `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsKeepTheDeadline` now passes; it allows 3.6 s.
+`KnownGapsTest.coordinatorsThatKeepStandingStillHaveEverySwitchOnTime` is marked as expected to fail. The simulation does not model the cost of taking in a report, so no test shows the fourth cause.
 
 ## Cost
 
-In such an overload, a coordinator that really has frozen keeps its switches for 2.25 s.
+In an overload, a coordinator that really has frozen keeps its switches for 2.25 s, and the log's lead for about 1 s. While merges are slow, a switch that seals late misses revision 0 sooner, and revisions take longer.
+Heartbeats have new fields.

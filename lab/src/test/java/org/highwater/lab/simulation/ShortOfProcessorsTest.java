@@ -1,6 +1,5 @@
 package org.highwater.lab.simulation;
 
-import org.junit.jupiter.api.Test;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
