@@ -1,6 +1,6 @@
 # K-16. A switch's processor, the log's commit and first epochs can exceed their time
 
-**Open.** A very busy switch can be late inside the envelopes if its link is nearly full and its packets get smaller, or if its records grow by more than the headroom while the queries' own traffic does not. Over a round trip of 40 ms a failed leader takes longer than the deadline allows for, and so can the first epoch after thousands of new queries.
+**Open.** A very busy switch can be late inside the envelopes if its link is nearly full and its packets get smaller, or if its records grow by more than the headroom while the queries' own traffic does not. Over a round trip of 40 ms a failed leader takes longer than the deadline allows for.
 
 ## How it showed
 
@@ -9,16 +9,23 @@ In a test, switches that were admitted at 6 million records a second needed 7.8 
 
 ## Cause
 
-Admission reserved processor time for the present traffic, and not for the envelope. The other two causes are not known.
+Admission reserved processor time for the present traffic, and not for the envelope.
+
+A new leader's connections have carried little, so TCP's slow start takes eight round trips for 2.4 MB of answers, where a commit is allowed two. Ratis also takes up to two timeouts to notice a silent leader.
+
+The late first epoch was most likely the benchmark's own doing: it opens its streams only when it has submitted every query, and by then the first of them have long had answers.
+With a stream open from the start, 2,000 queries were admitted in 26 s on 20 switches, and no answer took over 419 ms. The run with 20,000 switches was not repeated.
 
 ## Fix
 
 Processor time is now reserved with headroom, both for reading records and for each query, up to the traffic that fills a link of 100 Gbps. Without that limit `dense` admitted no query at all, because reading twice a full link's packets takes all of the time.
 Nor does an envelope limit records: one of bytes allows any number of small packets, and a filter's allows any other traffic.
 
+Nothing has been tried for the failed leader. Next, keep the log's connections warm between followers, and start an election as soon as the leader's connections close.
+
 ## Test
 
-`HeadroomTest.aSwitchHasTheProcessorTimeForTrafficInsideTheEnvelopes` fails without the fix and passes with it. `aFullLinkHasTheProcessorTimeForTwiceThePackets` is marked as expected to fail. The other two parts have not been reproduced since they were recorded, and have no test.
+`HeadroomTest.aSwitchHasTheProcessorTimeForTrafficInsideTheEnvelopes` fails without the fix and passes with it. `aFullLinkHasTheProcessorTimeForTwiceThePackets` is marked as expected to fail. So is `NewLeaderTest`, which has only the arithmetic of the slow start; the failed leader was not measured again.
 
 ## Cost
 
