@@ -14,6 +14,8 @@ A listener's statistics tell of a storm 17 s or more after it begins, and admiss
 
 `ExportLag` remembers a minute of each prompt switch's totals. The epoch that the listeners last described is the last whole picture of the network.
 Every switch is taken to carry at least what it did then, grown as the prompt switches' traffic has since. That growth needs two prompt switches, and is at most fourfold, which bounds what a stolen key can do by it.
+A second reader found that one switch could still raise all the others fourfold, since a quiet switch that claims to be the busiest moves every rank. The growth is now also no more than two prompt switches have each had.
+The run below was not repeated after that change.
 
 The run that first showed the bug (seed 7304) was repeated after each step. Each ran on two cores of a machine with a load of 70 to 85, where it also missed deadlines.
 
@@ -31,7 +33,7 @@ so no envelope that follows the traffic can cover it. Forecasts from the listene
 
 ## Test
 
-`HeadroomTest.anEnvelopeCoversAStormThatOnlyThePromptSwitchesHaveReported` failed before the fix. The cases after it show that a storm is not counted twice, that it is seen when it moves the traffic, and that one of two prompt switches raises no other.
+`HeadroomTest.anEnvelopeCoversAStormThatOnlyThePromptSwitchesHaveReported` failed before the fix. The cases after it show that a storm is not counted twice, that it is seen when it moves the traffic, and that one prompt switch raises no other, whether or not they differ in size.
 `HeadroomTest.anEnvelopeCoversAStormThatNoSwitchHasReported` is marked as expected to fail.
 
 ## Cost

@@ -102,7 +102,8 @@ public final class ExportLag {
 
   /**
    * The switches are compared by rank, since a storm also changes which are busy. It is the median
-   * of those ratios, and never the largest.
+   * of those ratios, and never the largest. One switch's word can move every rank, so it is also no
+   * more than two switches have each grown.
    */
   private double growthSince(long epoch, ToLongFunction<Volume> figure) {
     List<Long> before = new ArrayList<>();
@@ -116,14 +117,22 @@ public final class ExportLag {
         after.add(later.stream().mapToLong(figure).max().orElseThrow());
       }
     }
+    int count = before.size();
+    if (count < 2) {
+      return 1;
+    }
+    double ofTwoSwitches = sortedRatios(after, before)[count - 2];
     before.sort(null);
     after.sort(null);
-    int count = before.size();
-    double[] ratios = new double[count];
-    Arrays.setAll(ratios, rank -> (double) after.get(rank) / (double) before.get(rank));
+    double median = sortedRatios(after, before)[Math.min(count / 2, count - 2)];
+    return Math.max(1, Math.min(MAX_GROWTH, Math.min(median, ofTwoSwitches)));
+  }
+
+  private static double[] sortedRatios(List<Long> after, List<Long> before) {
+    double[] ratios = new double[before.size()];
+    Arrays.setAll(ratios, at -> (double) after.get(at) / (double) before.get(at));
     Arrays.sort(ratios);
-    double median = count < 2 ? 1 : ratios[Math.min(count / 2, count - 2)];
-    return Math.max(1, Math.min(MAX_GROWTH, median));
+    return ratios;
   }
 
   /** It has no samples, which are pooled over a switch's statistics. */

@@ -96,6 +96,24 @@ class HeadroomTest {
         .isCloseTo(2.0 * CALM * (TestNetwork.SWITCHES + 2), withinPercentage(5));
   }
 
+  /** The least busy claims to be the busiest, which moves each of the others down by a rank. */
+  @Test
+  void norDoesItWhereThePromptSwitchesDifferInSize() {
+    TestNetwork network = new TestNetwork();
+    long[] calm = {100, 1_000, 10_000, 100_000};
+    long[] lie = {400_000, 1_000, 10_000, 100_000};
+    for (long[] prompt : new long[][] {calm, calm, calm, calm, lie}) {
+      network.carry(
+          id ->
+              id < 4
+                  ? network.stats(id, prompt[id], 0, 1)
+                  : delayed(network.stats(id, 500_000, 0, 1)));
+    }
+
+    assertThat(network.assess(PACKETS).envelope().busiestSwitch())
+        .isCloseTo(2.0 * 500_000, withinPercentage(5));
+  }
+
   @Test
   @ExpectedToFail("PF-6: where every switch waits for exports, nobody knows of a storm yet")
   void anEnvelopeCoversAStormThatNoSwitchHasReported() {
