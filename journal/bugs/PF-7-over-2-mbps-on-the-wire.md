@@ -15,6 +15,9 @@ A switch with helper threads also held the lists of up to 16 batches, which depe
 A switch now uses Netty's native transport, and reads `TCP_INFO` (`KernelSockets`). Bytes that wait in a socket keep their room until they have left, and retransmissions are charged when they are seen.
 Nothing can hold a retransmission back, so reports also leave room for all unacknowledged bytes to be sent once more. If even that room is used up, the switch resets the connection.
 
+A second reader found that this could stall a switch for good. The kernel counts a segment twice as sent, and never as retransmitted, if the host's own queue or firewall refuses it. Such bytes seemed unacknowledged for as long as the connection lasted, and took the reports' room.
+They are now limited to what the segments in flight can hold.
+
 In an isolated lab the clients' record has the fullest second at each switch's interface, by tcpdump, and `BUDGETS` checks it. A capture that missed packets fails the check.
 
 A switch that starts helpers sets 2,048 counters aside for the lists that wait for it, and admission holds as many there. A helper whose list does not fit keeps it in hand, and reads no further.
@@ -31,6 +34,9 @@ That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, sinc
 
 With two windows the run passed, at a load average of 57. Its fullest second had 238,061 bytes, and every switch was in every revision 0.
 With one window, seed 7306 passed too, with 233,001 bytes through 12 faults of `switch-loss,loss,slow-link,cut-third,cut-home,lost-acks`.
+
+For the stall, a firewall rule on one of two real switches dropped 35% of its larger outgoing packets for 35 s. After 20 s that switch was in no answer or revision, although it stayed connected, and it had not returned 40 s after the rule had gone.
+With the limit it was in all 14 first answers. `KernelSocketsTest.whatTheHostItselfDroppedIsNotWaitedForOnceAllIsAcknowledged` has a real socket's figures, and fails without the limit.
 
 ## Cost
 
