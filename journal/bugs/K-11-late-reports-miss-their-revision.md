@@ -17,6 +17,8 @@ A revision needs every earlier contributor's reports, which are in memory only. 
 - An epoch stays open while its reports are in and its revision is still to be made, for up to four minutes.
 - Heartbeats carry each coordinator's need, and a tick carries the leader's, so that neither a peer nor the log closes the epoch.
 - Switches keep their frames and send them again, and restarted holders get theirs back: see [PF-2](PF-2-rolling-restart-loses-late-reports.md).
+- After a long absence the window spans all of it for up to 40 s, and revisions are looked for only in its first and last 64 epochs. At first every epoch was looked at in every tick,
+  at a cost that grew with the square of the absence, which would have stalled the returning coordinator (`LongAbsenceTest`).
 
 Nothing was tried for the rest, which needs a copy that outlives a process. Next, have a home write the frames of an epoch that lacks a switch to its disk, and read them back at a start.
 The run with 4,000 switches has not been repeated.

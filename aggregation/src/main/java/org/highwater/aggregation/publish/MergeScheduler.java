@@ -191,7 +191,14 @@ public final class MergeScheduler {
       for (long epoch = watermark.firstOpenEpoch(); epoch < end && hasRoom(); epoch++) {
         consider(epoch, catalog, now);
       }
-      for (long epoch = watermark.windowStart(); epoch < end && hasRoom(); epoch++) {
+      // After a long absence the window spans all of it, and only its two ends are revised.
+      long gapStart = watermark.windowStart() + EpochWatermark.MAX_EPOCHS;
+      long gapEnd = Math.min(watermark.firstOpenEpoch(), lastClosed - EpochWatermark.MAX_EPOCHS);
+      gapEnd = Math.max(gapStart, gapEnd);
+      epochs.subMap(gapStart, gapEnd).values().removeIf(state -> state.attempts.isEmpty());
+      for (long epoch = watermark.windowStart();
+          epoch < end && hasRoom();
+          epoch = epoch + 1 == gapStart ? gapEnd : epoch + 1) {
         consider(epoch, catalog, now);
       }
     }
