@@ -12,7 +12,7 @@ The coordinators lost each other for 60 s. Two epochs never got one busy switch 
 
 A coordinator that has not served for 750 ms says that it *stores*. A switch that finds no coordinator serving keeps or takes such a one as its home, and sends as usual.
 It stores only while its frames and their later copies would leave half of the pool free, so that the majority's return evicts nothing. After that, switches keep their frames as before.
-A coordinator that has not caught up since its own start stores nothing, since it cannot know who is enrolled or revoked.
+A coordinator that has not caught up since its own start stores nothing, since it cannot know who is enrolled or revoked. That is [PF-12](PF-12-restarted-coordinator-stores-nothing.md).
 
 ## Test
 

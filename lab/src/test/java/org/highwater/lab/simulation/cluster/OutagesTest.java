@@ -142,6 +142,24 @@ class OutagesTest {
   }
 
   @Test
+  @ExpectedToFail("PF-12: a coordinator stores nothing until it has caught up since its start")
+  void aBusySwitchLosesNoEpochThoughTheCoordinatorThatIsLeftHasRestarted() {
+    start(Scenario.FULL_UPLINKS);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    for (Host holder : cluster.coordinatorHosts().subList(0, 2)) {
+      cluster.network.crash(holder, false);
+      timeline.after(40_000, holder::start);
+    }
+    Host left = cluster.coordinatorHosts().get(2);
+    cluster.network.crash(left, false);
+    timeline.after(1_000, left::start);
+    timeline.runUntil(timeline.nowMs() + 100_000);
+
+    assertThat(missingFrom(EPOCH + 1, EPOCH + 8)).isEmpty();
+  }
+
+  @Test
   void aLateReportIsRevisedThoughTheMajorityIsThenAwayForSixMinutes() {
     assertThat(missingAfterTheMajorityIsAwayFor(360_000)).isEmpty();
   }
