@@ -29,7 +29,7 @@ To reserve for thirty revisions of every answer would refuse nearly everything o
 ## Test
 
 `IdempotencyKeysTest` and `RetentionTest.theDefaultLimitLeavesTheHourWhileTheDiskHasRoom` are new. Each case fails with the fix switched off.
-`AdmissionPolicyTest.keysThatASmallDiskCannotKeepAreRefused` and `RetentionTest.admissionIsToldWhatHalfOfTheDiskKeepsForTheHour` cover the budget, which was not run on a real small disk.
+`AdmissionPolicyTest.keysThatASmallDiskCannotKeepAreRefused` and `RetentionTest.admissionIsToldWhatHalfOfTheDiskKeepsForTheHour` cover the budget. A real coordinator on a file system of 2 GB still admitted the 500 queries of the mix on an idle network.
 `RetentionTest.answersLastTheHourOnADiskThatIsTooSmallForThem` shows what remains. The early drop itself was not run on a real disk.
 
 ## Cost

@@ -44,3 +44,29 @@ A revoked holder that accuses the honest coordinators can also keep an empty or 
 | `RejoinPolicyTest.aDiskFromAnotherClusterDoesNotTakeOver` | yes: it expected the two sound disks to count as lost | yes: it demands the exact admission into their history, and keeps the wait with one sound disk |
 
 This reader changed two tests. The fake fleet of `StatsCoverageTest` no longer claims a majority while it is cut off, and `HistoriesIT` adds one more query.
+
+## A second reading of the later fixes
+
+A second reader took the later fixes of L-2, L-5, L-13, L-17, L-18 and K-1, on three cores of a machine whose load was 35 to 100.
+
+**What broke, and is fixed.** The first three failed on real processes before their fixes.
+
+- [L-2](../bugs/L-2-revoked-coordinator-takes-over.md): after a non-voter was retired and revoked, an honest node set aside the only log with the last saved entries.
+- L-2: a voter that was away while another got a new certificate was kept from the third for good.
+- [L-17](../bugs/L-17-passing-error-deletes-the-open-segment.md): on a file system without hard links, a coordinator could never start again.
+- The checker excused every 410 of a stream after a forced start, for the rest of the run. It now does so only until the reader has seen the new history.
+
+The node that keeps running through a revocation now has its own marked test, in which a sound node loses five saved entries.
+One case still needs an operator: a node returns after its source was revoked, and the voters that know this are too few to overlap every majority.
+
+**What held.**
+
+- All of `CombinedFaultsIT` and `RecoveryIT` passed before these changes. The cases of `CombinedFaultsIT` for L-17 and `HistoriesIT` passed after them.
+- `lab chaos --kinds forced-start --faults 2 --seed 5`, on two switches with 25 queries, passed with the stricter checker.
+- The disk's budget goes by its size, not by what is free. One real coordinator on an idle network admitted all 500 queries of the mix on file systems of 10 GB and of 2 GB.
+  `lab study admission --workload wide,seed=1` reserved about 3,900 keys for its 495 queries, which a disk of 1 GB allows.
+- The cutting of a torn tail, a kill between the steps of a start, one-way cuts and five voters under a reliance, and the confirmation of a forced start were read, and no fault was found. They got no new runs.
+- The simulation's tests passed but for two of `SimulationTest`, with full uplinks and in a tenfold storm, where a switch missed revision 0. Neither has a forced start or a real log.
+
+**Changed tests.** Those that now confirm a forced start before they publish, the one that passes an epoch first, and `Replica.formed` keep all their assertions. `SavedStateFaultsTest` is stricter than it was.
+The checker's other excuses apply only to what was acknowledged or first read during a forced start, and to the epochs that it spans.
