@@ -1,6 +1,6 @@
 # PF-6. With flow exports, 4 to 8% of first envelopes are below the traffic
 
-**Open.** A query that is admitted in the first 20 s of a storm can get an envelope below its traffic, if the storm enters mostly at routers that export flows, or if few other switches show it. That was 2.8% of queries in the last run, and the promise allows 2%.
+**Open.** A query that is admitted in the first 20 s of a storm can get an envelope below its traffic, if the storm enters mostly at routers that export flows, or if few other switches show it. That was 3.1% of queries in the last run, and the promise allows 2%.
 
 ## How it showed
 
@@ -15,7 +15,6 @@ A listener's statistics tell of a storm 17 s or more after it begins, and admiss
 `ExportLag` remembers a minute of each prompt switch's totals. The epoch that the listeners last described is the last whole picture of the network.
 Every switch is taken to carry at least what it did then, grown as the prompt switches' traffic has since. That growth needs two prompt switches, and is at most fourfold, which bounds what a stolen key can do by it.
 A second reader found that one switch could still raise all the others fourfold, since a quiet switch that claims to be the busiest moves every rank. The growth is now also no more than two prompt switches have each had.
-The run below was not repeated after that change.
 
 The run that first showed the bug (seed 7304) was repeated after each step. Each ran on two cores of a machine with a load of 70 to 85, where it also missed deadlines.
 
@@ -25,6 +24,7 @@ The run that first showed the bug (seed 7304) was repeated after each step. Each
 | listeners grow as the median prompt switch does | 21 of 537 |
 | traffic that has left a prompt switch still counts | 21 of 557 |
 | prompt switches are compared by rank | 16 of 570 |
+| growth needs the word of two switches (three cores, load about 65) | 14 of 455 |
 
 The lab's storms move nine tenths of the traffic to another of nine switches, of which five listen to exports. The four others then say little about its size. A coordinator that has just restarted lacks the minute of totals, too.
 
