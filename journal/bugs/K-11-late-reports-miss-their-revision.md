@@ -21,7 +21,7 @@ A revision needs every earlier contributor's reports, which are in memory only. 
   at a cost that grew with the square of the absence, which would have stalled the returning coordinator (`LongAbsenceTest`).
 
 Nothing was tried for the rest, which needs a copy that outlives a process. Next, have a home write the frames of an epoch that lacks a switch to its disk, and read them back at a start.
-The run with 4,000 switches has not been repeated.
+A restart also forgets that the window was held, so it should begin where the log says. The run with 4,000 switches has not been repeated.
 
 ## Test
 

@@ -43,4 +43,5 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [The second readers' own fixes](review-of-the-second-fixes.md)
 - [The last fixes, and what the journal admits](review-of-the-last-fixes.md)
 - [Floods, the uplink's budget, and three fixes of admission and alerts](review-of-floods-and-the-uplink.md)
+- [The fixes for late reports](review-of-late-reports.md)
 - [Trying it as a new user](new-user-trials.md)
