@@ -76,6 +76,9 @@ final class PlanSender {
   private long listsChangedVersion;
   private long wholeThroughEpoch;
 
+  /** Updates from this version and earlier ones are large, and are not encoded to find that out. */
+  private long largeThroughVersion;
+
   void set(Catalog catalog) {
     Plan next = catalog.plan();
     // The same object for as long as it is equal, so that each switch's check is quick.
@@ -87,6 +90,7 @@ final class PlanSender {
     plan = next;
     updates.clear();
     cachedBytes = 0;
+    largeThroughVersion = 0;
     lists.set(next);
     lastAddedVersion =
         next.queries().stream()
@@ -155,7 +159,7 @@ final class PlanSender {
       return;
     }
     if (held < plan.version()) {
-      if (!window.hasRoomFor(session, now)) {
+      if (!window.hasRoomFor(session, now) && !needsOnlyItsShare(session, held)) {
         // It waits for its next turn, and so does the watermark.
         session.newQueryMs = now + TimeBudget.SWITCH_HEARTBEAT_MS;
         return;
@@ -179,6 +183,21 @@ final class PlanSender {
       session.planWholeThroughEpoch = wholeThroughEpoch;
       news.setPlanWatermarkEpoch(wholeThroughEpoch);
     }
+  }
+
+  /**
+   * A switch that has confirmed all that it was sent may have an even share of the window though
+   * that is full. Or it would lack a new query, and wait for its watermark, while others restart.
+   */
+  private boolean needsOnlyItsShare(SwitchSession session, long held) {
+    if (held <= largeThroughVersion || requireNonNull(session.status).getPlanVersion() != held) {
+      return false;
+    }
+    if (updateSince(held).getSerializedSize() > PlanWindow.BYTES / Math.max(1, plan.switches())) {
+      largeThroughVersion = held;
+      return false;
+    }
+    return true;
   }
 
   private Sent sentTo(SwitchSession session) {

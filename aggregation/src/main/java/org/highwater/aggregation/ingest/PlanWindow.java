@@ -2,6 +2,8 @@ package org.highwater.aggregation.ingest;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.SwitchStatus;
@@ -17,6 +19,12 @@ final class PlanWindow {
   /** A switch that has stopped holds up others no longer. A standby's status takes 1.5 s. */
   private static final int GIVE_UP_MS = 2_000;
 
+  /**
+   * One that is still heard may be reading slowly, so its plan counts for longer, in a second
+   * window.
+   */
+  private static final int GIVE_UP_ON_SLOW_MS = 20_000;
+
   private record Sent(SwitchSession session, long baseVersion, long version, int bytes, long atMs) {
     boolean isConfirmed() {
       SwitchStatus status = session.status;
@@ -27,21 +35,42 @@ final class PlanWindow {
   }
 
   private final Deque<Sent> unconfirmed = new ArrayDeque<>();
+
+  /** By device, so that a switch cannot fill this by asking again. */
+  private final Map<Integer, Sent> slow = new HashMap<>();
+
   private long bytes;
+  private long slowBytes;
   private long checkedMs = Long.MIN_VALUE;
 
   /** A silent switch is unlikely to read, so what is sent to it stays until it is dropped. */
   boolean hasRoomFor(SwitchSession session, long now) {
-    int limit = now - session.heardMs > TimeBudget.EXPIRY_MS ? BYTES / 8 : BYTES;
+    int limit = isSilent(session, now) ? BYTES / 8 : BYTES;
     while (!unconfirmed.isEmpty() && now - unconfirmed.peek().atMs() > GIVE_UP_MS) {
-      bytes -= unconfirmed.poll().bytes();
+      Sent overdue = unconfirmed.poll();
+      bytes -= overdue.bytes();
+      if (!overdue.isConfirmed()) {
+        slow.merge(overdue.session().device, overdue, (a, b) -> a.bytes() > b.bytes() ? a : b);
+        slowBytes += overdue.bytes();
+      }
     }
-    if (bytes >= limit && now != checkedMs) {
+    if ((bytes >= limit || slowBytes >= BYTES) && now != checkedMs) {
       checkedMs = now;
       unconfirmed.removeIf(Sent::isConfirmed);
       bytes = unconfirmed.stream().mapToLong(Sent::bytes).sum();
+      slow.values()
+          .removeIf(
+              sent ->
+                  sent.isConfirmed()
+                      || isSilent(sent.session(), now)
+                      || now - sent.atMs() > GIVE_UP_ON_SLOW_MS);
+      slowBytes = slow.values().stream().mapToLong(Sent::bytes).sum();
     }
-    return bytes < limit;
+    return bytes < limit && bytes + slowBytes < 2L * BYTES;
+  }
+
+  private static boolean isSilent(SwitchSession session, long now) {
+    return now - session.heardMs > TimeBudget.EXPIRY_MS;
   }
 
   void add(SwitchSession session, PlanUpdate update, long now) {

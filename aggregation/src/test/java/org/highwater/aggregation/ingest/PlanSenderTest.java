@@ -33,6 +33,7 @@ class PlanSenderTest {
 
   private final PlanSender sender = new PlanSender();
   private final List<SwitchSession> sessions = new ArrayList<>();
+  private final List<PlannedQuery> queries = new ArrayList<>();
   private long mostUnconfirmedBytes;
 
   @Test
@@ -50,6 +51,63 @@ class PlanSenderTest {
   @Test
   void anOrdinaryPlanLeavesInOneTurn() {
     assertThat(msUntilAllHaveIt(300, 0)).isLessThan(TURN_MS);
+  }
+
+  @Test
+  void aSmallChangeDoesNotWaitForOtherSwitchesWholePlans() {
+    setPlan(12_000);
+    SwitchSession running = sessions.get(0);
+    sender.addTo(running, true, true, 0, Downstream.newBuilder());
+    hear(running, 0);
+    sessions.forEach(session -> sender.addTo(session, true, true, 0, Downstream.newBuilder()));
+
+    assertThat(afterAChange(running, VERSION + 1).getPlan().getVersion()).isEqualTo(VERSION + 1);
+    assertThat(afterAChange(running, VERSION + 2).hasPlan()).as("until it confirms").isFalse();
+    hear(running, 0);
+    assertThat(afterAChange(running, VERSION + 3).hasPlan()).isTrue();
+    assertThat(afterAChange(sessions.get(SWITCHES - 1), VERSION + 3).hasPlan()).isFalse();
+  }
+
+  /** As behind a narrow link: statuses still come, and the plans stay in the coordinator's heap. */
+  @Test
+  void plansDoNotPileUpForSwitchesThatReadSlowly() {
+    setPlan(12_000);
+    long sentBytes = 0;
+    for (long now = 0; now < 15_000; now += TURN_MS) {
+      for (SwitchSession session : sessions) {
+        session.heardMs = now;
+        Downstream.Builder news = Downstream.newBuilder();
+        sender.addTo(session, true, true, now, news);
+        sentBytes += news.getPlan().getSerializedSize();
+      }
+    }
+
+    assertThat(sentBytes).isLessThan(140 << 20);
+  }
+
+  @Test
+  void aSwitchThatKeepsAskingAndNeverConfirmsHoldsUpNobody() {
+    setPlan(48_000);
+    SwitchSession liar = sessions.get(0);
+    for (long now = 0; now <= 30_000; now += TURN_MS) {
+      liar.planVersion = 0;
+      hear(liar, now);
+      sender.addTo(liar, true, true, now, Downstream.newBuilder());
+
+      SwitchSession other = sessions.get(1 + (int) (now / TURN_MS));
+      hear(other, now);
+      sender.addTo(other, true, true, now, Downstream.newBuilder());
+      assertThat(other.planVersion).isEqualTo(VERSION);
+      hear(other, now);
+    }
+  }
+
+  private Downstream.Builder afterAChange(SwitchSession session, long version) {
+    Plan plan = new Plan(version, 1, 0, 7, SWITCHES, queries);
+    sender.set(new Catalog(plan, DeviceSet.EMPTY, List.of(), Set.of()));
+    Downstream.Builder news = Downstream.newBuilder();
+    sender.addTo(session, true, true, 0, news);
+    return news;
   }
 
   /**
@@ -98,7 +156,6 @@ class PlanSenderTest {
                 .mapToObj("'%0128d'"::formatted)
                 .collect(Collectors.joining(",", "'filter': {'dst_ip@l': [", "]}}"));
     Query query = QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
-    List<PlannedQuery> queries = new ArrayList<>();
     for (int id = 1; id <= labels / 300; id++) {
       Measurement measurement =
           new Measurement(id, query.filter(), query.key(), query.measure(), false);
