@@ -16,6 +16,8 @@ A prefix list is written without escapes. A scrape shares 24 MB among its querie
 
 Writing every reply without escapes was tried first. `AnswerExcerptTest` showed that `key=` then misses such labels, since it compares with the stored bytes.
 
+At first a reply in pieces never ended for an HTTP/1.0 client that asked to keep its connection, since that version has no chunks. The connection is now closed after the last piece, and `LargestRepliesTest` fails without that.
+
 ## Test
 
 `LongRepliesIT` and both cases of `LargestRepliesTest` fail without the fix. The list of alerts shares the code, and has no long case of its own.

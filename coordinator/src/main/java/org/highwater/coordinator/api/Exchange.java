@@ -6,6 +6,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.http.HttpVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -147,6 +148,10 @@ final class Exchange {
     if (!written.isComplete()) {
       FairShare.Claim unsent = client.hold(response.bytesWritten() - before);
       written.onComplete(done -> unsent.release());
+    }
+    if (before > 0 && response.ended() && request.version() == HttpVersion.HTTP_1_0) {
+      // It has no chunks, so only a close tells where a reply in pieces ends.
+      written.onSuccess(done -> request.connection().close());
     }
   }
 

@@ -67,6 +67,7 @@ class LargestRepliesTest {
       node.send(ADMIN, "DELETE", "/v1/queries/" + submit(query).text("id"), null);
     }
     assertThat(node.get("/v1/queries").json().path("queries")).hasSize(queries);
+    assertThat(overHttp10("/v1/queries")).endsWith("]}");
 
     Response viewer = node.issue("\"owner\": \"eve\", \"role\": \"viewer\"");
     try (Socket socket = new Socket()) {
@@ -78,6 +79,17 @@ class LargestRepliesTest {
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");
       node.send(ADMIN, "DELETE", "/v1/tokens/" + viewer.text("id"), null);
       assertThatThrownBy(socket.getInputStream()::readAllBytes).hasMessageContaining("reset");
+    }
+  }
+
+  /** That version has no chunks, so only the connection's close can end a reply in pieces. */
+  private String overHttp10(String path) throws IOException {
+    try (Socket socket = new Socket("127.0.0.1", node.port())) {
+      socket.setSoTimeout(20_000);
+      String request =
+          "GET %s HTTP/1.0\r\nConnection: keep-alive\r\nAuthorization: Bearer %s\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(path, ADMIN).getBytes(UTF_8));
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 
