@@ -489,6 +489,13 @@ final class AdmissionCheck {
           limits.of(Budget.COUNTERS),
           "This share and epsilon need about %,.0f counters on any busy switch, and there are %,.0f.");
     }
+    if (added.answerKeys > usable * ListingCutoff.MAX_KEYS) {
+      return Shortage.of(
+          Budget.ANSWER_KEYS,
+          added.answerKeys,
+          ListingCutoff.MAX_KEYS,
+          "Its answers would list about %,.0f keys, and one answer can list %,.0f.");
+    }
     boolean floodMustFit = !FilteredTraffic.isShareOfOtherTraffic(query);
     if (floodMustFit && alone.floodCounters > usable * limits.of(Budget.COUNTERS)) {
       return Shortage.of(
@@ -503,13 +510,6 @@ final class AdmissionCheck {
           alone.floodBytes,
           limits.of(Budget.UPLINK),
           "A flood of forged keys inside its envelope would need %,.0f report bytes an epoch from one switch, and there are %,.0f.");
-    }
-    if (added.answerKeys > usable * ListingCutoff.MAX_KEYS) {
-      return Shortage.of(
-          Budget.ANSWER_KEYS,
-          added.answerKeys,
-          ListingCutoff.MAX_KEYS,
-          "Its answers would list about %,.0f keys, and one answer can list %,.0f.");
     }
     double mostKeys = matching.mostListedKeys(query, envelope);
     if (mostKeys > usable * ListingCutoff.MAX_KEYS) {

@@ -194,6 +194,15 @@ class AdmissionPolicyTest {
     assertThat(onLinksOf(1_000_000).submit(heavy("", 0.1))).as("a cheap query").isTrue();
   }
 
+  /** The tutorial shows this refusal. */
+  @Test
+  void todaysKeysAreNamedAsTheReasonBeforeAFloodsAre() {
+    Query query = QueryText.parse("SELECT src_ip, dst_ip HAVING SUM(bytes) > 0.00001% WITHIN 1%");
+
+    assertThat(((Verdict.Refused) new TestNetwork().carry(10_000).assess(query)).budget())
+        .isEqualTo(Budget.ANSWER_KEYS);
+  }
+
   @Test
   void keysThatASmallDiskCannotKeepAreRefused() {
     Query query = QueryText.parse("SELECT src_ip HAVING SUM(packets) > 50 WITHIN 10%");
