@@ -25,6 +25,9 @@ It fails if the fix of S-4 is taken out. `MembershipIT.aFollowerThatHearsTheLead
 
 [An hour's soak with faults](../runs/soak.md#with-faults), on 91 switches, kept memory, disk and upstream bytes flat. After six pauses of the leader the longest wait was 1.2 s. Five other epochs were late, by up to 4.6 s, while other work filled its cores.
 
+This shows that neither came back, and not that neither can. The soak ran `f3a83809`, and allowed waits of 10 s, so it could find a stall of 22 s and not a short one. The deadlock in Ratis that `ListenerTimer` avoids,
+and the cause of nine `installSnapshot failed` errors, are still known only from reading its source.
+
 ## Cost
 
 None.

@@ -88,6 +88,16 @@ class CrowdedSwitchTest {
    */
   @Test
   void aFloodBeyondTheEnvelopeIsListedAndItsSwitchContributes() {
+    assertFloodIsListed(new Envelope(4 * 1_500.0 * RECORDS, 1_500.0 * RECORDS));
+  }
+
+  /** A query that an earlier version admitted keeps such an envelope. */
+  @Test
+  void aFloodInsideTheEnvelopeIsListedAndItsSwitchContributes() {
+    assertFloodIsListed(new Envelope(8 * 1_500.0 * RECORDS, 2 * 1_500.0 * RECORDS));
+  }
+
+  private static void assertFloodIsListed(Envelope envelope) {
     SplittableRandom random = new SplittableRandom(1);
     long victim = 0x0a000001;
     List<Row> calm =
@@ -98,10 +108,9 @@ class CrowdedSwitchTest {
       flooded.add(Row.v4(random.nextLong(1L << 32), destination, random.nextInt(40, 160)));
     }
     Query query = query("dst_ip", "'bytes'", 1_000).withEpsilon(0.1);
-    Envelope onlyCalm = new Envelope(4 * 1_500.0 * RECORDS, 1_500.0 * RECORDS);
 
     Answer answer =
-        Pipeline.run(List.of(query), unused -> onlyCalm, List.of(flooded, calm, calm, calm), 0, 1)
+        Pipeline.run(List.of(query), unused -> envelope, List.of(flooded, calm, calm, calm), 0, 1)
             .answers()
             .get(0);
 

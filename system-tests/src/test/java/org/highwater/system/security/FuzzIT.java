@@ -62,7 +62,10 @@ class FuzzIT {
   private static final Pattern BUG =
       Pattern.compile(
           "(NullPointer|OutOfBounds|Arithmetic|IllegalArgument|NegativeArraySize|BadFrame)Exception"
-              + "|(OutOfMemory|StackOverflow|Assertion)Error");
+              + "|(ClassCast|NumberFormat|ConcurrentModification|NoSuchElement|ArrayStore)Exception"
+              + "|(UnsupportedOperation|Buffer(Under|Over)flow|DateTime)Exception"
+              + "|(OutOfMemory|StackOverflow|Assertion)Error"
+              + "| ERROR \\w+ - (.* failed$|No \\w+ could|Could not|.* could not be merged)");
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
