@@ -32,6 +32,10 @@ final class PlanWindow {
           && status.getPlanBaseVersion() == baseVersion
           && status.getPlanVersion() >= version;
     }
+
+    boolean isStillRead(long now) {
+      return !isConfirmed() && !isSilent(session, now) && now - atMs <= GIVE_UP_ON_SLOW_MS;
+    }
   }
 
   private final Deque<Sent> unconfirmed = new ArrayDeque<>();
@@ -50,7 +54,10 @@ final class PlanWindow {
       Sent overdue = unconfirmed.poll();
       bytes -= overdue.bytes();
       if (!overdue.isConfirmed()) {
-        slow.merge(overdue.session().device, overdue, (a, b) -> a.bytes() > b.bytes() ? a : b);
+        slow.merge(
+            overdue.session().device,
+            overdue,
+            (was, next) -> was.bytes() > next.bytes() && was.isStillRead(now) ? was : next);
         slowBytes += overdue.bytes();
       }
     }
@@ -58,12 +65,7 @@ final class PlanWindow {
       checkedMs = now;
       unconfirmed.removeIf(Sent::isConfirmed);
       bytes = unconfirmed.stream().mapToLong(Sent::bytes).sum();
-      slow.values()
-          .removeIf(
-              sent ->
-                  sent.isConfirmed()
-                      || isSilent(sent.session(), now)
-                      || now - sent.atMs() > GIVE_UP_ON_SLOW_MS);
+      slow.values().removeIf(sent -> !sent.isStillRead(now));
       slowBytes = slow.values().stream().mapToLong(Sent::bytes).sum();
     }
     return bytes < limit && bytes + slowBytes < 2L * BYTES;
