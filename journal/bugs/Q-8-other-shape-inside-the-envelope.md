@@ -41,3 +41,4 @@ In `InsideEnvelopeTest`, `theSamePacketsFromForgedSourcesAreAnsweredAsAsked` and
 ## Cost
 
 Small fleets admit fewer sums with tight shares or low thresholds. Of the standard mix, in virtual time, `demo` admits 360 where it admitted 449, `backbone` 146 for 159, and `kestrel` 487 for 497. `wide` (495) and `dense` (150) admit as many as before.
+Under small traces, a lone sum can be refused if its threshold is under about a three-thousandth of the traffic, and one near that can reserve half a switch ([the figures](../runs/review-of-envelopes-and-limits.md)).
