@@ -16,7 +16,7 @@ counts for 2 s, and a silent one is sent a plan only while the window is nearly 
 
 A second reader found two faults in that. While the window was full, a running switch waited for a change of a few bytes, and for its watermark, behind other switches' whole plans, and a 201 waits for it only 1.5 s.
 A switch that has confirmed all that it was sent may now always have an even share of the window. And switches that still sent statuses but read slowly were given another 64 MB every 2 s.
-One plan for each of those now counts for up to 20 s, towards a limit of 128 MB in all.
+One plan for each of those now counts until it is confirmed, towards a limit of 128 MB in all.
 
 ## Test
 
@@ -27,4 +27,4 @@ In `PlanSenderTest`, 1.7 GB was on its way at once without the fix, and under 70
 ## Cost
 
 A plan of megabytes reaches a large fleet at about 160 MB a second from each coordinator. Meanwhile a switch can begin an epoch up to 2.5 s late, or without a new query. A plan that is under 64 MB for all of a coordinator's switches is not delayed.
-Switches that never confirm, if their plans add up to 128 MB, keep whole plans from others for up to 20 s at a time. One switch alone cannot.
+Switches that never confirm, if their plans add up to 128 MB, keep whole plans from others for as long as they send statuses. That takes 16 or more of them.

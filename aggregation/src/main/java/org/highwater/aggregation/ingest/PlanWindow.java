@@ -19,12 +19,6 @@ final class PlanWindow {
   /** A switch that has stopped holds up others no longer. A standby's status takes 1.5 s. */
   private static final int GIVE_UP_MS = 2_000;
 
-  /**
-   * One that is still heard may be reading slowly, so its plan counts for longer, in a second
-   * window.
-   */
-  private static final int GIVE_UP_ON_SLOW_MS = 20_000;
-
   private record Sent(SwitchSession session, long baseVersion, long version, int bytes, long atMs) {
     boolean isConfirmed() {
       SwitchStatus status = session.status;
@@ -34,13 +28,16 @@ final class PlanWindow {
     }
 
     boolean isStillRead(long now) {
-      return !isConfirmed() && !isSilent(session, now) && now - atMs <= GIVE_UP_ON_SLOW_MS;
+      return !isConfirmed() && !isSilent(session, now) && session.planBaseVersion == baseVersion;
     }
   }
 
   private final Deque<Sent> unconfirmed = new ArrayDeque<>();
 
-  /** By device, so that a switch cannot fill this by asking again. */
+  /**
+   * Overdue plans of switches that are still heard, and may be reading slowly. One for each device,
+   * so that none can fill this by asking again.
+   */
   private final Map<Integer, Sent> slow = new HashMap<>();
 
   private long bytes;

@@ -73,7 +73,7 @@ class PlanSenderTest {
   void plansDoNotPileUpForSwitchesThatReadSlowly() {
     setPlan(12_000);
     long sentBytes = 0;
-    for (long now = 0; now < 15_000; now += TURN_MS) {
+    for (long now = 0; now < 60_000; now += TURN_MS) {
       for (SwitchSession session : sessions) {
         session.heardMs = now;
         Downstream.Builder news = Downstream.newBuilder();
