@@ -20,12 +20,15 @@ public record ListVersion(
     long lastEpoch,
     int bytes,
     @Nullable PrefixList content) {
-  /** The first epoch of a version that waits for the switches. No clock reaches it. */
+  /**
+   * Added to the first epoch of a version while it waits for the switches. No clock reaches that,
+   * and the versions that wait keep their order.
+   */
   public static final long PENDING = 1L << 40;
 
   /** Whether it is still being sent, while the version before it stays in force. */
   public boolean isPending() {
-    return firstEpoch == PENDING;
+    return firstEpoch >= PENDING;
   }
 
   public ListVersion startingWith(long epoch) {

@@ -91,7 +91,7 @@ public final class PrefixListState {
     long earliestEpoch = firstEpoch(name, bytes, when);
     // A new list has no standing query that it could cost a switch.
     long firstEpoch =
-        when.awaitsSwitches() && standing.isPresent() ? ListVersion.PENDING : earliestEpoch;
+        earliestEpoch + (when.awaitsSwitches() && standing.isPresent() ? ListVersion.PENDING : 0);
     int number = 1 + versionsOf(name).mapToInt(ListVersion::number).max().orElse(0);
     String owner = standing.map(StoredList::owner).orElse(token.getOwner());
     List<StoredList> next = endingWith(name, firstEpoch - 1);
@@ -143,10 +143,14 @@ public final class PrefixListState {
         .toList();
   }
 
-  /** Has a pending version take effect. */
+  /** Has the oldest pending version of a list take effect. Later ones go on waiting. */
   void start(StoredList pending, long firstEpoch) {
     List<StoredList> next = endingWith(pending.version().name(), firstEpoch - 1);
     next.add(pending.with(pending.version().startingWith(firstEpoch)));
+    versions.stream()
+        .filter(list -> list.version().name().equals(pending.version().name()))
+        .filter(list -> list.version().id() > pending.version().id())
+        .forEach(next::add);
     next.sort(Comparator.comparingLong(list -> list.version().id()));
     versions = List.copyOf(next);
   }

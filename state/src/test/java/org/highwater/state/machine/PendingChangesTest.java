@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
@@ -93,6 +94,34 @@ class PendingChangesTest {
     deliver(newest);
     assertThat(versionIn(NOW + 3)).isEqualTo(1);
     assertThat(versionIn(NOW + 4)).isEqualTo(3);
+  }
+
+  @Test
+  void aListThatChangesFasterThanItIsSentStillTakesEveryChange() {
+    putList("zenith");
+    long before = putList("label-0");
+    for (int change = 1; change <= 3; change++) {
+      replica.run(1);
+      long newest = putList("label-" + change);
+      deliver(before);
+      before = newest;
+    }
+
+    assertThat(LongStream.rangeClosed(NOW + 1, NOW + 5).mapToInt(this::versionIn))
+        .containsExactly(1, 2, 3, 4, 4);
+  }
+
+  @Test
+  void versionsThatWaitedThroughOneOutageGiveWayToTheNewest() {
+    putList("zenith");
+    putList("acme");
+    replica.run(1);
+    long newest = putList("zulu");
+    replica.run(3);
+    deliver(newest);
+
+    assertThat(versionIn(NOW + 4)).isEqualTo(1);
+    assertThat(versionIn(NOW + 5)).isEqualTo(3);
   }
 
   private PlannedQuery submit() {

@@ -135,7 +135,7 @@ public final class PrefixLists {
     if (plan.version() < saved.getId()) {
       return Optional.empty();
     }
-    if (saved.getFirstEpoch() != ListVersion.PENDING) {
+    if (saved.getFirstEpoch() < ListVersion.PENDING) {
       return Optional.of(saved.getFirstEpoch());
     }
     Optional<ListVersion> kept =
@@ -236,7 +236,7 @@ public final class PrefixLists {
   }
 
   private ObjectNode view(SavedList list, PrefixList content) {
-    boolean pending = list.getFirstEpoch() == ListVersion.PENDING;
+    boolean pending = list.getFirstEpoch() >= ListVersion.PENDING;
     ObjectNode json =
         Json.object()
             .put("name", list.getName())
