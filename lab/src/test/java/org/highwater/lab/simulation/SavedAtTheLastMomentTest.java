@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The majority is lost in the very millisecond of a query's 201, before any switch has heard. */
+/**
+ * The majority is lost in the very millisecond in which a first epoch is fixed. The switches have a
+ * submitted query by then, but have yet to hear of one that does not await them, as in a restore.
+ */
 @Tag("slow")
 class SavedAtTheLastMomentTest {
   private final Timeline timeline = new Timeline(null);
@@ -27,7 +30,7 @@ class SavedAtTheLastMomentTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void coordinatorsThatRestartJustBeforeItsFirstEpochAreWaitedFor(long seed) {
-    runUntilAQueryIsSaved(seed);
+    runUntilAQueryIsSaved(seed, false);
 
     for (Host host : cluster.coordinatorHosts()) {
       cluster.network.crash(host, false);
@@ -40,7 +43,7 @@ class SavedAtTheLastMomentTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
   void theOneCoordinatorThatIsLeftHandsItOut(long seed) {
-    runUntilAQueryIsSaved(seed);
+    runUntilAQueryIsSaved(seed, false);
 
     List<Host> others = new ArrayList<>(cluster.coordinatorHosts());
     Host leader = cluster.consensus.leader();
@@ -53,10 +56,25 @@ class SavedAtTheLastMomentTest {
     assertThatItsFirstAnswerHasEverySwitch();
   }
 
-  private void runUntilAQueryIsSaved(long seed) {
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aSubmittedQueryNeedsNoCoordinatorAfterIts201(long seed) {
+    runUntilAQueryIsSaved(seed, true);
+
+    for (Host host : cluster.coordinatorHosts()) {
+      cluster.network.crash(host, false);
+      timeline.at(Epochs.closeMs(query.firstEpoch()), host::start);
+    }
+
+    assertThatItsFirstAnswerHasEverySwitch();
+  }
+
+  private void runUntilAQueryIsSaved(long seed, boolean awaitsSwitches) {
     SplittableRandom random = new SplittableRandom(seed);
     cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());
-    new Operator(cluster, random.split()).aimAt(List.of(Timeline.START_MS + 11_000));
+    new Operator(cluster, random.split())
+        .awaitingSwitches(awaitsSwitches)
+        .aimAt(List.of(Timeline.START_MS + 11_000));
     while (cluster.seen.queries.isEmpty()) {
       timeline.runUntil(timeline.nowMs() + 1);
     }

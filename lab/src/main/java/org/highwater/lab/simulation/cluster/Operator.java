@@ -28,10 +28,17 @@ public final class Operator {
   private final List<Long> cancellable = new ArrayList<>();
   private final Set<String> answered = new HashSet<>();
   private int requests;
+  private boolean awaitsSwitches = true;
 
   public Operator(SimulatedCluster cluster, SplittableRandom random) {
     this.cluster = cluster;
     this.random = random;
+  }
+
+  /** If not, its queries get their first epochs as they are saved, like those of a restore. */
+  public Operator awaitingSwitches(boolean awaits) {
+    awaitsSwitches = awaits;
+    return this;
   }
 
   public void workUntil(long endMs) {
@@ -80,7 +87,7 @@ public final class Operator {
             .setEnvelopeTotal(question.envelope(cluster.traffic.mostRecords()))
             .setEnvelopeBusiestSwitch(question.envelope(cluster.traffic.mostRecordsAtOneSwitch()));
     request(
-        Command.newBuilder().setSubmit(submit).setAwaitsSwitches(true),
+        Command.newBuilder().setSubmit(submit).setAwaitsSwitches(awaitsSwitches),
         planned -> {
           cluster.seen.acknowledged(question, planned);
           if (temporary) {

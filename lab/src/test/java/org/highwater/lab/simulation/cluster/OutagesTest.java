@@ -167,6 +167,8 @@ class OutagesTest {
   @Test
   void aListThatWasReplacedWellBeforeAnOutageCostsNoSwitch() {
     assertThat(missingAfterOutage(1_500, () -> putList("acme"))).isEmpty();
+    assertThat(cluster.seen.revisions(1, EPOCH + 1).get(0).answer().lists())
+        .containsEntry("customers", 2);
   }
 
   @Test
@@ -179,6 +181,7 @@ class OutagesTest {
   @Test
   void aQueryThatWasSavedWellBeforeAnOutageHasEverySwitch() {
     assertThat(missingAfterOutage(1_500, () -> submit("dst_ip"))).isEmpty();
+    assertThat(cluster.seen.revisions(2, EPOCH + 1)).isNotEmpty();
   }
 
   @Test
