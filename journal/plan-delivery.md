@@ -28,7 +28,7 @@ waits up to 2.5 s to begin an epoch, unless a coordinator has vouched for its pl
 
 In the simulation, each rule was left out in turn. `PlanArrives` is a new invariant, and the operator now aims queries at the faults' edges:
 `lab sim --seeds 1-500 --kinds KILL_ALL_COORDINATORS,NO_MAJORITY`. That run of seeds excuses a query that is saved in the very moment of a fault, so
-`SavedAtTheLastMomentTest` kills the coordinators in the millisecond of the 201.
+`SavedAtTheLastMomentTest` kills the coordinators in the millisecond in which its first epoch is fixed.
 
 | left out | seeds of 500 that fail | the test's restart, of 10 | the test's lone survivor, of 10 |
 | --- | ---: | ---: | ---: |

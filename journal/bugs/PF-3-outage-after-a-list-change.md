@@ -15,13 +15,14 @@ A version's first epoch was fixed when it was saved, whether or not any switch g
 
 A new version is [pending](../../docs/protocol.md#the-plan) until the switches have its content, and the one before stays in force. A second command then fixes its first epoch, which leaves for the switches at once.
 The reply waits until they have confirmed that too. As before, only switches whose seals name an answer's version are in it.
+At first a change dropped the pending version before it. A list that changed faster than it was sent then stayed at its old version, though every change was acknowledged. Pending versions now wait in order, and one is dropped only for another of the same epoch, as before the fix.
 
 What remains is one commit and one message, whatever the list's size. More rounds would only move it: switches that must all change versions at one epoch, over links that can fail at any moment, face the two generals' problem.
 A switch would have to measure by both versions while it is in doubt, which the budgets do not allow for. That was not tried. Nor was moving the first epoch afterwards to where most switches changed, which would mend the case that none had heard.
 
 ## Test
 
-`OutagesTest.aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch` failed before the fix. `PendingChangesTest` and `DeliveryTest` cover the state and the API.
+`OutagesTest.aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch` failed before the fix. `PendingChangesTest` and `DeliveryTest` cover the state and the API, and `aListThatChangesFasterThanItIsSentStillTakesEveryChange` in the first failed while pending versions were dropped.
 `OutagesTest.aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch` shows the rest, and is marked as expected to fail.
 On real processes the scenario `list-outage` passed at all five delays (seed 7406). `lab chaos --kinds list-outage` is new: with seed 11 it broke `LIST_SWITCHES` on 71beb445, and passed with the fix.
 

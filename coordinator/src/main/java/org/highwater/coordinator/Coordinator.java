@@ -209,9 +209,7 @@ public final class Coordinator implements AutoCloseable {
     try {
       confirmation.run();
       periodicCommands.run();
-      if (periodicCommands.leads()) {
-        confirmer.run();
-      }
+      confirmer.run();
       periodicCommands.carry(log.revoked());
       List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.

@@ -11,8 +11,8 @@ import org.highwater.state.message.Delivered;
 
 /**
  * Tells the log when the switches have a pending query or list, which fixes its first epoch. A
- * request that waits for that runs it, and so does the leader, for those whose clients have gone.
- * Safe for any thread.
+ * request that waits for that runs it. So does every coordinator now and then, and not the leader
+ * alone, since the log ignores the word of one whose time is behind. Safe for any thread.
  */
 public final class DeliveryConfirmer implements Runnable {
   /** Less than the notice that the switches get of a list's first epoch. */

@@ -103,9 +103,7 @@ public final class CoordinatorProcess {
     host.loop(
         () -> {
           requireNonNull(node).tick();
-          if (consensus.leader() == host) {
-            requireNonNull(confirmer).run();
-          }
+          requireNonNull(confirmer).run();
           return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0L);
         });
     host.after(MAINTENANCE_MS, this::maintain);

@@ -196,6 +196,28 @@ class OutagesTest {
     assertThat(missingAfterOutage(afterMs, () -> submit("dst_ip"))).isEmpty();
   }
 
+  /** The leader has never heard the third clock, so it alone takes its own for the cluster's. */
+  @Test
+  void aQueryIsNotLeftPendingByALeaderWhoseClockIsSlow() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    Host slow = cluster.coordinatorHosts().get(0);
+    cluster.network.crash(cluster.coordinatorHosts().get(2), false);
+    do {
+      cluster.network.crash(slow, false);
+      timeline.after(500, slow::start);
+      timeline.runUntil(timeline.nowMs() + 10_000);
+    } while (cluster.consensus.leader() != slow);
+    slow.stepClock(-20_000);
+    timeline.runUntil(timeline.nowMs() + 10_000);
+    submit("dst_ip");
+    timeline.runUntil(timeline.nowMs() + 60_000);
+
+    long epoch = Epochs.at(timeline.nowMs() - 40_000);
+    assertThat(cluster.seen.revisions(1, epoch)).isNotEmpty();
+    assertThat(cluster.seen.revisions(2, epoch)).isNotEmpty();
+  }
+
   @Test
   @ExpectedToFail("PF-3: the switches may not hear that a list's first epoch has been fixed")
   void aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch() {
