@@ -3,12 +3,16 @@ package org.highwater.coordinator.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 
+import java.util.Base64;
+import java.util.Random;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.core.catalog.Fleet.Delivery;
 import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A query or a list is acknowledged only once the switches have it. */
 class DeliveryTest extends TwoNodes {
@@ -38,6 +42,30 @@ class DeliveryTest extends TwoNodes {
     assertThat(reply.join().number("first_epoch")).isEqualTo(Epochs.at(fleet.nowMs) + 1);
     assertThat(b.get("/v1/lists/customers").json().get("pending").asBoolean()).isFalse();
     assertThat(put("acme").json()).isEqualTo(reply.join().json());
+  }
+
+  @Test
+  @ExpectedToFail("PF-13: the reply for a large list names an epoch that may still move")
+  void soDoesTheReplyForAListThatTakesSecondsToSend() throws InterruptedException {
+    put("zenith");
+    Random random = new Random(1);
+    StringJoiner entries = new StringJoiner(",", "{\"entries\": {", "}}");
+    for (int i = 0; i < 20_000; i++) {
+      byte[] label = new byte[90];
+      random.nextBytes(label);
+      entries.add(
+          "\"10.%d.%d.0/24\": \"%s\""
+              .formatted(i / 256, i % 256, Base64.getUrlEncoder().encodeToString(label)));
+    }
+    CompletableFuture<Response> reply =
+        savedButNotDelivered(() -> a.send(ADMIN, "PUT", "/v1/lists/customers", entries.toString()));
+    while (!reply.isDone() && b.get("/v1/lists").json().at("/lists/0/version").asInt() < 2) {
+      Thread.sleep(5);
+    }
+
+    fleet.nowMs += 60_000;
+    fleet.delivered = EVERYTHING;
+    assertThat(reply.join().number("first_epoch")).isGreaterThan(Epochs.at(fleet.nowMs));
   }
 
   private CompletableFuture<Response> savedButNotDelivered(Supplier<Response> request)
