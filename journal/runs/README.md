@@ -35,6 +35,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [The structure of the code](structure-reviews.md)
 - [The fixes of shedding, admission and alerts](review-of-limits-and-alerts.md)
 - [Pipes, clocks and plans](review-of-pipes.md)
+- [Pending queries and lists](review-of-pending-changes.md)
 - [Envelopes, and limits on sizes](review-of-envelopes-and-limits.md)
 - [The second fixes to live input](review-of-live-input.md)
 - [Routers' exports](review-of-exports.md)
