@@ -30,7 +30,7 @@ for those a revision would have to name the runs that the answer before it used,
 
 ## Test
 
-`SecondReportTest`, `RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` shows what remains, and is expected to fail.
+`SecondReportTest`, `RevokedSwitchTest` and `ReportStoreTest.aRevocationDropsSpareCopiesTooButNotWhatAnAnswerHas`. `RevokedSwitchTest.untilItIsRevokedItDegradesNoAnswer` and `SecondReportTest.norDoesASecondReportAfterThatRestart` show what remains, and are expected to fail.
 `StolenKeyIT` still passes, but no attack with frames sent ahead was run on real processes.
 
 ## Cost

@@ -34,7 +34,7 @@ import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
-/** Two real report nodes on one thread, with the honest and the hostile switch at the first. */
+/** Real report nodes on one thread, with the honest and the hostile switch at the first. */
 final class ReportNodeFixture implements AnswerLog {
   static final Catalog CATALOG =
       new Catalog(
@@ -50,17 +50,18 @@ final class ReportNodeFixture implements AnswerLog {
   final Link honest;
   final Link hostile;
   UnaryOperator<byte[]> betweenNodes = message -> message;
-  Catalog catalog = CATALOG;
+  Catalog catalog;
 
   /** What the second node's log has in its place, if that differs. */
   @Nullable Catalog catalogOfSecond;
 
-  /** While it is true, the workers of both nodes do nothing. */
+  /** While it is true, the workers of all nodes do nothing. */
   boolean workersStalled;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> work = new ArrayDeque<>();
   private final List<Link> peerLinks = new ArrayList<>();
+  private final Map<String, List<Link>> linksOf = new HashMap<>();
   private long nowMs = CLOSE_MS - 1_500;
 
   /** One end of a connection, which treats a bad frame as a socket does. */
@@ -107,31 +108,46 @@ final class ReportNodeFixture implements AnswerLog {
   }
 
   ReportNodeFixture() {
-    for (String name : List.of("a", "b")) {
-      ReportNode.Environment environment =
-          new ReportNode.Environment(
-              Clock.of(() -> nowMs),
-              (address, listener) -> dial(name, address, listener),
-              tasks::add,
-              task -> (workersStalled ? work : tasks).add(task),
-              1,
-              new SplittableRandom(name.hashCode()),
-              new ChunkPool(64 << 20),
-              TimeBudget.DEFAULT);
-      nodes.put(
-          name,
-          new ReportNode(
-              name,
-              name.equals("a") ? this : logOfSecond(),
-              environment,
-              new CompositeMeterRegistry()));
-    }
+    this(List.of("a", "b"));
+  }
+
+  /** The first must be "a". */
+  ReportNodeFixture(List<String> names) {
+    List<Member> members = names.stream().map(ReportNodeFixture::member).toList();
+    catalog = new Catalog(CATALOG.plan(), CATALOG.enrolled(), members, Set.of());
+    names.forEach(this::start);
     run(600);
     Connection.Listener home = nodes.get("a").switches();
     honest = new Link(home, Identity.Role.SWITCH, "switch-0", toHonest::add);
     hostile = new Link(home, Identity.Role.SWITCH, "switch-1", toHostile::add);
     honest.receive(status(true, 1));
     hostile.receive(status(true, 1));
+  }
+
+  private void start(String name) {
+    ReportNode.Environment environment =
+        new ReportNode.Environment(
+            Clock.of(() -> nowMs),
+            (address, listener) -> dial(name, address, listener),
+            tasks::add,
+            task -> (workersStalled ? work : tasks).add(task),
+            1,
+            new SplittableRandom(name.hashCode()),
+            new ChunkPool(64 << 20),
+            TimeBudget.DEFAULT);
+    nodes.put(
+        name,
+        new ReportNode(
+            name,
+            name.equals("a") ? this : logOfSecond(),
+            environment,
+            new CompositeMeterRegistry()));
+  }
+
+  /** It loses all that it held. */
+  void restart(String name) {
+    linksOf.remove(name).forEach(Link::close);
+    start(name);
   }
 
   /** Connects as the hostile switch again, with another certificate. */
@@ -199,6 +215,9 @@ final class ReportNodeFixture implements AnswerLog {
             message -> far.receive(betweenNodes.apply(message)));
     far.otherEnd = near::receive;
     peerLinks.addAll(List.of(near, far));
+    for (String end : List.of(from, to)) {
+      linksOf.computeIfAbsent(end, unused -> new ArrayList<>()).addAll(List.of(near, far));
+    }
     return near;
   }
 
