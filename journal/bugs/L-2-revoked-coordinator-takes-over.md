@@ -33,6 +33,10 @@ At first the log was given up whenever the source was no longer a member, and ne
 A node that had once heard a non-voter, which was later retired and revoked, set aside the only log with the last saved entries. And a node that was away while its source got a new certificate was kept from one voter for good.
 Hence the rule above. A node also forgets a revoked source once it is at work beside a voter that knows of the revocation, and that would pass their log on in any case.
 
+A third reader broke that rule twice. Two honest voters that had both gone on without the third each took the other for a holder of all that was saved, and both set their logs aside in the same moment.
+A voter that has itself yet to hear a member no longer counts as a holder. The two then go on, and the third stays out until an operator empties its disk.
+And the holder of two revoked keys could use the second to have the first forgotten. The voter on whose word a source is forgotten now becomes a source itself.
+
 **Believing the revoked one meanwhile has no fix.** Let A restart while B is dead, and let C say that it saw B die. If C is honest, A must go on, or two crashes of three would stop the cluster though a majority is back.
 If C was revoked while only B's disk still says so, A must not. A's disk and all that it receives are the same in both cases, since C holds the same key and can send the same bytes.
 Only knowledge from outside tells them apart, which is `tls.revoked`.
@@ -52,6 +56,7 @@ the forced start, the forged status, and the heartbeat of term 2^63-1. Data dire
 `RejoinPolicyTest` has the two variants, and `aDiskThatMissedARevocationIsNotMisledWhileThoseWhoKnowAreDown` is marked as expected to fail.
 So is `HistoriesIT.norDoesWhatItTellsOneThatWasPaused`, in which a node that kept running takes a forged log, and the sound one loses saved entries to it.
 `aRetiredNonVoterCostsNoNodeItsLog` and `aVoterThatWasAwayWhileItsSourceGotANewCertificateComesBack` failed with the first rule for giving up a log, and pass.
+`twoNodesDoNotGiveUpTheirLogsOnEachOthersWord` failed with the second, and passes. So do `RejoinPolicyTest.aLogIsNotGivenUpOnTheWordOfOneThatMayGiveUpItsOwn` and `aSecondRevokedKeyDoesNotClearTheFirst`.
 
 ## Cost
 

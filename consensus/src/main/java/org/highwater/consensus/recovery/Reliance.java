@@ -55,7 +55,8 @@ public record Reliance(Map<BigInteger, String> sources, Set<String> unheard) {
 
   /**
    * The sources, less those that a voter at work beside this node knows to be revoked. That voter
-   * passes their common log on to the unheard, so keeping it from them would guard nothing.
+   * passes their common log on to the unheard, so keeping it from them would guard nothing. It
+   * becomes a source in their place, since it may be revoked too.
    */
   private Map<BigInteger, String> suspects(StatusPoll poll, String self, long history) {
     Map<BigInteger, String> suspects = new HashMap<>(sources);
@@ -67,6 +68,9 @@ public record Reliance(Map<BigInteger, String> sources, Set<String> unheard) {
           && !unheard.contains(witness.name())
           && Collections.disjoint(unheard, witness.unheard())) {
         suspects.keySet().removeAll(witness.revoked());
+        poll.believed().stream()
+            .filter(reply -> reply.status().name().equals(witness.name()))
+            .forEach(reply -> suspects.put(reply.serial(), witness.name()));
       }
     }
     return suspects;
@@ -79,8 +83,12 @@ public record Reliance(Map<BigInteger, String> sources, Set<String> unheard) {
    */
   public boolean isRefutedBy(StatusPoll poll, String self, long history) {
     List<NodeStatus> accusers = accusers(poll, self, history);
-    Set<String> names = accusers.stream().map(NodeStatus::name).collect(Collectors.toSet());
-    return !Collections.disjoint(names, unheard)
+    Set<String> names =
+        accusers.stream()
+            .filter(witness -> keepsItsLog(witness, poll))
+            .map(NodeStatus::name)
+            .collect(Collectors.toSet());
+    return accusers.stream().map(NodeStatus::name).anyMatch(unheard::contains)
         && accusers.stream()
             .max(Comparator.comparing(NodeStatus::last))
             .orElseThrow()
@@ -91,6 +99,12 @@ public record Reliance(Map<BigInteger, String> sources, Set<String> unheard) {
                 voters ->
                     RejoinPolicy.meetsEveryMajority(
                         voters.stream().filter(names::contains).count(), voters));
+  }
+
+  /** One that has yet to hear another may be giving up its own log, on this node's word. */
+  private static boolean keepsItsLog(NodeStatus witness, StatusPoll poll) {
+    return Collections.disjoint(witness.unheard(), witness.members().everyone().keySet())
+        && Collections.disjoint(witness.unheard(), poll.present().keySet());
   }
 
   private List<NodeStatus> accusers(StatusPoll poll, String self, long history) {

@@ -219,6 +219,36 @@ class RejoinPolicyTest {
         .isEqualTo(new Reliance(Map.of(serial("c"), "c"), Set.of("b")));
   }
 
+  /** Both a and c went on with d while b was down, so c is asking itself the same. */
+  @Test
+  void aLogIsNotGivenUpOnTheWordOfOneThatMayGiveUpItsOwn() {
+    Reliance reliance = new Reliance(Map.of(serial("d"), "d"), Set.of("b"));
+    Set<String> voters = THREE.voters().keySet();
+    NodeStatus a = working("a", 9);
+    NodeStatus b = with(starting("b", 5), HISTORY, -1, "d");
+    NodeStatus c = with(working("c", 9), HISTORY, 9, "d");
+    StatusPoll poll = poll(voters, Set.of(), a, b, yetToHear(c, "b"));
+    assertThat(reliance.isRefutedBy(poll, "a", HISTORY)).isFalse();
+
+    // One that was taken out of the log is never heard again.
+    poll = poll(voters, Set.of(), a, b, yetToHear(c, "e"));
+    assertThat(reliance.isRefutedBy(poll, "a", HISTORY)).isTrue();
+  }
+
+  /** Both of c's certificates are revoked, and it shows the second to say so of the first. */
+  @Test
+  void aSecondRevokedKeyDoesNotClearTheFirst() {
+    Reliance reliance = new Reliance(Map.of(serial("c1"), "c"), Set.of("b"));
+    Set<String> voters = THREE.voters().keySet();
+    NodeStatus a = serving("a", HISTORY, THREE);
+    NodeStatus c = with(serving("c", HISTORY, THREE), HISTORY, 5, "c1");
+    reliance = reliance.after(poll(voters, Set.of(), a, c), "a", HISTORY, voters);
+
+    NodeStatus b = with(starting("b", 5), HISTORY, -1, "c1", "c");
+    assertThat(reliance.after(poll(voters, Set.of(), a, b), "a", HISTORY, voters).unheard())
+        .containsExactly("b");
+  }
+
   @Test
   void ofTwoThatAccuseEachOtherAnEmptyDiskBelievesNeither() {
     NodeStatus b = with(working("b", 5), HISTORY, 5, "c");
@@ -316,6 +346,24 @@ class RejoinPolicyTest {
         Arrays.stream(revoked).map(RejoinPolicyTest::serial).collect(Collectors.toSet()),
         applied,
         Set.of());
+  }
+
+  private static NodeStatus yetToHear(NodeStatus one, String unheard) {
+    return new NodeStatus(
+        one.name(),
+        one.stage(),
+        one.inTouch(),
+        one.history(),
+        one.term(),
+        one.last(),
+        one.members(),
+        one.diskLost(),
+        one.bootstrapping(),
+        one.crashes(),
+        one.lineage(),
+        one.revoked(),
+        one.applied(),
+        Set.of(unheard));
   }
 
   private static LogPosition at(long index) {

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
 import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.highwater.consensus.raft.BootstrapRequests;
+import org.highwater.consensus.recovery.Reliance;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.time.Clock;
 import org.highwater.identity.NodeCertificate;
@@ -253,6 +257,46 @@ class HistoriesIT {
       awaitForgetting(holder, retired);
       lost.kill();
       unheard.start();
+      cluster.assertNothingLost();
+    }
+  }
+
+  /** Nobody lies. The third voter died with the revocation unsent, and it was asked for again. */
+  @Test
+  void twoNodesDoNotGiveUpTheirLogsOnEachOthersWord() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      List<Node> holders = List.copyOf(cluster.nodes.subList(0, 2));
+      Node unheard = cluster.nodes.get(2);
+      Node retired = cluster.newNode(false);
+      retired.start();
+      cluster.want(cluster.nodes);
+      cluster.write(unheard, 5, 0);
+      cluster.assertNothingLost();
+      unheard.kill();
+      for (Node node : holders) {
+        node.kill();
+        // It may well be admitted before the non-voter has answered.
+        Map<BigInteger, String> heard = Map.of(new BigInteger(serialOf(retired), 16), retired.name);
+        new LogDisk(node.disk, Clock.SYSTEM).save(new Reliance(heard, Set.of(unheard.name)));
+        node.start();
+        cluster.assertNothingLost();
+      }
+      retired.kill();
+      cluster.nodes.remove(retired);
+      Files.writeString(unheard.disk.resolve("revoked"), serialOf(retired) + "\n");
+      Node first = holders.get(0);
+      first.append(RecordingState.REVOKE + serialOf(retired), 0, Cluster.PATIENCE_MS).join();
+      cluster.write(first, 5, 0);
+      cluster.assertNothingLost();
+
+      unheard.start();
+      Cluster.awaitWaitingFor(unheard, "n0");
+      // Each of them polls ten times a second.
+      Thread.sleep(4_000);
+      unheard.kill();
+      for (Node node : holders) {
+        assertThat(node.output()).doesNotContain("gives up its log");
+      }
       cluster.assertNothingLost();
     }
   }
