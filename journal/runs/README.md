@@ -46,4 +46,5 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [The last fixes, and what the journal admits](review-of-the-last-fixes.md)
 - [Floods, the uplink's budget, and three fixes of admission and alerts](review-of-floods-and-the-uplink.md)
 - [The fixes for late reports](review-of-late-reports.md)
+- [The fixes that those reviews made](review-of-the-fixes-that-reviews-made.md)
 - [Trying it as a new user](new-user-trials.md)
