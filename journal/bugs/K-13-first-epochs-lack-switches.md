@@ -31,6 +31,7 @@ On real processes `lab chaos --seed 11 --kinds list-failover,list-outage,changes
 
 A submission takes a second commit and a round of the fleet. With 3 coordinators and 5 idle switches on three shared cores, its median went from about 50 ms to about 60 ms (180 submissions each).
 With 1,000 idle switches on three cores, 100 submissions in a row took 13 s, and 500 took 10 s at 32 at a time.
-In a fleet of 4,000, one that closely follows another should wait up to 250 ms, which was not measured: 500 in a row would take two minutes, so send them side by side.
+In a fleet of 4,000, one that closely follows another should wait up to 250 ms: 500 in a row would take two minutes, so send them side by side.
+[With 4,000 busy switches and 8 clients](../runs/cost-of-the-second-fixes.md), 500 took 21.5 s at `254546e0`, which has other fixes too, and 3.3 s at `71beb445`. The median reply took 310 ms against 36 ms.
 For up to 3 s after a switch fails, submissions wait up to 1.5 s. A switch that always confirms just within that time holds up every submission by as much.
 The log has the new command `Delivered`, and commands, snapshots, heartbeats and messages to switches have new fields. Earlier entries are applied as before.

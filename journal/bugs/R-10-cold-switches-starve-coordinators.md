@@ -5,7 +5,7 @@
 ## How it showed
 
 With 4,000 switches on one machine of 32 cores, one coordinator was killed just after the first queries. Answers took up to 8 s, and some were `no_data`. With cores of their own for the coordinators, they took under 3 s.
-After the fix of K-4, [two of three runs of `wide`](../runs/cost-of-the-first-fixes.md) fell behind in their warm-up, with no fault, and stayed behind.
+At `d866e141`, after the fix of K-4, [two of three runs of `wide`](../runs/cost-of-the-first-fixes.md) fell behind in their warm-up, with no fault, and stayed behind.
 
 It also shows with 1,300 switches, ten of them slow, and three coordinators that share two cores. After 15 s of other work on those cores, `f3a83809` had few switches or none until the run ended, four epochs later.
 
@@ -24,7 +24,10 @@ Slow merges begin sooner (`MergeTimes`), and the last resort allows for the stal
 In an overload the log waits 990 ms for its leader, unless that process has ended. [The protocol](../../docs/protocol.md#the-view) has the rules.
 
 That did not end the collapse on two cores: see [the runs](../deadline.md#short-of-processors). Next, give the `reports`, `peers` and `log-*` threads a higher priority, which brought most switches back in the one run that tried it.
-Then pace a coordinator that is behind as if its link were full, so that it takes in whole switches, and bound the compilers. The run with 4,000 switches was not repeated.
+Then pace a coordinator that is behind as if its link were full, so that it takes in whole switches, and bound the compilers.
+
+At `254546e0`, [none of three runs of `wide`](../runs/cost-of-the-second-fixes.md) with 4,000 switches fell behind or used the last resort. That may not be due to this fix: admission had become slower, so the load came on over 21 s, where `71beb445` took 3 to 4 s.
+The run with 4,000 switches in which a coordinator is killed was not repeated.
 
 ## Test
 

@@ -27,6 +27,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [All results after the report path was rewritten](results-after-the-rewrite.md)
 - [Distinct counts at full size](distinct-counts-at-full-size.md), on full links and under the spread attacks
 - [What the first fixes cost](cost-of-the-first-fixes.md) on `wide`, where two runs of three fell behind
+- [What the second fixes cost](cost-of-the-second-fixes.md) on `wide`, where no run fell behind, and admitting the mix took over six times as long
 
 ## Reviews
 
