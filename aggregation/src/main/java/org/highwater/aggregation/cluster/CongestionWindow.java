@@ -12,13 +12,25 @@ import org.highwater.wire.codec.Messages;
 final class CongestionWindow {
   private static final long MIN_BYTES = 2L * Messages.MAX_UPSTREAM_BYTES;
 
+  /** About a minute of heartbeats, which is LEDBAT's period for its base delay. */
+  private static final int BASE_SAMPLES = 60_000 / TimeBudget.HEARTBEAT_MS;
+
   private long bytes = MIN_BYTES;
   private long shortestRoundTripMs = Long.MAX_VALUE;
+  private long shortestLatelyMs = Long.MAX_VALUE;
+  private int samples;
   private boolean limiting;
 
   /** Takes one heartbeat's round trip. */
   void onRoundTrip(long roundTripMs) {
+    shortestLatelyMs = Math.min(shortestLatelyMs, roundTripMs);
     shortestRoundTripMs = Math.min(shortestRoundTripMs, roundTripMs);
+    if (++samples == BASE_SAMPLES) {
+      // Otherwise a path that has become longer would be taken for a full one for good.
+      shortestRoundTripMs = shortestLatelyMs;
+      shortestLatelyMs = Long.MAX_VALUE;
+      samples = 0;
+    }
     if (roundTripMs - shortestRoundTripMs > TimeBudget.HEARTBEAT_MS) {
       bytes = Math.max(MIN_BYTES, bytes * 3 / 4);
     } else if (limiting) {

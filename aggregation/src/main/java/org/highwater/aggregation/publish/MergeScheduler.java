@@ -238,13 +238,13 @@ public final class MergeScheduler {
   }
 
   /**
-   * Whether a revision would be out of the next epoch's way, if it took as long as the last one.
-   * One may start between any two closes, so that slow revisions are still made.
+   * In a shortage, whether a revision would be out of the next epoch's way, if it took as long as
+   * the last one. One may start between any two closes, so that slow revisions are still made.
    */
   private boolean hasTimeForRevision() {
     long now = mesh.clusterTimeMs();
     long leftMs = Epochs.closeMs(Epochs.at(now)) - now - TimeBudget.PAUSE_TOLERANCE_MS;
-    return isQuiet() && (revisedInEpoch < Epochs.at(now) || lastRevisionMs < leftMs);
+    return isQuiet() && (!isShort() || revisedInEpoch != Epochs.at(now) || lastRevisionMs < leftMs);
   }
 
   /** Whether the links are not needed for an epoch's last reports or its first answers. */
@@ -256,12 +256,12 @@ public final class MergeScheduler {
 
   private boolean hasRoom() {
     long merging = epochs.values().stream().filter(this::isMerging).count();
-    boolean isShort =
-        mesh.view().congested()
-            || mesh.isOverloaded()
-            || mesh.isBehindSwitches()
-            || times.areSlow();
-    return merging < (isShort ? 1 : MAX_MERGES);
+    return merging < (isShort() ? 1 : MAX_MERGES);
+  }
+
+  /** Slow merges alone are no reason to ration revisions, which have a deadline too. */
+  private boolean isShort() {
+    return mesh.view().congested() || mesh.isOverloaded() || mesh.isBehindSwitches();
   }
 
   private boolean isMerging(EpochState state) {

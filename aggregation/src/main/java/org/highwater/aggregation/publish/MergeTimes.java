@@ -1,5 +1,7 @@
 package org.highwater.aggregation.publish;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,7 +17,9 @@ import org.highwater.wire.message.PeerHeartbeat;
  * early enough to end before any of that starts.
  *
  * <p>A failure makes one merge slow too, and must not cost the next epoch its last switches. So it
- * takes two slow merges in a row, unless an overload is known, and one quick merge ends it.
+ * takes two slow merges in a row, unless an overload is known, and one quick merge ends it. Nor
+ * does the cutoff come before the busiest switches have reported, unless an overload is known or
+ * the last resort might overtake merges that waited for them.
  */
 final class MergeTimes {
   /** The longest of so many merges is expected again. Two were too few in the simulation. */
@@ -27,7 +31,6 @@ final class MergeTimes {
   private final NavigableMap<Long, Long> firstMergesMs = new TreeMap<>();
 
   private int cutoffMs = Integer.MAX_VALUE;
-  private boolean slow;
 
   MergeTimes(TimeBudget budget) {
     this.budget = budget;
@@ -56,18 +59,26 @@ final class MergeTimes {
   void judge(long epoch, int allowanceMs) {
     long lastMs = tookMs(epoch - 1);
     long formerMs = tookMs(epoch - 2);
-    long longestMs =
-        firstMergesMs.subMap(epoch - KEPT_EPOCHS, epoch).values().stream().reduce(0L, Math::max);
-    slow = isSlow(lastMs, allowanceMs) && (allowanceMs > 0 || isSlow(formerMs, allowanceMs));
-    cutoffMs = slow ? budget.cutoffOfSlowMergeMs(longestMs, allowanceMs) : Integer.MAX_VALUE;
+    cutoffMs = Integer.MAX_VALUE;
+    if (!isSlow(lastMs, allowanceMs) || (allowanceMs == 0 && !isSlow(formerMs, allowanceMs))) {
+      return;
+    }
+    List<Long> longestFirstMs =
+        firstMergesMs.subMap(epoch - KEPT_EPOCHS, epoch).values().stream()
+            .sorted(Comparator.reverseOrder())
+            .toList();
+    long longestMs = longestFirstMs.get(0);
+    cutoffMs = budget.cutoffOfSlowMergeMs(longestMs, allowanceMs);
+    if (allowanceMs == 0) {
+      // One that took half as long again as any other has met a failure.
+      long nextMs = longestFirstMs.get(1);
+      long usualMs = 2 * longestMs > 3 * nextMs ? nextMs : longestMs;
+      cutoffMs = Math.max(cutoffMs, budget.waitForBusySwitchesMs(usualMs));
+    }
   }
 
   private boolean isSlow(long mergeMs, int allowanceMs) {
-    return budget.cutoffOfSlowMergeMs(mergeMs, allowanceMs) < budget.cutoffMs();
-  }
-
-  boolean areSlow() {
-    return slow;
+    return mergeMs > 0 && budget.cutoffOfSlowMergeMs(mergeMs, allowanceMs) < budget.cutoffMs();
   }
 
   /** The latest cutoff that they allow. */

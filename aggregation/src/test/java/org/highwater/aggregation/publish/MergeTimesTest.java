@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class MergeTimesTest {
   private static final TimeBudget BUDGET = TimeBudget.DEFAULT;
+  private static final int BUSIEST_REPORTED_MS = 1_430;
 
   private final MergeTimes times = new MergeTimes(BUDGET);
   private long epoch = 100;
@@ -17,6 +18,14 @@ class MergeTimesTest {
     assertThat(cutoffAfter(1_200, 0)).isEqualTo(BUDGET.cutoffMs());
     assertThat(cutoffAfter(1_000, 0) + 1_200).isLessThan(BUDGET.lastResortMs(0));
     assertThat(cutoffAfter(300, 0)).isEqualTo(BUDGET.cutoffMs());
+  }
+
+  @Test
+  void theBusiestSwitchesAreWaitedForUntilTwoMergesWouldBeOvertaken() {
+    cutoffAfter(700, 0);
+    assertThat(cutoffAfter(2_000, 0)).isEqualTo(BUSIEST_REPORTED_MS);
+    assertThat(cutoffAfter(1_000, 0)).isEqualTo(BUSIEST_REPORTED_MS);
+    assertThat(cutoffAfter(1_600, 0)).isLessThan(BUDGET.lastResortMs(0) - 1_600);
   }
 
   @Test

@@ -165,6 +165,15 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
         Math.max(deliveryWithoutFailoverMs() - UPLINK_WINDOW_MS + PAUSE_TOLERANCE_MS, latestMs);
   }
 
+  /**
+   * From the close: how long a merge that takes so long can wait for the switches that kept their
+   * homes, and still be decided a pause ahead of the last resort.
+   */
+  public int waitForBusySwitchesMs(long mergeMs) {
+    long latestMs = lastResortMs(0) - PAUSE_TOLERANCE_MS - mergeMs;
+    return (int) Math.min(deliveryWithoutFailoverMs(), latestMs);
+  }
+
   /** On paced links a merge and a commit are slow, so both begin sooner. */
   public int pacedCutoffMs() {
     return Math.min(
