@@ -1,6 +1,6 @@
 # K-3. Full links between coordinators stopped all answers
 
-**Open.** Full links cost contributors and not time. But in the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry.
+**Open.** Full links cost contributors and not time, unless the log's leader freezes as a merge ends, which can make that epoch late. In the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry.
 
 ## How it showed
 
@@ -22,7 +22,8 @@ The switches' first burst on a link of 2 Mbit/s still silences all heartbeats fo
 
 `KnownGapsTest.fullLinksThatDropPacketsKeepTheDeadline...` (four cases) failed before, and passes. So do `InboundLinkTest` and `TrafficStatsQueueTest`. `lab/narrow-links` checks the waits and the 70% on real processes.
 It passes at 9 Mbit/s. At 2 Mbit/s with five coordinators no epoch is late, and it fails for the switches. `lab/overload` has every switch on time with seeds 2494 and 7309.
-`KnownGapsTest.linksThatBecomeVeryNarrowHaveNobodyLeftOut` is marked as expected to fail.
+`KnownGapsTest.linksThatBecomeVeryNarrowHaveNobodyLeftOut` and `aLeaderThatFreezesOnPacedLinksCostsNoDeadline` are marked as expected to fail. The second shows a cost of the log's patience, which [a second reader found](../runs/review-of-overloads.md). Next, try a shorter patience from the cutoff on, with `lab/narrow-links`.
+`CongestionWindowTest` shows that spare copies resume on a path that has become longer. At first they stopped until the next reconnection.
 
 ## Cost
 

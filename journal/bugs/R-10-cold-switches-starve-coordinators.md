@@ -1,6 +1,6 @@
 # R-10. Coordinators that are short of processors miss the deadline
 
-**Open.** Coordinators with too little processor time to take in their switches' reports publish answers with few switches or none, some of them late, and switches move. If they have no time to spare afterwards, as while their compilers are still at work, that can outlast the overload by many epochs.
+**Open.** Coordinators with too little processor time to take in their switches' reports publish answers with few switches or none, some of them late, and switches move. If they have no time to spare afterwards, as while their compilers are still at work, that can outlast the overload by many epochs. An epoch in which the log's leader is lost amid such stalls can be several seconds late.
 
 ## How it showed
 
@@ -23,6 +23,9 @@ A shortage was taken for a full link in one run, at rates far over the traffic.
 Slow merges begin sooner (`MergeTimes`), and the last resort allows for the stalls that were seen. Older epochs get one worker while first answers are due, and a coordinator that is behind its switches puts off late frames and spare copies.
 In an overload the log waits 990 ms for its leader, unless that process has ended. [The protocol](../../docs/protocol.md#the-view) has the rules.
 
+The first form of this harmed clusters whose merges were only slow. One late merge cost the busiest switches up to four more epochs, and revisions were made one at a time, too late.
+Now one merge that took far longer than the others does not move the cutoff before their reports, and revisions are rationed only in a known shortage: see [the second reading](../runs/review-of-overloads.md).
+
 That did not end the collapse on two cores: see [the runs](../deadline.md#short-of-processors). Next, give the `reports`, `peers` and `log-*` threads a higher priority, which brought most switches back in the one run that tried it.
 Then pace a coordinator that is behind as if its link were full, so that it takes in whole switches, and bound the compilers.
 
@@ -32,7 +35,7 @@ The run with 4,000 switches in which a coordinator is killed was not repeated.
 ## Test
 
 `ShortOfProcessorsTest` and `PatienceIT` fail without the earlier cutoff and the log's patience, and pass with them. `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsKeepTheDeadline` now passes; it allows 3.6 s.
-`KnownGapsTest.coordinatorsThatKeepStandingStillHaveEverySwitchOnTime` is marked as expected to fail. The simulation does not model the cost of taking in a report, so no test shows the fourth cause.
+`KnownGapsTest.coordinatorsThatKeepStandingStillHaveEverySwitchOnTime` and `ShortOfProcessorsTest.aLeaderThatIsLostAmidStallsCostsNoDeadline` are marked as expected to fail. The simulation does not model the cost of taking in a report, so no test shows the fourth cause.
 
 ## Cost
 

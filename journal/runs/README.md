@@ -48,4 +48,5 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Floods, the uplink's budget, and three fixes of admission and alerts](review-of-floods-and-the-uplink.md)
 - [The fixes for late reports](review-of-late-reports.md)
 - [The fixes that those reviews made](review-of-the-fixes-that-reviews-made.md)
+- [The fixes for overloads and full links](review-of-overloads.md)
 - [Trying it as a new user](new-user-trials.md)
