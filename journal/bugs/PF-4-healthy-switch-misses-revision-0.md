@@ -1,6 +1,6 @@
 # PF-4. A healthy switch misses revision 0 through one failure
 
-**Open.** A busy switch can miss revision 0 when its home fails, or is left out, while its spare copies are far behind. That happens where links are much narrower than configured. A revision adds it.
+**Open.** A busy switch can miss revision 0 when its home fails, or is left out, while its spare copies are far behind. That happens where links are much narrower than configured, and on any link in a storm some seconds after an outage. A revision adds it.
 
 ## How it showed
 
@@ -31,7 +31,8 @@ Next, let a switch whose home says that copies are behind send them to its stand
 
 `KnownGapsTest.aBusySwitchLeavesAHomeWhoseLinkHasBecomeNarrow`, the cases for seeds 3, 22 and 48, and `MembershipViewTest.aCoordinatorWhoseLinkIsCrowdedDoesNotGetAHealthyPeerLeftOut` cover the fixes.
 Of 48 simulated cases with one link at 250 to 900 kbit/s, 7 lacked a switch before the last three changes, and 1 does now.
-On real processes, seed 7305 with 6 of its 36 faults had every switch in revision 0 of all 24 epochs. That is too few to show that a failure of 1 epoch in 70 is gone.
+On real processes, seed 7305 with 6 of its 36 faults had every switch in revision 0 of all 24 epochs. The whole of that seed, at `6c927813`, then failed in 1 of 69 epochs, on cores that were under 60% busy.
+A follower was killed 62 ms after a storm's close, and 7 s after two coordinators had been paused. All 244 answers lacked one switch, which had missed the epoch before too. So a backlog is still left, though one coordinator was within reach.
 
 `everyInvariantHoldsOnFullLinks` and `aNarrowLinkWithAShortQueueCostsNoHealthySwitchInAnySeed` are marked as expected to fail. Each runs seeds until one fails: 3 of 60 did in the first, and 3 of 200 in the second's first fault.
 
