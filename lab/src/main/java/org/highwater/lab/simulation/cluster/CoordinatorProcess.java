@@ -147,7 +147,7 @@ public final class CoordinatorProcess {
     }
   }
 
-  private long timeMs() {
+  long timeMs() {
     return requireNonNull(node).fleet().clusterTimeMs();
   }
 

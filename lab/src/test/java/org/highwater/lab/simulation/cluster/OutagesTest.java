@@ -298,6 +298,28 @@ class OutagesTest {
     assertThat(whoKnowsASwitchAfterARestart(true)).containsExactly(true, true, true);
   }
 
+  @Test
+  void threeCoordinatorsThatStartTogetherOutvoteASlowClock() {
+    assertThat(timeErrorAfterAStartOf(3)).isBetween(-250L, 250L);
+  }
+
+  /** A query's first epoch is the next by that time, so it then begins before the request. */
+  @Test
+  @ExpectedToFail("L-19: of two clocks the slower is the cluster's, whatever the switches' say")
+  void twoCoordinatorsThatStartTogetherDoNotFollowASlowClock() {
+    assertThat(timeErrorAfterAStartOf(2)).isBetween(-250L, 250L);
+  }
+
+  private long timeErrorAfterAStartOf(int coordinators) {
+    start(Scenario.STANDARD);
+    List<Host> hosts = cluster.coordinatorHosts();
+    hosts.forEach(host -> cluster.network.crash(host, false));
+    hosts.get(1).stepClock(-10_000);
+    hosts.subList(0, coordinators).forEach(Host::start);
+    timeline.runUntil(timeline.nowMs() + 15_000);
+    return cluster.coordinators.get(0).timeMs() - timeline.nowMs();
+  }
+
   /** For each coordinator, whether admission has that switch's statistics. */
   private List<Boolean> whoKnowsASwitchAfterARestart(boolean away) {
     start(Scenario.STANDARD);
