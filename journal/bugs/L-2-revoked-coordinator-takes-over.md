@@ -2,6 +2,7 @@
 
 **Open.** A coordinator that missed a revocation believes the revoked one until it hears from one that knows, and may serve forged data meanwhile. If it restarted, its log is then given up and replaces nothing.
 If it kept running, paused or cut off, forged entries can still replace saved ones. Listing the serial number in every coordinator's `tls.revoked` prevents both.
+A voter can also stay out until an operator empties its disk: that is when the others restarted while it was down, and it comes back knowing that a certificate which they believed meanwhile is revoked. Nothing saved is lost by that.
 
 This is also A-1.
 
@@ -57,6 +58,7 @@ the forced start, the forged status, and the heartbeat of term 2^63-1. Data dire
 So is `HistoriesIT.norDoesWhatItTellsOneThatWasPaused`, in which a node that kept running takes a forged log, and the sound one loses saved entries to it.
 `aRetiredNonVoterCostsNoNodeItsLog` and `aVoterThatWasAwayWhileItsSourceGotANewCertificateComesBack` failed with the first rule for giving up a log, and pass.
 `twoNodesDoNotGiveUpTheirLogsOnEachOthersWord` failed with the second, and passes. So do `RejoinPolicyTest.aLogIsNotGivenUpOnTheWordOfOneThatMayGiveUpItsOwn` and `aSecondRevokedKeyDoesNotClearTheFirst`.
+`aVoterThatKnowsOfTheOthersOldCertificatesIsLetBackIn` shows the voter that stays out, and is marked as expected to fail.
 
 ## Cost
 

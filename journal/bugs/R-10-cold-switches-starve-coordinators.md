@@ -1,6 +1,6 @@
 # R-10. Coordinators that are short of processors miss the deadline
 
-**Open.** Coordinators with too little processor time to take in their switches' reports publish answers with few switches or none, some of them late, and switches move. If they have no time to spare afterwards, as while their compilers are still at work, that can outlast the overload by many epochs. An epoch in which the log's leader is lost amid such stalls can be several seconds late.
+**Open.** Coordinators with too little processor time to take in their switches' reports publish answers with few switches or none, some of them late, and switches move. If they have no time to spare afterwards, as while their compilers are still at work, that can outlast the overload by many epochs. If the log's leader is lost amid such stalls, that epoch's answers can take over 10 s, and the next epoch's can be late too.
 
 ## How it showed
 

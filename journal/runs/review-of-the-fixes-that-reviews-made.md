@@ -37,3 +37,16 @@ It covers their changes for L-2, L-17, K-7, K-11, K-13, PF-2, PF-3, PF-6, PF-7, 
 | `SavedAtTheLastMomentTest` strikes before delivery again, and has five more cases | Stricter, as are the two new assertions in `OutagesTest` |
 | `CombinedFaultsIT`, `PipeGapsTest`, `ExportGapsTest` and `ClockStepTest` | As strict: no assertion was dropped or eased |
 | `PlanSenderTest` runs its slow readers for 60 s, `CrowdedSwitchTest` has its old case back, and `FuzzIT` looks for more faults | Stricter |
+
+## A fourth reader, on b0f67140 and ba4c6086
+
+No sequence of restarts, new certificates or replaced voters was found that loses saved data. Two were run once each on real processes, with three voters, of which one was down while the others restarted and then got new certificates:
+
+- If the third comes back knowing nothing of that, it rejoins by itself.
+- If it already has the old serial numbers, as from `tls.revoked`, **it stays out**, and its message calls its own log the newest and points to a forced start. Once its disk was emptied it rejoined, with nothing lost.
+  The runbook and [L-2](../bugs/L-2-revoked-coordinator-takes-over.md) now say so, and a marked test shows it. The message is unchanged. A start that is forced there waits while the others run.
+
+The rest was only read. A rolling restart or rotation with every voter up leaves no reliance, and a voter that was removed is no longer waited for. The changes of ba4c6086 held: `MergeTimes` has two merges whenever it looks for the second longest.
+
+One doubt was not tested, and is older than b0f67140. A voter that has yet to recover counts as a holder of all that was saved, though its disk may be an old copy.
+If such a disk and the unheard voter both know of the revocation, the third would set aside the only current log. It would then be in `set-aside/`.

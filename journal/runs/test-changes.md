@@ -384,3 +384,20 @@ Two changes were not listed:
 - After a revocation, `StolenKeyIT` demands that the revoked switch is no longer listed as implausible, where it demanded an empty list. Another case now lies with another switch of the same cluster. It is as strict about the revocation.
 
 Nothing else was eased in `lab/campaign`, `lab.chaos`, `lab.check`, the oracle or the generated traffic. The script is unchanged, and so are the faults, their timing and the checker's limits. Five checks were added, for `--attack`.
+
+## A leader that is lost amid stalls
+
+`ShortOfProcessorsTest.aLeaderThatIsLostAmidStallsIsReplaced` was changed in ba4c6086, after it had failed. A reader who wrote neither form checked it. **The old test was right, and the system fails it:** this is an open part of [R-10](../bugs/R-10-cold-switches-starve-coordinators.md), and no correction of a test.
+
+- Its seed, faults and limit are all in `aLeaderThatIsLostAmidStallsCostsNoDeadline`, which is marked as expected to fail. That fails every time, since the simulation is exact: seed 2 is the first, with 3.4 s. It stops there, so it guards nothing until the bug is fixed.
+- **The new form gave up more than had failed.** With seed 7 a killed leader's epoch takes 3.7 s, but a frozen one's takes 2.8 s. The deadline is demanded of the latter again. The two later epochs were always still checked.
+- **The log's patience did not make the bug worse on the whole.** The same faults were run with seeds 1 to 20, each with a kill and a freeze:
+
+| | runs | that epoch is late | it has not every answer when the run ends | the next epoch is late |
+| --- | --- | --- | --- | --- |
+| f3a83809 | 38 | 32 | 18 | 32 |
+| f00d0e0b, with a modelled log that has no patience | 38 | 32 | 20 | 34 |
+| f00d0e0b | 40 | 17 | 0 | 5 |
+
+Without patience there often was no leader to lose at that moment. The fault then waited for one, for up to 0.9 s, and two runs found none. So single runs do not compare exactly.
+Six runs are late and later than at f3a83809, and one of them was on time there (seed 10, frozen: 2.7 s then, 4.7 s now). The longest wait is now 12.9 s, which is more than R-10 said, so its text has been corrected. All this is the model of the log, and not Ratis.

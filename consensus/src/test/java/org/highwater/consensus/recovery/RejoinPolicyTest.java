@@ -235,6 +235,20 @@ class RejoinPolicyTest {
     assertThat(reliance.isRefutedBy(poll, "a", HISTORY)).isTrue();
   }
 
+  /** Both a and c got new certificates while b was down, and b was told of the old ones. */
+  @Test
+  @ExpectedToFail("L-2: a voter that both others went on without stays out until it is emptied")
+  void aVoterThatKnowsOfTheOthersOldCertificatesIsLetBackIn() {
+    Reliance reliance = new Reliance(Map.of(serial("c1"), "c"), Set.of("b"));
+    Set<String> voters = THREE.voters().keySet();
+    NodeStatus a = yetToHear(with(serving("a", HISTORY, THREE), HISTORY, 5, "a1", "c1"), "b");
+    NodeStatus b = with(starting("b", 5), HISTORY, -1, "a1", "c1");
+    NodeStatus c = yetToHear(with(serving("c", HISTORY, THREE), HISTORY, 5, "a1", "c1"), "b");
+
+    assertThat(reliance.after(poll(voters, Set.of(), a, b, c), "a", HISTORY, voters).unheard())
+        .isEmpty();
+  }
+
   /** Both of c's certificates are revoked, and it shows the second to say so of the first. */
   @Test
   void aSecondRevokedKeyDoesNotClearTheFirst() {

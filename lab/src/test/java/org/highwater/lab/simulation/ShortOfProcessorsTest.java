@@ -132,7 +132,8 @@ class ShortOfProcessorsTest {
     assertThat(cluster.seen.leaderless.ceiling(lostMs))
         .isLessThan(lostMs + TimeBudget.OVERLOADED_ELECTION_MS + TimeBudget.PAUSE_TOLERANCE_MS);
     assertThat(waitMs(FIRST + 3)).isPositive();
-    for (long epoch = FIRST + 4; epoch < FIRST + 6; epoch++) {
+    // The killed leader's own epoch is late: see the next case.
+    for (long epoch = killed ? FIRST + 4 : FIRST + 3; epoch < FIRST + 6; epoch++) {
       assertThat(waitMs(epoch)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
     }
   }
