@@ -33,6 +33,7 @@ The machine has 32 cores and other work ran on it. *Load* is its load average, a
 | `exporters` | none | `f965954c` | 26 to 35 | 51% | passed |
 | `revoked-coordinator` | 9108 | `f965954c` | 27 to 42 | 61% | passed |
 | the command of `chaos-3`, with `--kinds cut-one-link --faults 10` and without `wire_meter.py` | 7301 | `f965954c` | 20 to 42 | 39% | passed, with every switch within 1,232 ms. It does not undo the failure on full cores |
+| the same, with `--kinds kill-leader,pause-leader,pause-switch,slow-link --faults 6` | 9110 | `b1ebae5d` | 12 to 23 | 43% | passed. It is the only run with `ba4c6086`, which changed the timing of merges |
 
 The fullest second of any switch on the wire had 234,205 bytes.
 
