@@ -47,7 +47,7 @@ The fullest second of any switch on the wire had 234,205 bytes.
 - **`LIST_KEPT`, seed 9103.** A `GET` showed a version as `pending`, with an earlier first epoch than it got. Its request had not been answered yet, and that reply was right. Reading the code then led to PF-13.
 
 The last of these is no breach, so **the recorder was changed after it failed**: a version that says `pending` and is not yet acknowledged may show an earlier epoch. An acknowledged epoch still may not move.
-The same record passes the changed check. That change has had no second reader yet.
+The same record passes the changed check. A second reader found the change sound: it excuses only a version that says `pending` and was not yet acknowledged when the `GET` was sent, so an epoch that moves after its reply, as in PF-13, still fails.
 
 In seed 9105 one epoch closed about as the majority returned, and some of its answers had 1 switch of 15 in revision 0. Revisions had the rest by 8.1 s. `lab check` asks nothing of revision 0 in an epoch that began without a majority.
 
