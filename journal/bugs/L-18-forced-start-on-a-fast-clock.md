@@ -16,6 +16,9 @@ If the start's time is still to come when it is confirmed, the epochs from the p
 
 A query that is added while the fast clock is the cluster's still begins by that clock, and so does one that is restored from a backup. A single switch cannot outvote a single coordinator.
 
+The first form of this fix had a race. It believed a fast cluster time as soon as the log had three voters again, which can be seconds before their clocks are heard on the peer ports. The next day's epochs were then closed after all.
+`HistoriesIT.asTheyDoAfterAFastOne` failed so once, and again in one of twelve runs on overloaded cores. Three voters must now have had a majority on the peer ports for 2 s, which `StartConfirmationTest.aFastClockIsNotBelievedJustBecauseTheLogHasThreeVotersAgain` shows.
+
 ## Test
 
 `StartConfirmationTest.aFastClockDropsNoAnswerAndClosesNoEpochThatIsStillToCome`, and `HistoriesIT.asTheyDoAfterAFastOne` in `system-tests`, on real processes. The latter waited in vain for an answer before the fix, and passes.

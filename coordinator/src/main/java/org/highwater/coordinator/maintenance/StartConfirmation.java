@@ -54,6 +54,7 @@ public final class StartConfirmation implements Runnable {
   private UnconfirmedStart seen = UnconfirmedStart.getDefaultInstance();
   private long seenMs;
   private long aloneMs;
+  private long fewVotersMs;
   private long warnedMs;
 
   public StartConfirmation(
@@ -76,7 +77,12 @@ public final class StartConfirmation implements Runnable {
       seen = start;
       seenMs = now;
       aloneMs = now;
+      fewVotersMs = now;
       warnedMs = now;
+    }
+    // The log counts new voters some time before the cluster's time counts their clocks.
+    if (log.voters().size() < 3 || !fleet.hasMajority()) {
+      fewVotersMs = now;
     }
     List<Long> others = fleet.otherClocksMs();
     if (others.isEmpty()) {
@@ -88,7 +94,7 @@ public final class StartConfirmation implements Runnable {
     }
     long clusterMs = fleet.clusterTimeMs();
     long medianMs = now + median(others, clock.unixMs() - now);
-    if (clusterMs - medianMs > MAX_AHEAD_MS && log.voters().size() < 3) {
+    if (clusterMs - medianMs > MAX_AHEAD_MS && now - fewVotersMs < HEARING_MS) {
       warn("its clock, which most others put %d ms ahead".formatted(clusterMs - medianMs), now);
       return;
     }

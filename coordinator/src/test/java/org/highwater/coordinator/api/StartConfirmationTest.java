@@ -3,8 +3,12 @@ package org.highwater.coordinator.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.maintenance.StartConfirmation;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -64,6 +68,33 @@ class StartConfirmationTest extends TwoNodes {
     assertThat(firstEpoch - Epochs.at(fleet.nowMs)).isBetween(0L, 2L);
     assertThat(a.get("/v1/queries/q-1/answers/" + (firstEpoch - 1)).status()).isEqualTo(410);
     assertThat(a.get("/v1/queries/q-1/answers/" + firstEpoch).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aFastClockIsNotBelievedJustBecauseTheLogHasThreeVotersAgain() {
+    a.submit();
+    fleet.nowMs += DAY_MS;
+    a.backend.state().beginHistory(fleet.nowMs);
+    AtomicBoolean rejoined = new AtomicBoolean();
+    ReplicatedLog log =
+        (ReplicatedLog)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {ReplicatedLog.class},
+                (proxy, method, arguments) ->
+                    rejoined.get() && method.getName().equals("voters")
+                        ? Set.of("a", "b", "c")
+                        : method.invoke(a.log(), arguments));
+    StartConfirmation confirmation =
+        new StartConfirmation(
+            a.backend.state(), log, fleet, () -> true, Clock.of(() -> fleet.nowMs));
+    run(confirmation, 5, List.of(-DAY_MS, -DAY_MS));
+
+    rejoined.set(true);
+    run(confirmation, 1, List.of(-DAY_MS, -DAY_MS));
+    assertThat(a.proposals.awaitsClocks()).isTrue();
+    run(confirmation, 2, List.of(-DAY_MS, -DAY_MS));
+    assertThat(a.proposals.awaitsClocks()).as("once their clocks have counted").isFalse();
   }
 
   @Test
