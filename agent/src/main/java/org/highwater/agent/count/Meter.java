@@ -396,7 +396,11 @@ public final class Meter {
     pairs.close();
     sums.close(rules.thresholds);
     frames.seal(
-        outOfRange || budget.isOverrun() || !problem().isEmpty() || !quality.complete()
+        outOfRange
+                || budget.isOverrun()
+                || !problem().isEmpty()
+                || !quality.complete()
+                || !quality.loss().isNone()
             ? EpochTrailer.PARTIAL
             : new EpochTrailer(
                 plan.version(),
