@@ -3,12 +3,13 @@ package org.highwater.identity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import org.bouncycastle.crypto.digests.SHA256Digest;
+import org.highwater.wire.disk.DurableFiles;
 
 /** A new cluster's first token. Only its hash goes into the coordinators' configuration. */
 public final class AdminToken {
@@ -23,9 +24,10 @@ public final class AdminToken {
   /** Also writes it to a new file that only its owner can read. */
   public static String generateInto(Path file) throws IOException {
     String token = generate();
-    Files.createFile(
-        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(file, token + "\n");
+    if (Files.exists(file)) {
+      throw new FileAlreadyExistsException(file.toString());
+    }
+    DurableFiles.writePrivate(file, (token + "\n").getBytes(UTF_8));
     return token;
   }
 

@@ -4,10 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.crypto.params.AsymmetricKeyParameter;
 import org.bouncycastle.crypto.util.PrivateKeyFactory;
@@ -16,6 +15,7 @@ import org.bouncycastle.util.encoders.DecoderException;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemReader;
 import org.bouncycastle.util.io.pem.PemWriter;
+import org.highwater.wire.disk.DurableFiles;
 
 /** Certificates and PKCS #8 keys as PEM files. A key is never readable by other users. */
 final class Pem {
@@ -33,11 +33,14 @@ final class Pem {
   }
 
   static void writeCertificate(Path file, X509CertificateHolder certificate) throws IOException {
-    write(file, CERTIFICATE, certificate.getEncoded(), "rw-r--r--");
+    createParent(file);
+    DurableFiles.write(file, encode(CERTIFICATE, certificate.getEncoded()));
   }
 
   static void writeKey(Path file, AsymmetricKeyParameter key) throws IOException {
-    write(file, KEY, PrivateKeyInfoFactory.createPrivateKeyInfo(key).getEncoded(), "rw-------");
+    createParent(file);
+    DurableFiles.writePrivate(
+        file, encode(KEY, PrivateKeyInfoFactory.createPrivateKeyInfo(key).getEncoded()));
   }
 
   private static byte[] read(Path file, String type) throws IOException {
@@ -52,18 +55,15 @@ final class Pem {
     }
   }
 
-  private static void write(Path file, String type, byte[] der, String mode) throws IOException {
-    Path directory = requireNonNull(file.toAbsolutePath().getParent());
-    if (!Files.isDirectory(directory)) {
-      Files.createDirectories(directory);
-    }
-    Path draft = directory.resolve(file.getFileName() + ".new");
-    Files.deleteIfExists(draft);
-    Files.createFile(
-        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-    try (PemWriter writer = new PemWriter(Files.newBufferedWriter(draft, ISO_8859_1))) {
+  private static void createParent(Path file) throws IOException {
+    DurableFiles.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
+  }
+
+  private static byte[] encode(String type, byte[] der) throws IOException {
+    StringWriter text = new StringWriter();
+    try (PemWriter writer = new PemWriter(text)) {
       writer.writeObject(new PemObject(type, der));
     }
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    return text.toString().getBytes(ISO_8859_1);
   }
 }

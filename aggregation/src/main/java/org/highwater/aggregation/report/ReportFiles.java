@@ -2,7 +2,6 @@ package org.highwater.aggregation.report;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.micrometer.core.instrument.Counter;
@@ -27,6 +26,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.highwater.aggregation.store.ReportDisk;
+import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.tls.WireVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -152,9 +152,7 @@ final class ReportFiles implements ReportDisk {
   }
 
   private void write(long epoch, Iterable<byte[]> records) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      Files.createDirectory(folder);
-    }
+    DurableFiles.createDirectories(folder);
     long mostBytes = Math.min(limitBytes, folder.toFile().getUsableSpace() / FREE_SPACE_DIVISOR);
     Path file = folder.resolve(epoch + "." + ++lastNumber);
     note(epoch, file, 0);
@@ -173,9 +171,7 @@ final class ReportFiles implements ReportDisk {
       out.flush();
       channel.force(true);
     }
-    try (FileChannel names = FileChannel.open(folder, READ)) {
-      names.force(true);
-    }
+    DurableFiles.sync(folder);
   }
 
   @Override

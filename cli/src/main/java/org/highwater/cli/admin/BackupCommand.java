@@ -4,8 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
@@ -17,6 +15,7 @@ import org.highwater.client.Reply;
 import org.highwater.client.Request;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
+import org.highwater.wire.disk.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -39,14 +38,7 @@ public final class BackupCommand {
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
       Reply backup = client.send(Request.get("/v1/backup")).orThrow();
-      // Through a draft, so that a failure leaves the last backup whole.
-      Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "backup", ".new");
-      try {
-        Files.write(draft, backup.body(), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-      } finally {
-        Files.deleteIfExists(draft);
-      }
+      DurableFiles.writePrivate(file, backup.body());
       long queries = backup.json().path("queries").asLong();
       output.done(
           "Saved " + Figures.count(queries, "query", "queries") + " to " + file + ".",

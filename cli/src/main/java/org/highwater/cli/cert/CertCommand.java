@@ -12,6 +12,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.identity.AdminToken;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
+import org.highwater.wire.disk.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -166,7 +167,8 @@ public final class CertCommand {
         byte[] pem = Files.readAllBytes(file);
         int rate = signer.maxSamplingRateOr(old.identity().maxSamplingRate());
         show(authority.rotate(file, rate).certificate());
-        Files.write(file.resolveSibling(old.identity().name() + "-" + serial(old) + ".old"), pem);
+        DurableFiles.write(
+            file.resolveSibling(old.identity().name() + "-" + serial(old) + ".old"), pem);
       }
       return 0;
     }

@@ -4,10 +4,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.highwater.consensus.ReplicatedState;
-import org.highwater.consensus.storage.DurableFiles;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.disk.DurableFiles;
 
 /**
  * An operator's requests to begin a history, left as files in the data directory. Each is removed

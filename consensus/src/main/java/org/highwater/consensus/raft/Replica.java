@@ -16,10 +16,10 @@ import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.Trail;
-import org.highwater.consensus.storage.DurableFiles;
 import org.highwater.consensus.storage.LogDigest;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.catalog.Member;
+import org.highwater.wire.disk.DurableFiles;
 
 /**
  * This node's state and how far it has come. It outlives restarts of the Raft server within the

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.highwater.consensus.recovery.Anchor;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.Trail;
+import org.highwater.wire.disk.DurableFiles;
 
 /**
  * Shows whether a state was built from the same commands as another node's. It is a hash chain over

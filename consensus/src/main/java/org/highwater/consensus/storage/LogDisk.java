@@ -41,6 +41,7 @@ import org.highwater.consensus.recovery.Reliance;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

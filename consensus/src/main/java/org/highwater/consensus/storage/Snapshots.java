@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.wire.disk.DurableFiles;
 
 /**
  * The saved copies of the state. Each is a directory {@code <term>_<index>} that holds {@code

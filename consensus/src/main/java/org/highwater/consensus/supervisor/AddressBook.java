@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.Whereabouts;
-import org.highwater.consensus.storage.DurableFiles;
+import org.highwater.wire.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.highwater.consensus.storage.DurableFiles;
+import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.tls.Credentials;
 
 /** A test's handle on one {@link NodeMain} and its disk. */

@@ -5,11 +5,9 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -34,6 +32,7 @@ import org.highwater.state.message.Publish;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.store.NoTables;
 import org.highwater.state.store.Tables;
+import org.highwater.wire.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -290,12 +289,7 @@ public final class ClusterState implements ReplicatedState {
     Timer.Sample sample = Timer.start();
     Files.createDirectories(directory.toAbsolutePath().getParent());
     store.checkpointTo(directory);
-    try (FileOutputStream file = new FileOutputStream(directory.resolve(SNAPSHOT_FILE).toFile());
-        FileChannel folder = FileChannel.open(directory)) {
-      file.write(parts.save().toByteArray());
-      file.getFD().sync();
-      folder.force(true);
-    }
+    DurableFiles.write(directory.resolve(SNAPSHOT_FILE), parts.save().toByteArray());
     sample.stop(saving);
   }
 

@@ -1,4 +1,4 @@
-package org.highwater.consensus.storage;
+package org.highwater.wire.disk;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,21 +12,48 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.apache.ratis.util.FileUtils;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
   private DurableFiles() {}
 
+  /** Replaces the file as a whole, or leaves it as it was. */
   public static void write(Path file, byte[] content) throws IOException {
+    replace(file, content, "rw-r--r--");
+  }
+
+  /** As {@link #write}, for a secret: at no moment can another user read it. */
+  public static void writePrivate(Path file, byte[] content) throws IOException {
+    replace(file, content, "rw-------");
+  }
+
+  private static void replace(Path file, byte[] content, String mode) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".draft");
-    Files.write(draft, content);
-    sync(draft);
-    move(draft, file);
+    Files.deleteIfExists(draft);
+    Files.createFile(
+        draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+    try {
+      sync(Files.write(draft, content));
+      move(draft, file);
+    } finally {
+      Files.deleteIfExists(draft);
+    }
+  }
+
+  /** Creates the directory, and any of its parents that are missing. */
+  public static void createDirectories(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = requireNonNull(directory.toAbsolutePath().getParent());
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      sync(parent);
+    }
   }
 
   public static void move(Path from, Path to) throws IOException {
@@ -36,7 +63,9 @@ public final class DurableFiles {
 
   public static void delete(Path path) throws IOException {
     if (Files.exists(path)) {
-      FileUtils.deleteFully(path);
+      for (Path each : tree(path).stream().sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(each);
+      }
       sync(requireNonNull(path.toAbsolutePath().getParent()));
     }
   }
@@ -47,7 +76,7 @@ public final class DurableFiles {
     }
   }
 
-  static void sync(Path path) throws IOException {
+  public static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }
@@ -61,7 +90,7 @@ public final class DurableFiles {
   }
 
   /** Counts a file with several names once. Files may come and go meanwhile. */
-  static long bytesIn(List<Path> directories) throws IOException {
+  public static long bytesIn(List<Path> directories) throws IOException {
     Map<Object, Long> sizes = new HashMap<>();
     for (Path directory : directories) {
       Files.walkFileTree(
@@ -82,7 +111,7 @@ public final class DurableFiles {
     return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  static List<Path> children(Path directory) throws IOException {
+  public static List<Path> children(Path directory) throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
       return paths.sorted().toList();
     } catch (NoSuchFileException | NotDirectoryException none) {

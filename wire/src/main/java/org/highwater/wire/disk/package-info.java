@@ -1,0 +1,2 @@
+/** Writes files so that they survive a power loss. */
+package org.highwater.wire.disk;
