@@ -29,11 +29,12 @@
   </modules>
 
   <properties>
-    <maven.compiler.release>17</maven.compiler.release>
+    <maven.compiler.release>25</maven.compiler.release>
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
+    <test.jvm.options>"@${maven.multiModuleProjectDirectory}/deploy/jvm/common.options"</test.jvm.options>
 
     <!-- The first tier of tests. The profile "slow" runs all the others; see CONTRIBUTING.md. -->
     <unit.tags>!slow</unit.tags>
@@ -323,7 +324,7 @@
           <version>3.5.6</version>
           <configuration>
             <groups>${unit.tags}</groups>
-            <argLine>${unit.jvm.options}</argLine>
+            <argLine>${test.jvm.options} ${unit.jvm.options}</argLine>
           </configuration>
         </plugin>
         <plugin>
@@ -331,7 +332,9 @@
           <version>3.14.1</version>
           <configuration>
             <compilerArgs>
-              <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try</arg>
+              <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try,-restricted</arg>
+              <arg>-J-XX:TieredStopAtLevel=1</arg>
+              <arg>-J-XX:+UseSerialGC</arg>
             </compilerArgs>
           </configuration>
         </plugin>
@@ -352,25 +355,54 @@
           </executions>
         </plugin>
         <plugin>
-          <groupId>com.diffplug.spotless</groupId>
-          <artifactId>spotless-maven-plugin</artifactId>
-          <version>3.11.0</version>
-          <configuration>
-            <java>
-              <googleJavaFormat>
-                <version>1.28.0</version>
-              </googleJavaFormat>
-            </java>
-          </configuration>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.5.1</version>
         </plugin>
       </plugins>
     </pluginManagement>
     <plugins>
+      <!-- Without a JDK 25 this says what to install, which the toolchain's own error does not. -->
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <inherited>false</inherited>
+        <executions>
+          <execution>
+            <id>require-jdk</id>
+            <phase>validate</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>${project.basedir}/deploy/bin/find-java</executable>
+              <commandlineArgs>javac</commandlineArgs>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- Maven itself may run on an older Java. The compiler and the tests use the JDK found here. -->
+      <plugin>
+        <artifactId>maven-toolchains-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <phase>initialize</phase>
+            <goals>
+              <goal>select-jdk-toolchain</goal>
+            </goals>
+            <configuration>
+              <version>[${maven.compiler.release},)</version>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
           <groups>${integration.tags}</groups>
+          <argLine>${test.jvm.options}</argLine>
         </configuration>
         <executions>
           <execution>
@@ -440,7 +472,7 @@
           <plugin>
             <artifactId>maven-surefire-plugin</artifactId>
             <configuration>
-              <argLine>@{coverage.agent} ${unit.jvm.options}</argLine>
+              <argLine>@{coverage.agent} ${test.jvm.options} ${unit.jvm.options}</argLine>
             </configuration>
           </plugin>
         </plugins>
@@ -491,27 +523,11 @@
           ReferenceEquality         a new immutable snapshot is recognized by its identity
           StringSplitter            its remedy is Guava
           ThreadPriorityCheck       helper threads yield while they spin
+          Each list of options is one line, since a forked compiler rejects line breaks.
         -->
-        <errorprone.options>
-          -XepExcludedPaths:.*/target/generated-.*
-          -Xep:AddressSelection:OFF
-          -Xep:ArrayRecordComponent:OFF
-          -Xep:EnumOrdinal:OFF
-          -Xep:FutureReturnValueIgnored:OFF
-          -Xep:LongDoubleConversion:OFF
-          -Xep:MissingSummary:OFF
-          -Xep:NonAtomicVolatileUpdate:OFF
-          -Xep:ReferenceEquality:OFF
-          -Xep:StringSplitter:OFF
-          -Xep:ThreadPriorityCheck:OFF
-        </errorprone.options>
+        <errorprone.options>-XepExcludedPaths:.*/target/generated-.* -Xep:AddressSelection:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:LongDoubleConversion:OFF -Xep:MissingSummary:OFF -Xep:NonAtomicVolatileUpdate:OFF -Xep:ReferenceEquality:OFF -Xep:StringSplitter:OFF -Xep:ThreadPriorityCheck:OFF</errorprone.options>
         <!-- Nothing is null unless marked @Nullable. picocli and JMH fill their fields themselves. -->
-        <nullaway.options>
-          -XepOpt:NullAway:AnnotatedPackages=org.highwater
-          -XepOpt:NullAway:UnannotatedSubPackages=org.highwater.[a-z]+.(message|grammar)
-          -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*,org.openjdk.jmh.annotations.Param
-          -XepOpt:NullAway:CustomInitializerAnnotations=org.openjdk.jmh.annotations.Setup
-        </nullaway.options>
+        <nullaway.options>-XepOpt:NullAway:AnnotatedPackages=org.highwater -XepOpt:NullAway:UnannotatedSubPackages=org.highwater.[a-z]+.(message|grammar) -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.*,org.openjdk.jmh.annotations.Param -XepOpt:NullAway:CustomInitializerAnnotations=org.openjdk.jmh.annotations.Setup</nullaway.options>
       </properties>
       <build>
         <plugins>
@@ -521,6 +537,17 @@
               <compilerArgs combine.children="append">
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
+                <!-- For a forked compiler. One inside Maven gets these from .mvn/jvm.config. -->
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.api=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.file=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.main=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.model=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.parser=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.processing=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.tree=ALL-UNNAMED</arg>
+                <arg>-J--add-exports=jdk.compiler/com.sun.tools.javac.util=ALL-UNNAMED</arg>
+                <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.code=ALL-UNNAMED</arg>
+                <arg>-J--add-opens=jdk.compiler/com.sun.tools.javac.comp=ALL-UNNAMED</arg>
               </compilerArgs>
               <annotationProcessorPaths combine.children="append">
                 <path>
@@ -556,13 +583,20 @@
             </executions>
           </plugin>
           <plugin>
-            <groupId>com.diffplug.spotless</groupId>
-            <artifactId>spotless-maven-plugin</artifactId>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <inherited>false</inherited>
             <executions>
               <execution>
+                <id>check-format</id>
+                <phase>verify</phase>
                 <goals>
-                  <goal>check</goal>
+                  <goal>exec</goal>
                 </goals>
+                <configuration>
+                  <executable>${project.basedir}/format</executable>
+                  <commandlineArgs>--check</commandlineArgs>
+                </configuration>
               </execution>
             </executions>
           </plugin>

@@ -121,6 +121,7 @@ final class JvmCommands {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(table.marks(name));
+    command.addAll(read("common"));
     command.addAll(read(options));
     if (options.equals("coordinator") && mayRaisePriorities()) {
       command.addAll(read("priorities"));

@@ -19,6 +19,7 @@ class LaunchScriptTest {
     Path bin = Files.createDirectory(dir.resolve("bin"));
     script(bin.resolve("nice"), "echo " + niceness);
     script(bin.resolve("java"), "for a; do case $a in @*) cat \"${a#@}\";; esac; done");
+    Files.writeString(dir.resolve("release"), "JAVA_VERSION=\"25\"\n");
     ProcessBuilder launch =
         new ProcessBuilder("../deploy/bin/highwater", "coordinator", "--config", "unread");
     launch.environment().put("JAVA_HOME", dir.toString());

@@ -26,10 +26,10 @@ public final class ConsensusModel {
   /** A node whose round trips take longer can neither keep the lead nor win it. */
   private static final int ELECTION_TIMEOUT_MS = 300;
 
-  /** With the next constant, the range of the elections that were measured on the real log. */
   /** Raft deposes no leader, and fails no election, for a pause within its shortest timeout. */
   private static final int UNNOTICED_PAUSE_MS = ELECTION_TIMEOUT_MS / 2;
 
+  /** With the next constant, the range of the elections that were measured on the real log. */
   private static final int SHORTEST_ELECTION_MS = 250;
 
   private static final int LONGEST_ELECTION_MS = 800;
