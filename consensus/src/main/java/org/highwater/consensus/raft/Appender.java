@@ -59,7 +59,6 @@ final class Appender extends LogAppenderBase {
 
   private final RatisServer server;
   private final HeartbeatSender heartbeats;
-  private final UnfinishedAddition addition;
   private final Semaphore wake = new Semaphore(0);
   private final Deque<Sent> unanswered = new ArrayDeque<>();
   private int unansweredBytes;
@@ -79,14 +78,13 @@ final class Appender extends LogAppenderBase {
       RatisServer server,
       VotePolicy votes,
       FollowerTracker followers,
-      UnfinishedAddition addition,
+      
       RaftServer.Division division,
       LeaderState leader,
       FollowerInfo follower) {
     super(division, leader, follower);
     this.server = server;
-    this.addition = addition;
-    this.heartbeats = new HeartbeatSender(server, votes, followers, addition, this);
+    this.heartbeats = new HeartbeatSender(server, votes, followers, this);
     this.next = division.getRaftLog().getNextIndex();
   }
 
@@ -140,7 +138,7 @@ final class Appender extends LogAppenderBase {
     }
     AppendEntriesRequestProto request =
         getLeaderState().newAppendEntriesRequestProto(getFollower(), entries, previous, 0);
-    server.announceThrough(request.getLeaderCommit());
+    server.markCommitted(request.getLeaderCommit());
     byte[] body = server.withClaim(request, next - 1).toByteArray();
     CompletableFuture<byte[]> reply = call(MessageKind.APPEND, body);
     unanswered.add(new Sent(next, next + entries.size() - 1, body.length, reply));
@@ -180,11 +178,8 @@ final class Appender extends LogAppenderBase {
       case SUCCESS -> {
         probing = false;
         stride = 1;
-        // What is held back here is acknowledged again by the reply to the next empty request.
-        if (addition.onAcknowledged(heartbeats.name(), sent.last())) {
-          getFollower().updateMatchIndex(sent.last());
-        }
-        long snapshotIndex = getServer().getStateMachine().getLatestSnapshot().getIndex();
+        getFollower().updateMatchIndex(sent.last());
+long snapshotIndex = getServer().getStateMachine().getLatestSnapshot().getIndex();
         server.context().disk().holds().advance(heartbeats.name(), sent.last(), snapshotIndex);
         getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         getLeaderState().onFollowerCommitIndex(getFollower(), followerCommit);

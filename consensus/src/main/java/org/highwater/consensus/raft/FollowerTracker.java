@@ -109,15 +109,11 @@ public final class FollowerTracker {
 
   /** The latest moment at which a majority is known to have accepted this node in that term. */
   long quorumNanos(long term) {
-    long heard = clock.monotonicNanos();
-    for (Set<String> voters : server.members().voterSets()) {
-      long[] times = voters.stream().mapToLong(name -> heardFrom(name, term)).sorted().toArray();
-      heard = Math.min(heard, times.length == 0 ? Heartbeat.NEVER : times[(times.length - 1) / 2]);
-    }
-    return heard;
-  }
+    long[] times = server.members().voters().keySet().stream().mapToLong(name -> heardFrom(name, term)).sorted().toArray();
+return times.length == 0 ? Heartbeat.NEVER : Math.min(clock.monotonicNanos(), times[(times.length - 1) / 2]);
+}
 
-  private long heardFrom(String name, long term) {
+private long heardFrom(String name, long term) {
     long heard = name.equals(server.name()) ? Long.MAX_VALUE : Heartbeat.NEVER;
     for (Follower follower : followers) {
       if (follower.term() == term && follower.name().equals(name)) {

@@ -37,7 +37,6 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
   private final RatisServer server;
   private final VotePolicy votes;
   private final FollowerTracker followers;
-  private final UnfinishedAddition addition;
   private final LogAppender appender;
   private final FollowerInfo follower;
   private final Clock clock;
@@ -54,12 +53,11 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
       RatisServer server,
       VotePolicy votes,
       FollowerTracker followers,
-      UnfinishedAddition addition,
+      
       LogAppender appender) {
     this.server = server;
     this.votes = votes;
     this.followers = followers;
-    this.addition = addition;
     this.appender = appender;
     this.follower = appender.getFollower();
     this.clock = server.context().clock();
@@ -145,7 +143,7 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
     Ack ack = lastAck;
     long quorumNanos = followers.quorumNanos(term);
     if (quorumNanos == Heartbeat.NEVER
-        || addition.holdsBack()
+        
         || ack.sentNanos() < clock.monotonicNanos() - MAX_ACK_AGE_NANOS) {
       return Heartbeat.NEVER;
     }

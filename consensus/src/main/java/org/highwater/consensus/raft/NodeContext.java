@@ -1,8 +1,8 @@
 package org.highwater.consensus.raft;
 
 import org.highwater.consensus.LogSettings;
-import org.highwater.consensus.recovery.CrashObserver;
-import org.highwater.consensus.recovery.DurabilityMarkSender;
+import org.highwater.consensus.recovery.DurabilityMark;
+import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.transport.Links;
@@ -15,8 +15,7 @@ public record NodeContext(
     BootstrapRequests bootstrap,
     Replica replica,
     Links links,
-    DurabilityMarkSender marks,
-    CrashObserver crashes,
+    Seats seats, DurabilityMark mark,
     RevokedSerials revoked,
     LogMeters meters,
     Clock clock) {}

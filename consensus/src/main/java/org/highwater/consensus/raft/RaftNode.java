@@ -4,14 +4,13 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.core.time.TimeBudget;
 
 /**
- * One run of this coordinator's part in Raft, from its start to its first failure. It puts the
+ * This coordinator's part in Raft, from one start of the server to its first failure. It puts the
  * Ratis server together with the transport and the rules for votes, and it gives up the lead when
  * asked. None of the parts refers back to it.
  */
@@ -33,19 +32,17 @@ public final class RaftNode implements AutoCloseable {
    */
   public RaftNode(
       NodeContext context,
-      long history,
+      
       LogPosition minLog,
       RaftMembers members,
       Predicate<String> mayCall)
       throws IOException {
-    server = new RatisServer(context, history, mayCall);
+    server = new RatisServer(context, mayCall);
     stateMachine =
         new RatisStateMachine(
             context.replica(),
             context.disk(),
-            server::announceThrough,
-            server::fail,
-            server::isInLog);
+            context.mark(), context.revoked(), server::fail);
     votes = new VotePolicy(server.name(), minLog, context.clock());
     contact = new QuorumContact(context.replica()::applied, context.clock());
     followers = new FollowerTracker(server, contact);
@@ -63,15 +60,7 @@ public final class RaftNode implements AutoCloseable {
         : server.callPeer(peer, kind, body);
   }
 
-  /** Whether that request has the last chunk of a snapshot, and so would replace the state. */
-  public static boolean endsSnapshot(MessageKind kind, byte[] body) {
-    try {
-      return kind == MessageKind.SNAPSHOT
-          && InstallSnapshotRequestProto.parseFrom(body).getSnapshotChunk().getDone();
-    } catch (IOException malformed) {
-      return false;
-    }
-  }
+
 
   /** If this node leads, has the most up-to-date follower take over (Ongaro's thesis, 3.10). */
   public CompletableFuture<?> transferLeadership() throws IOException {

@@ -22,7 +22,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.highwater.consensus.recovery.Anchor;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.core.time.Clock;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Delivers incoming requests to the Ratis server. Raft's own go through one thread, in the order in
- * which they came. No vote or acknowledgement leaves before its durability mark has been sent.
+ * which they came. No vote or acknowledgement leaves before the durability mark has been raised.
  */
 final class RaftRequestDispatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftRequestDispatcher.class);
@@ -121,14 +120,12 @@ final class RaftRequestDispatcher implements AutoCloseable {
                 server.fail(failure);
               }
             })
-        .thenCompose(
-            reply ->
-                reply.getResult() == AppendResult.SUCCESS
-                    ? server.announce(term, last).thenApply(sent -> reply.toByteArray())
-                    : CompletableFuture.completedFuture(reply.toByteArray()));
-  }
+        .thenApply(reply -> {
+if (reply.getResult() == AppendResult.SUCCESS) { server.context().mark().raise(term, last); }
+return reply.toByteArray(); });
+}
 
-  private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestProto request)
+private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestProto request)
       throws IOException {
     if (server.contradicts(request)) {
       throw refuse("it has saved other entries than this node");
@@ -141,18 +138,14 @@ final class RaftRequestDispatcher implements AutoCloseable {
   }
 
   /**
-   * A rightful leader has every saved entry. So this refuses only a log that is forged, or that
-   * went on without some. Ratis would replace them without a word, and the state would keep them.
+   * A rightful leader has every saved entry. So this refuses only a log that went on without some. Ratis would replace them without a word, and the state would keep them.
    */
   private void requireSavedKept(List<LogEntryProto> entries) throws IOException {
     if (entries.isEmpty()) {
       return;
     }
-    long saved =
-        Math.max(
-            stateMachine.heldAnchor().map(Anchor::index).orElse(-1L),
-            Math.max(server.context().replica().trail().through(), server.commitIndex()));
-    for (LogEntryProto entry : entries) {
+    long saved = Math.max(server.context().replica().trail().through(), server.commitIndex());
+for (LogEntryProto entry : entries) {
       TermIndex own =
           entry.getIndex() <= saved ? server.log().getTermIndex(entry.getIndex()) : null;
       if (own != null && own.getTerm() != entry.getTerm()) {
@@ -214,10 +207,9 @@ final class RaftRequestDispatcher implements AutoCloseable {
     }
     RequestVoteReplyProto reply = server.rpc().requestVote(request);
     votes.backoff().onTerm(reply.getTerm(), clock.monotonicMs());
-    return server
-        .announce(reply.getTerm(), LogPosition.NONE)
-        .thenApply(sent -> reply.toByteArray());
-  }
+    server.context().mark().raise(reply.getTerm(), LogPosition.NONE);
+return CompletableFuture.completedFuture(reply.toByteArray());
+}
 
   private CompletableFuture<byte[]> timeoutNow(byte[] body) throws IOException {
     votes.checkTimeoutNow();

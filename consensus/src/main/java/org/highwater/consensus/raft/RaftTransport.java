@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,10 +32,10 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.seats.Run;
+import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.transport.MessageKind;
-import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.config.Addresses;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Ratis's outgoing transport, on the log's own links. It holds this node's requests for votes to
@@ -45,7 +45,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   private static final String KEY = RaftTransport.class.getName();
 
-  /** Ratis makes one by name, so this is public and has no arguments. */
+  /** Longer than the usual round of voting. Chosen by hand. */
+private static final int REPLY_TIMEOUT_MS = 400;
+
+/** Ratis makes one by name, so this is public and has no arguments. */
   public static final class Type implements RpcType {
     @Override
     public String name() {
@@ -65,16 +68,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   /** What Ratis's election threads are waiting for. */
   private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
 
-  /** Who has granted this node's vote in advance, in the last term in which it asked that way. */
-  private final Set<String> advanceVoters = new HashSet<>();
 
-  /** The last lead that this node had. Ratis makes a term's first appenders in one thread. */
-  private volatile @Nullable Lead lead;
 
-  private record Lead(long term, UnfinishedAddition addition) {}
 
-  private long advanceTerm;
-  private CompletableFuture<Void> advanceMajority = new CompletableFuture<>();
+
+
+
+
+
 
   RaftTransport(RatisServer server, VotePolicy votes, FollowerTracker followers) {
     this.server = server;
@@ -93,21 +94,14 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     long term = request.getCandidateTerm();
     LogPosition log = LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()));
     int extraMs = request.getPreVote() ? 0 : votes.backoff().extraRoundMs(term);
-    if (extraMs > 0) {
-      votes.checkOwnLog(log);
-      RequestVoteReplyProto advance =
-          askInAdvance(request, TimeBudget.ELECTION_TIMEOUT_MS + extraMs);
-      if (!advance.getServerReply().getSuccess()) {
-        return advance;
-      }
-    }
-    long endsMs = votes.checkOwnRequest(request.getPreVote(), term, log);
-    server.announce(term, LogPosition.NONE).join();
-    long askedMs = server.context().clock().monotonicMs();
+    Seats seats = server.context().seats();
+List<Run> runs = votes.checkOwnRequest(request.getPreVote(), term, log, seats.vector().runs());
+server.context().mark().raise(term, LogPosition.NONE);
+long askedMs = server.context().clock().monotonicMs();
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
-            call(request.getServerRequest(), MessageKind.VOTE, request.toByteArray()));
-    votes.checkReply(endsMs);
+            call(request.getServerRequest(), MessageKind.VOTE, request.toByteArray(), extraMs));
+VotePolicy.checkReply(runs, seats.vector().runs());
     if (request.getPreVote() && reply.getServerReply().getSuccess()) {
       await(
           new CompletableFuture<>()
@@ -117,53 +111,22 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     return reply.toBuilder().clearLastEntry().build();
   }
 
-  /**
-   * Asks for a vote that will not be counted, so that the voter syncs it. If it is granted, this
-   * returns once a majority has done the same. The votes that count are then asked for together,
-   * and need no sync, so they fit in the voting window however slow the disks are.
-   */
-  private RequestVoteReplyProto askInAdvance(RequestVoteRequestProto request, int timeoutMs)
-      throws IOException {
-    String voter = request.getServerRequest().getReplyId().toStringUtf8();
-    server.announce(request.getCandidateTerm(), LogPosition.NONE).join();
-    RequestVoteReplyProto reply =
-        RequestVoteReplyProto.parseFrom(
-            await(
-                server
-                    .callPeer(voter, MessageKind.VOTE, request.toByteArray())
-                    .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)));
-    if (reply.getServerReply().getSuccess()) {
-      await(
-          majorityWith(voter, request.getCandidateTerm())
-              .orTimeout(timeoutMs, TimeUnit.MILLISECONDS));
-    }
-    return reply;
-  }
 
-  private synchronized CompletableFuture<Void> majorityWith(String voter, long term) {
-    if (term < advanceTerm) {
-      return CompletableFuture.failedFuture(new IOException("that election is over"));
-    }
-    if (term > advanceTerm) {
-      advanceTerm = term;
-      advanceVoters.clear();
-      advanceVoters.add(server.name());
-      advanceMajority = new CompletableFuture<>();
-    }
-    advanceVoters.add(voter);
-    if (server.members().voterSets().stream()
-        .allMatch(set -> set.stream().filter(advanceVoters::contains).count() > set.size() / 2)) {
-      advanceMajority.complete(null);
-    }
-    return advanceMajority.copy();
-  }
 
-  @Override
-  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
-      throws IOException {
-    return StartLeaderElectionReplyProto.parseFrom(
-        call(request.getServerRequest(), MessageKind.TIMEOUT_NOW, request.toByteArray()));
+
+
+/**
+ * Reports a failure as a refusal. If this throws before Ratis 3.3.0 has set the transfer's timeout,
+ * the transfer stays pending, and the leader refuses every write for the rest of its term.
+ */
+@Override
+public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
+  try {
+    return StartLeaderElectionReplyProto.parseFrom(call(request.getServerRequest(), MessageKind.TIMEOUT_NOW, request.toByteArray(), 0));
+  } catch (IOException refusedOrLost) {
+    return StartLeaderElectionReplyProto.getDefaultInstance();
   }
+}
 
   /**
    * Ends this node's round of voting, if it has one. Call it before giving Ratis a request that
@@ -176,12 +139,12 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     }
   }
 
-  private byte[] call(RaftRpcRequestProto header, MessageKind kind, byte[] body)
+  private byte[] call(RaftRpcRequestProto header, MessageKind kind, byte[] body, int extraMs)
       throws IOException {
     return await(
         server
             .callPeer(header.getReplyId().toStringUtf8(), kind, body)
-            .orTimeout(VotePolicy.VOTING_WINDOW_MS, TimeUnit.MILLISECONDS));
+            .orTimeout(REPLY_TIMEOUT_MS + extraMs, TimeUnit.MILLISECONDS));
   }
 
   @SuppressWarnings("CollectionUndefinedEquality") // Futures are told apart by identity.
@@ -202,14 +165,8 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    long term = division.getInfo().getCurrentTerm();
-    Lead current = lead;
-    if (current == null || current.term() != term) {
-      current = new Lead(term, new UnfinishedAddition(server, division));
-      lead = current;
-    }
     Appender appender =
-        new Appender(server, votes, followers, current.addition(), division, leader, follower);
+        new Appender(server, votes, followers,  division, leader, follower);
     followers.onCreated(appender);
     return appender;
   }

@@ -31,15 +31,16 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
+import org.highwater.consensus.recovery.DiskContents;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.Trail;
-import org.highwater.consensus.storage.DiskContents;
+import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
 
 /**
- * One run of a Ratis server, as the classes around it use it: its state, the requests that can be
+ * A Ratis server from its start to its end, as the classes around it use it: its state, the requests that can be
  * made of it, and its first failure. It holds no policy. Safe for any thread.
  */
 public final class RatisServer {
@@ -53,7 +54,7 @@ public final class RatisServer {
   private static final int CLAIM_FIELD = 1_000;
 
   private final NodeContext context;
-  private final long history;
+  private final Run run;
   private final Predicate<String> mayCall;
   private final RaftPeerId id;
   private final ClientId client = ClientId.randomId();
@@ -64,10 +65,10 @@ public final class RatisServer {
   /** Ratis is built from parts that need this object, so this is filled in by {@link #start}. */
   private final CompletableFuture<RaftServer.Division> built = new CompletableFuture<>();
 
-  RatisServer(NodeContext context, long history, Predicate<String> mayCall) {
+  RatisServer(NodeContext context,  Predicate<String> mayCall) {
     this.mayCall = mayCall;
     this.context = context;
-    this.history = history;
+    this.run = context.seats().run();
     this.id = RaftPeerId.valueOf(name());
   }
 
@@ -103,20 +104,10 @@ public final class RatisServer {
     }
   }
 
-  /** Announces a durability mark. Act on the term or the entry only once this completes. */
-  CompletableFuture<Void> announce(long term, LogPosition entry) {
-    return context.marks().announce(history, term, entry);
-  }
 
-  /**
-   * A leader's own copy counts toward a commit, so it announces that before the commit has effect.
-   */
-  void announceThrough(long index) {
-    if (index > context.marks().latest().entry().index() || info().isLeader()) {
-      LogPosition committed = LogPosition.of(log().getTermIndex(Math.max(index, commitIndex())));
-      announce(committed.term(), committed).join();
-    }
-  }
+
+/** A leader's own copy counts toward a commit, so it raises its mark before it tells of one. */
+void markCommitted(long index) { context.mark().onCommitted(LogPosition.of(log().getTermIndex(index))); }
 
   /** Adds what this node has applied up to that entry. Raft compares only terms and indexes. */
   AppendEntriesRequestProto withClaim(AppendEntriesRequestProto request, long index) {
@@ -140,11 +131,11 @@ public final class RatisServer {
         .anyMatch(context.replica().trail()::contradicts);
   }
 
-  /** Calls another coordinator, within this server's history. */
+  /** Calls another coordinator, as the run that started this server. */
   CompletableFuture<byte[]> callPeer(String peer, MessageKind kind, byte[] body) {
     return mayCall.test(peer)
-        ? context.links().call(peer, kind, history, body)
-        : CompletableFuture.failedFuture(new IOException(peer + " has yet to be heard"));
+        ? context.links().call(peer, kind, run, body)
+        : CompletableFuture.failedFuture(new IOException("this node keeps apart from " + peer));
   }
 
   CompletableFuture<RaftClientReply> submit(byte[] command) throws IOException {
@@ -233,13 +224,10 @@ public final class RatisServer {
     SnapshotInfo snapshot = division().getStateMachine().getLatestSnapshot();
     LogPosition last = LogPosition.of(log().getLastEntryTermIndex());
     last = snapshot == null ? last : last.max(LogPosition.of(snapshot.getTermIndex()));
-    return new DiskContents(history, info().getCurrentTerm(), last, members());
+    return new DiskContents( info().getCurrentTerm(), last, members());
   }
 
-  /** False too for an entry that has been purged. */
-  boolean isInLog(LogPosition entry) {
-    return entry.equals(LogPosition.of(log().getTermIndex(entry.index())));
-  }
+
 
   public Optional<String> leader() {
     return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
@@ -257,9 +245,7 @@ public final class RatisServer {
     return context.settings().name();
   }
 
-  public long history() {
-    return history;
-  }
+
 
   public RaftLog log() {
     return division().getRaftLog();

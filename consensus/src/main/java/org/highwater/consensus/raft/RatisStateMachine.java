@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -26,12 +24,13 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
-import org.highwater.consensus.recovery.Anchor;
+import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.LogDigest;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.LogRetention;
+import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
 import org.jspecify.annotations.Nullable;
@@ -48,33 +47,29 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final Replica replica;
   private final LogDisk disk;
   private final Snapshots snapshots;
-  private final LongConsumer beforeApplying;
+  private final DurabilityMark mark;
+private final RevokedSerials revoked;
   private final Consumer<Throwable> onFailure;
-  private final Predicate<LogPosition> isInLog;
   private final LogRetention retention = new LogRetention();
   private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
   private volatile @Nullable Snapshot latest;
   private volatile @Nullable SnapshotInfo latestInfo;
   private volatile long bytesSinceSnapshot;
-  private volatile @Nullable Anchor anchor;
   private volatile long savedThrough = -1;
   private boolean receiving;
 
   RatisStateMachine(
       Replica replica,
       LogDisk disk,
-      LongConsumer beforeApplying,
-      Consumer<Throwable> onFailure,
-      Predicate<LogPosition> isInLog)
+      DurabilityMark mark, RevokedSerials revoked, Consumer<Throwable> onFailure)
       throws IOException {
     this.replica = replica;
     this.disk = disk;
     this.snapshots = disk.snapshots();
     disk.holds().clear();
-    this.beforeApplying = beforeApplying;
+    this.mark = mark;
+this.revoked = revoked;
     this.onFailure = onFailure;
-    this.isInLog = isInLog;
-    this.anchor = disk.anchor().orElse(null);
     Optional<Snapshot> found = snapshots.latest();
     if (found.isPresent()) {
       remember(found.get());
@@ -106,9 +101,9 @@ public final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     try {
-      beforeApplying.accept(entry.getIndex());
+      mark.onCommitted(new LogPosition(entry.getTerm(), entry.getIndex()));
       byte[] result = replica.apply(entry);
-      saveAnchor();
+      revoked.trySave();
       saveTrail();
       bytesSinceSnapshot += entry.getSerializedSize();
       retention.add(entry.getIndex(), entry.getSerializedSize());
@@ -122,18 +117,7 @@ public final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
-  /** Ratis forgets at a restart what was committed after its snapshot, and would let it be cut. */
-  private void saveAnchor() {
-    Anchor next = replica.digest().latest().orElse(null);
-    if (next != null && (anchor == null || next.index() > anchor.index())) {
-      anchor = next;
-      try {
-        disk.save(next);
-      } catch (IOException e) {
-        LOG.warn("Cannot write down that {} is saved: {}", next.position(), e.toString());
-      }
-    }
-  }
+
 
   private void saveTrail() {
     Trail trail = replica.trail();
@@ -148,13 +132,7 @@ public final class RatisStateMachine extends BaseStateMachine {
     }
   }
 
-  /** The latest anchor, unless this disk has lost that entry and is to be sent it again. */
-  Optional<Anchor> heldAnchor() {
-    Snapshot last = latest;
-    long inSnapshot = last == null ? -1 : last.position().index();
-    return Optional.ofNullable(anchor)
-        .filter(own -> own.index() <= inSnapshot || isInLog.test(own.position()));
-  }
+
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
@@ -205,12 +183,8 @@ public final class RatisStateMachine extends BaseStateMachine {
   @Override
   public synchronized void pause() {
     try {
-      Optional<Anchor> held = heldAnchor();
       for (Snapshot received : disk.checkReceivedSnapshot()) {
         LogDigest digest = LogDigest.load(received.state(), received.position().index());
-        if (held.isPresent() && !digest.mayHold(held.get())) {
-          throw new IOException("the snapshot lacks what was saved up to " + held.get().position());
-        }
         if (digest.trail().contradicts(replica.trail())) {
           throw new IOException("the snapshot has other entries than this node has applied");
         }
@@ -248,9 +222,10 @@ public final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void load() throws IOException {
-    replica.load(requireNonNull(latest).position().index(), latest.state());
+    mark.onCommitted(requireNonNull(latest).position());
+replica.load(latest.position().index(), latest.state());
     setLastAppliedTermIndex(requireNonNull(latestInfo).getTermIndex());
-    saveAnchor();
+    revoked.trySave();
     saveTrail();
   }
 

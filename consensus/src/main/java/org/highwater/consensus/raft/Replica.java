@@ -1,10 +1,7 @@
 package org.highwater.consensus.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Set;
@@ -13,13 +10,9 @@ import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.highwater.consensus.ReplicatedState;
-import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.LogDigest;
-import org.highwater.consensus.storage.LogDisk;
-import org.highwater.core.catalog.Member;
-import org.highwater.wire.disk.DurableFiles;
 
 /**
  * This node's state and how far it has come. It outlives restarts of the Raft server within the
@@ -28,8 +21,7 @@ import org.highwater.wire.disk.DurableFiles;
 public final class Replica {
   private static final byte[] NOTHING = {};
 
-  /** Goes with each saved state, so that a restored snapshot continues the same cluster. */
-  private static final String CLUSTER_FILE = "cluster";
+
 
   private final ReplicatedState state;
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> waiting =
@@ -43,7 +35,7 @@ public final class Replica {
   private volatile LogDigest digest = new LogDigest();
   private volatile Trail earlier = new Trail();
   private volatile boolean used;
-  private volatile long cluster = Lineage.UNKNOWN_CLUSTER;
+
 
   public Replica(ReplicatedState state) {
     this.state = state;
@@ -60,12 +52,11 @@ public final class Replica {
     byte[] result = NOTHING;
     try {
       LogPosition position = new LogPosition(entry.getTerm(), entry.getIndex());
-      int revoked = state.revoked().size();
       if (LogDigest.isBarrier(command)) {
-        digest.passBarrier(position, command, revoked > 0);
+        digest.passBarrier(position, command);
       } else {
         result = state.apply(entry.getIndex(), command);
-        digest.add(position, command, state.revoked().size() > revoked);
+        digest.add(position, command);
       }
     } catch (RuntimeException | Error e) {
       valid = false;
@@ -109,7 +100,7 @@ public final class Replica {
     return used;
   }
 
-  /** The state belongs to a history that has ended. */
+  /** The state belongs to a cluster that this node has left. */
   public synchronized void discard() {
     valid = false;
     applied = -1;
@@ -118,18 +109,12 @@ public final class Replica {
     earlier = new Trail();
   }
 
-  public synchronized void beginHistory(long unixMs, long monotonicMs, Member self) {
-    state.noteStart(unixMs, monotonicMs);
-    state.beginHistory(unixMs);
-    state.includeMember(self);
-    digest = new LogDigest();
-  }
+
 
   public synchronized void saveTo(Path directory) throws IOException {
     state.saveTo(directory);
     digest.saveTo(directory);
-    DurableFiles.write(directory.resolve(CLUSTER_FILE), Long.toString(cluster).getBytes(UTF_8));
-  }
+    }
 
   /** Of the commands that have been applied. */
   public LogDigest digest() {
@@ -143,44 +128,25 @@ public final class Replica {
     return now.through() >= before.through() ? now : before;
   }
 
-  /** This was applied by an earlier run, and stands until the state has come as far again. */
+  /** This was applied by an earlier process, and stands until the state has come as far again. */
   public void recall(Trail trail) {
     earlier = trail;
   }
 
-  public void belongTo(long cluster) {
-    this.cluster = cluster;
-  }
 
-  /** The cluster that a state was saved in. */
-  public static long clusterOf(Path directory) throws IOException {
-    Path file = directory.resolve(CLUSTER_FILE);
-    return Files.exists(file) ? Long.parseLong(Files.readString(file)) : Lineage.UNKNOWN_CLUSTER;
-  }
+
+
 
   /** The serial numbers of the certificates that the state has as revoked. */
   public Set<BigInteger> revoked() {
     return valid ? state.revoked() : Set.of();
   }
 
-  /** The same for a log that has not been applied. */
-  public Set<BigInteger> revokedOn(LogDisk disk) throws IOException {
-    return state.revokedIn(disk.snapshots().latest().orElseThrow().state(), commandsOn(disk));
-  }
 
-  /** The ids of the tokens that the log on this disk has as revoked. */
-  public Set<String> revokedTokensOn(LogDisk disk) throws IOException {
-    return state.revokedTokensIn(disk.snapshots().latest().orElseThrow().state(), commandsOn(disk));
-  }
 
-  private static ReplicatedState.Commands commandsOn(LogDisk disk) {
-    return reader ->
-        disk.replay(
-            entry -> {
-              byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
-              reader.accept(LogDigest.isBarrier(command) ? NOTHING : command);
-            });
-  }
+
+
+
 
   boolean isAt(long index) {
     return valid && applied == index;

@@ -2,8 +2,10 @@ package org.highwater.consensus.raft;
 
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.seats.Run;
 import org.highwater.core.time.Clock;
 
 /**
@@ -11,18 +13,12 @@ import org.highwater.core.time.Clock;
  * which to Raft is a lost or slow message, so none can make it unsafe. No I/O. Safe for any thread.
  *
  * <p>Two rules make recovery safe, as docs/recovery.md argues: the {@linkplain #lowerMinLog minimum
- * log} and the {@linkplain #VOTING_WINDOW_MS voting window}. The others shorten failovers, and act
+ * log} and the {@linkplain #checkReply end of an election} in which a seat changes hands. The others shorten failovers, and act
  * only on pre-votes (Ongaro's thesis, 9.6): {@link ElectionBackoff}, the {@linkplain #tieBreakMs
  * tie-break}, and the wait of a leader that has {@linkplain #onResigned resigned}.
  */
 public final class VotePolicy {
-  /**
-   * The votes of one election are all cast within this time, or not counted. A starting node waits
-   * as long before it polls, so it sees the outcome of any election that it has forgotten. It must
-   * exceed {@link TimeBudget#ELECTION_TIMEOUT_MS}, the usual length of a round. In a longer round
-   * the votes are asked for twice, and only the second asking has to fit.
-   */
-  public static final int VOTING_WINDOW_MS = 400;
+
 
   /** With 700 ms, the lossy node that had resigned often won again (journal/log-elections.md). */
   private static final int STAND_ASIDE_MS = 2_000;
@@ -43,7 +39,7 @@ public final class VotePolicy {
   private long resignedTerm = -1;
   private long asideUntilMs;
   private long electionTerm;
-  private long electionEndsMs;
+  private List<Run> electionRuns = List.of();
 
   /** The latest pre-vote request of each other candidate. */
   private final Map<String, Rival> rivals = new HashMap<>();
@@ -71,12 +67,7 @@ public final class VotePolicy {
     return minLog;
   }
 
-  /** Throws unless a candidate with this log, which is this node's own, may stand. */
-  synchronized void checkOwnLog(LogPosition log) throws IOException {
-    if (!log.reaches(minLog)) {
-      throw new IOException("this node may not stand until it has caught up");
-    }
-  }
+
 
   /** Throws unless this node may take over from a leader that asks it to. */
   synchronized void checkTimeoutNow() throws IOException {
@@ -86,34 +77,35 @@ public final class VotePolicy {
   }
 
   /**
-   * Throws unless this node may ask for a vote. Returns the last time at which the reply counts.
+   * Throws unless this node may ask for a vote. Given the runs in the seats now, it returns those with which the election began.
    */
-  synchronized long checkOwnRequest(boolean preVote, long term, LogPosition log)
+  synchronized List<Run> checkOwnRequest(boolean preVote, long term, LogPosition log, List<Run> runs)
       throws IOException {
     long nowMs = clock.monotonicMs();
-    checkOwnLog(log);
+    if (!log.reaches(minLog)) { throw new IOException("this node may not stand until it has caught up"); }
     if (preVote && nowMs < asideUntilMs) {
       throw new IOException("this node has just given up the lead");
     }
     if (preVote) {
-      return nowMs + VOTING_WINDOW_MS;
+      return runs;
     }
     if (term < electionTerm) {
       throw new IOException("that election is over");
     }
     if (term > electionTerm) {
       electionTerm = term;
-      electionEndsMs = nowMs + VOTING_WINDOW_MS;
+      electionRuns = runs;
     }
-    return electionEndsMs;
+    return electionRuns;
   }
 
-  /** Throws if a reply that arrives now is too late to count. */
-  void checkReply(long endsMs) throws IOException {
-    if (clock.monotonicMs() >= endsMs) {
-      throw new IOException("the vote came too late");
-    }
-  }
+/**
+ * Throws if a seat has changed hands since the election began. The earlier run's vote must stop
+ * counting, and Ratis cannot take a vote back, so no more are added to it.
+ */
+static void checkReply(List<Run> atStart, List<Run> now) throws IOException {
+  if (!now.equals(atStart)) { throw new IOException("a voter has started anew during this election"); }
+}
 
   /** Throws unless Ratis may consider another candidate's request. */
   synchronized void checkRequest(String candidate, boolean preVote, LogPosition log)

@@ -31,7 +31,10 @@ public final class MachineGeneration {
     this.accepted = read();
   }
 
-  public boolean isWatched() {
+  /** The generation that this process goes by. */
+public OptionalLong accepted() { return accepted; }
+
+public boolean isWatched() {
     return accepted.isPresent();
   }
 

@@ -3,9 +3,7 @@ package org.highwater.consensus.recovery;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.protocol.RaftPeer;
@@ -14,7 +12,7 @@ import org.apache.ratis.server.RaftConfiguration;
 /**
  * The log's members: names and addresses.
  *
- * @param formerVoters empty, except during a change, when a majority of these must agree as well
+ * @param formerVoters empty, except while Ratis changes the members
  */
 public record RaftMembers(
     Map<String, String> voters, Map<String, String> formerVoters, Map<String, String> listeners) {
@@ -32,12 +30,7 @@ public record RaftMembers(
         .collect(Collectors.toMap(peer -> peer.getId().toString(), RaftPeer::getAddress));
   }
 
-  /** The sets of which a majority each must agree. */
-  public List<Set<String>> voterSets() {
-    return formerVoters.isEmpty()
-        ? List.of(voters.keySet())
-        : List.of(voters.keySet(), formerVoters.keySet());
-  }
+
 
   public Map<String, String> everyone() {
     Map<String, String> all = new TreeMap<>(formerVoters);
@@ -46,18 +39,9 @@ public record RaftMembers(
     return all;
   }
 
-  public RaftMembers without(Predicate<String> unwanted) {
-    Map<String, String> keptVoters = new TreeMap<>(voters);
-    Map<String, String> keptListeners = new TreeMap<>(listeners);
-    keptVoters.keySet().removeIf(unwanted);
-    keptListeners.keySet().removeIf(unwanted);
-    return new RaftMembers(keptVoters, formerVoters, keptListeners);
-  }
 
-  /** Whether this one could elect itself with no message sent. */
-  public boolean isSoleVoter(String name) {
-    return voterSets().contains(Set.of(name));
-  }
+
+
 
   public List<RaftPeer> votingPeers() {
     return peers(voters, RaftPeerRole.FOLLOWER);

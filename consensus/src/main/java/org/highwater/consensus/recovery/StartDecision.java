@@ -1,6 +1,6 @@
 package org.highwater.consensus.recovery;
 
-import java.util.List;
+import org.highwater.consensus.seats.ClusterIdentity;
 
 /** What a starting coordinator may do, given a poll. */
 public sealed interface StartDecision {
@@ -11,13 +11,12 @@ public sealed interface StartDecision {
   record FormCluster() implements StartDecision {}
 
   /**
-   * Start Raft.
+   * Take part in Raft.
    *
    * @param term to start in, without voting in it
    * @param minLog until caught up, elect only a log that reaches this
-   * @param reliedOn the crashes that stood in for absent voters
+   * @param isNew no voter of that cluster has caught up yet
    */
-  record Admit(
-      long history, long term, LogPosition minLog, RaftMembers members, List<CrashRecord> reliedOn)
+  record Admit(ClusterIdentity cluster, long term, LogPosition minLog, RaftMembers members, boolean isNew)
       implements StartDecision {}
 }

@@ -9,7 +9,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows whether two nodes of one history have applied different commands. Raft rules that out only
+ * Shows whether two nodes of one cluster have applied different commands. Raft rules that out only
  * while no majority forgets: a sole voter on an old disk saves other entries under the same terms
  * and indexes. No I/O. Safe for any thread.
  *
@@ -68,8 +68,8 @@ public final class Trail {
   /** Of a state whose past is unknown. */
   public Trail() {}
 
-  /** Of a state that a history begins with. */
-  public static Trail ofANewHistory() {
+  /** Of a state that a cluster begins with. */
+  public static Trail ofANewCluster() {
     Trail trail = new Trail();
     Step start = new Step(0, 0, 0);
     trail.recent.put(0L, start);

@@ -3,42 +3,35 @@ package org.highwater.consensus.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.Closeable;
 import java.io.File;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
-import org.highwater.consensus.recovery.Anchor;
-import org.highwater.consensus.recovery.Lineage;
+import org.highwater.consensus.recovery.DiskContents;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.Reliance;
+import org.highwater.consensus.recovery.Recovery;
 import org.highwater.consensus.recovery.Trail;
+import org.highwater.consensus.seats.ClusterIdentity;
+import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.disk.DurableFiles;
@@ -49,48 +42,34 @@ import org.slf4j.LoggerFactory;
  * The log's files, as seen while Ratis is not running. This class owns the layout:
  *
  * <pre>
- * log/history                          the format of these files, and the number of their history
- * log/lineage                          that history's cluster and sources
- * log/reliance                         whose word this log rests on, if that may be too few
- * log/anchor                           the latest {@link Anchor} that this node has applied
- * log/former-voters                    the names of those that are voters no longer
+ * log/history                          the {@link LogFormat} of these files, and their cluster's id
+ * log/seats                            this node's {@link SeatTable}
  * log/trail                            the {@link Trail} of what it has applied
  * log/GROUP/current/raft-meta          term and vote
  * log/GROUP/current/raft-meta.conf     members
  * log/GROUP/current/log_*              entries
  * log/GROUP/kept/log_*                 second names of those files, while Ratis first reads them
- * log/GROUP/sm/TERM_INDEX/             snapshots; every history begins with one
- * set-aside/MILLISECOND/               an earlier log/ that was damaged or superseded
+ * log/GROUP/sm/TERM_INDEX/             snapshots; every log begins with one
+ * set-aside/MILLISECOND/               an earlier log/ that was damaged, or another cluster's
  * revoked                              see {@link RevokedSerials}
- * revoked-tokens                       see {@link RevokedTokens}
+ * lock                                 held by the process that uses these files
  * </pre>
  */
-public final class LogDisk {
+public final class LogDisk implements Recovery.Disk {
   public static final int MAX_ENTRY_BYTES = 16 << 20;
 
-  /** The same for every cluster, since history numbers tell histories apart. */
+  /** The same for every cluster, since each message names its cluster itself. */
   public static final RaftGroupId GROUP =
       RaftGroupId.valueOf(UUID.fromString("68696768-7761-7465-7200-000000000001"));
 
   private static final Logger LOG = LoggerFactory.getLogger(LogDisk.class);
 
-  /**
-   * Rises whenever this release would apply an earlier one's entries differently, or cannot read
-   * its snapshots. Format 1 had a file named {@code era} in place of {@code history}.
-   */
-  private static final int FORMAT = 2;
 
-  private static final Pattern HISTORY_LINE = Pattern.compile("format (\\d+) history (\\d+)");
-  private static final Pattern LINEAGE_LINE =
-      Pattern.compile("cluster (\\d+) sources([ \\p{XDigit}]*)");
-  private static final Pattern RELIANCE_LINE =
-      Pattern.compile("(?:unheard|(?:source|sender) (\\p{XDigit}+)) (.+)");
-  private static final String RELIANCE = "reliance";
-  private static final String ANCHOR = "anchor";
-  private static final String FORMER_VOTERS = "former-voters";
-  private static final String TRAIL = "trail";
-  private static final Pattern ANY_LINE = Pattern.compile(".+");
-  private static final int MAX_SET_ASIDE = 3;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+private static final String SEATS = "seats";
+private static final String TRAIL = "trail";
+private static final int MAX_SET_ASIDE = 3;
   private static final String SET_ASIDE = "set-aside";
   private static final String DRAFT = "log.draft";
 
@@ -106,7 +85,8 @@ public final class LogDisk {
   private final Path group;
   private final Path current;
   private final Path kept;
-  private final CatchUpHolds holds;
+  private final LogFormat format;
+private final CatchUpHolds holds;
   private final Snapshots snapshots;
   private boolean endsInBadEntry;
 
@@ -121,7 +101,8 @@ public final class LogDisk {
     this.group = root.resolve(GROUP.getUuid().toString());
     this.current = group.resolve("current");
     this.kept = group.resolve("kept");
-    this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
+    this.format = new LogFormat(dataDir, root);
+this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
     this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes);
   }
 
@@ -157,21 +138,28 @@ public final class LogDisk {
    *
    * @throws UncheckedIOException if the process can open no file, which says nothing of the disk
    */
-  public DiskContents inspect() {
-    try {
-      settleDraft();
-      return Files.exists(root) ? read() : DiskContents.EMPTY;
+  @Override
+public DiskContents inspect() {
+  DiskContents found = inspectEntries();
+  try {
+    if (found.holdsLog()) { format.requireCurrent(seatTable().cluster()); }
+    return found;
+  } catch (IOException | RuntimeException e) { return lost(e); }
+}
+
+private DiskContents inspectEntries() { try { settleDraft(); return Files.exists(root) ? read() : DiskContents.EMPTY;
     } catch (IOException | RuntimeException e) {
-      if (String.valueOf(e.getMessage()).contains("Too many open files")) {
+      return lost(e); } }
+
+private DiskContents lost(Exception e) {
+if (String.valueOf(e.getMessage()).contains("Too many open files")) {
         throw new UncheckedIOException(new IOException(e));
       }
-      LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString());
-      return DiskContents.EMPTY;
-    }
+      LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString()); return DiskContents.EMPTY;
   }
 
   /**
-   * After a crash in {@link #beginHistory}. A draft is whole once it has its snapshot, and must
+   * After a crash in {@link #found}. A draft is whole once it has its snapshot, and must
    * then take the place of a log that was set aside for it, which may be the only one left.
    */
   private void settleDraft() throws IOException {
@@ -219,7 +207,6 @@ public final class LogDisk {
     }
     Snapshots.Snapshot snapshot = snapshots.latest().orElseThrow();
     snapshots.verify(snapshot);
-    reliance();
     Properties meta = new Properties();
     try (Reader in = Files.newBufferedReader(current.resolve("raft-meta"))) {
       meta.load(in);
@@ -252,119 +239,51 @@ public final class LogDisk {
       Segments.deleteAll(current);
     }
     return new DiskContents(
-        lineage(readHistoryNumber(), requireNonNull(last.get())).history(),
         Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
         RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
   }
 
-  /**
-   * Throws if another release wrote this log in another format. Such a log is not damaged, so it
-   * must not be set aside. Nor can it be replayed: its commands could now have other outcomes than
-   * those that clients were told.
-   */
-  public void requireReadableFormat() throws IOException {
-    String expected = Integer.toString(FORMAT);
-    String format =
-        Files.exists(root.resolve("era"))
-            ? "1"
-            : historyLine().map(line -> line.group(1)).orElse(expected);
-    if (!format.equals(expected)) {
-      throw new IOException(
-          ("%s holds a log of format %s, and this release reads only format %s. The log was not changed."
-                  + " Run \"highwater backup save\" with the release that wrote it, and restore that into a new cluster: see \"Upgrade to another format\" in the runbook")
-              .formatted(root, format, expected));
-    }
-  }
+public void requireNoLog() throws IOException { if (snapshots.latest().isPresent()) { throw new IOException(dataDir + " already holds a cluster's log"); } }
 
-  private long readHistoryNumber() throws IOException {
-    return Long.parseLong(
-        historyLine()
-            .orElseThrow(() -> new IOException("its history number is unreadable"))
-            .group(2));
-  }
+/** Keeps other processes out until the result is closed. Throws for a log of an unknown format. */
+public Closeable lock() throws IOException {
+  format.requireKnown();
+  return LockedFiles.open(Files.createDirectories(dataDir).resolve("lock"));
+}
 
-  /** Of the history on this disk, whose log ends at that position. */
-  public Lineage lineage(long history, LogPosition last) throws IOException {
-    if (history == 0 || !Files.exists(root.resolve("lineage"))) {
-      return Lineage.inferred(history, last);
-    }
-    Matcher line =
-        line("lineage", LINEAGE_LINE)
-            .orElseThrow(() -> new IOException("its lineage is unreadable"));
-    return new Lineage(
-        history,
-        Long.parseLong(line.group(1)),
-        Arrays.stream(line.group(2).split(" "))
-            .filter(serial -> !serial.isEmpty())
-            .map(serial -> new BigInteger(serial, 16))
-            .collect(Collectors.toSet()));
+/**
+ * Converts a sound log of the previous format in place, for the node of that name. Throws, and
+ * converts nothing, if that log was stopped amid a change.
+ */
+public void upgrade(String name) throws IOException {
+  DiskContents found = format.isPrevious() ? inspectEntries() : DiskContents.EMPTY;
+  if (found.holdsLog()) {
+    format.requireSettled(found.members());
+    SeatTable table = format.tableFor(name, found.members());
+    save(table);
+    format.finishUpgrade(table.cluster());
   }
+}
 
-  /** Of the log on this disk. */
-  public Reliance reliance() throws IOException {
-    Map<BigInteger, String> sources = new HashMap<>();
-    Set<String> unheard = new HashSet<>();
-    Set<BigInteger> senders = new HashSet<>();
-    if (Files.notExists(root.resolve(RELIANCE))) {
-      return Reliance.NONE;
-    }
-    for (String text : Files.readAllLines(root.resolve(RELIANCE))) {
-      Matcher line = RELIANCE_LINE.matcher(text);
-      if (!line.matches()) {
-        throw new IOException("it does not say whose word it rests on");
-      } else if (line.group(1) == null) {
-        unheard.add(line.group(2));
-      } else {
-        BigInteger serial = new BigInteger(line.group(1), 16);
-        sources.put(serial, line.group(2));
-        if (text.startsWith("sender")) {
-          senders.add(serial);
-        }
-      }
-    }
-    return new Reliance(sources, unheard, senders);
-  }
+@Override
+public SeatTable seatTable() throws IOException { return JSON.readValue(TwinLines.read(root.resolve(SEATS)), SeatTable.class); }
 
-  public void save(Reliance reliance) throws IOException {
-    StringBuilder lines = new StringBuilder();
-    reliance
-        .sources()
-        .forEach(
-            (serial, name) -> {
-              String role = reliance.senders().contains(serial) ? "sender" : "source";
-              lines.append("%s %x %s\n".formatted(role, serial, name));
-            });
-    reliance.unheard().forEach(name -> lines.append("unheard " + name + "\n"));
-    if (lines.isEmpty()) {
-      DurableFiles.delete(root.resolve(RELIANCE));
-    } else {
-      DurableFiles.write(root.resolve(RELIANCE), lines.toString().getBytes(UTF_8));
-    }
-  }
 
-  /** Empty if its file is damaged, too. Applying the log writes it again. */
-  public Optional<Anchor> anchor() {
-    return line(ANCHOR, ANY_LINE).map(Matcher::group).flatMap(Anchor::parse);
-  }
 
-  public void save(Anchor anchor) throws IOException {
-    DurableFiles.write(root.resolve(ANCHOR), (anchor.text() + "\n").repeat(2).getBytes(UTF_8));
-  }
 
-  /** Empty if they have not been recorded, or cannot be read. */
-  public Optional<Set<String>> formerVoters() {
-    try {
-      return Optional.of(Set.copyOf(Files.readAllLines(root.resolve(FORMER_VOTERS))));
-    } catch (IOException absentOrDamaged) {
-      return Optional.empty();
-    }
-  }
 
-  public void saveFormerVoters(Set<String> names) throws IOException {
-    String lines = names.stream().sorted().map(name -> name + "\n").collect(Collectors.joining());
-    DurableFiles.write(root.resolve(FORMER_VOTERS), lines.getBytes(UTF_8));
-  }
+
+
+
+
+
+
+
+
+
+
+
 
   /**
    * What was applied from this log, which ends at that position. Ratis forgets that at a restart.
@@ -387,61 +306,47 @@ public final class LogDisk {
     return new Trail();
   }
 
-  /** In place and with no sync, so that no command waits. It has a checksum. */
+  @Override
+public void save(SeatTable table) throws IOException { TwinLines.write(root.resolve(SEATS), JSON.writeValueAsString(table)); }
+
+/** In place and with no sync, so that no command waits. It has a checksum. */
   public void save(Trail trail) throws IOException {
     Files.write(
         root.resolve(TRAIL), trail.encode(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
 
-  private Optional<Matcher> historyLine() {
-    return line("history", HISTORY_LINE);
-  }
 
-  /** The line is written twice, so that a flipped bit cannot pass for another history or format. */
-  private Optional<Matcher> line(String file, Pattern pattern) {
-    try {
-      List<String> copies = Files.readAllLines(root.resolve(file));
-      return copies.size() == 2 && copies.get(0).equals(copies.get(1))
-          ? Optional.of(pattern.matcher(copies.get(0))).filter(Matcher::matches)
-          : Optional.empty();
-    } catch (IOException absentOrDamaged) {
-      return Optional.empty();
-    }
-  }
+
+
 
   /** Gives every entry after the latest snapshot, committed or not. */
   public void replay(Consumer<LogEntryProto> reader) throws IOException {
     Segments.read(current, snapshots.latest().orElseThrow().position(), reader);
   }
 
-  /** Starts over with no entries, ready to be sent a history. */
-  public void reset(Lineage lineage) throws IOException {
+  @Override
+public void reset(ClusterIdentity cluster) throws IOException {
     setAside();
     Files.createDirectories(current);
     Files.createDirectories(group.resolve("sm"));
-    String sources =
-        lineage.sources().stream().map(one -> " " + one.toString(16)).collect(Collectors.joining());
-    String origin = "cluster " + lineage.cluster() + " sources" + sources + "\n";
-    DurableFiles.write(root.resolve("lineage"), origin.repeat(2).getBytes(UTF_8));
-    String line = "format " + FORMAT + " history " + lineage.history() + "\n";
-    DurableFiles.write(root.resolve("history"), line.repeat(2).getBytes(UTF_8));
-    DurableFiles.syncTree(root);
+    format.write(cluster);
+DurableFiles.syncTree(root);
     DurableFiles.sync(dataDir);
   }
 
-  /** Moves to a term in which this node may have voted, and so never will again. */
-  public void enterTerm(long term) throws IOException {
+  @Override
+public void enterTerm(long term) throws IOException {
     String meta = "term=" + term + "\nvotedFor=" + NOBODY + "\n";
     DurableFiles.write(current.resolve("raft-meta"), meta.getBytes(UTF_8));
   }
 
-  /** Begins a new history from a state, and only then sets the old one aside. */
-  public void beginHistory(
-      Lineage lineage, LogPosition start, RaftMembers members, Snapshots.Saver state)
-      throws IOException {
-    LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
+  /** Begins a new cluster's log with a state, and only then sets the old log aside. */
+public void found(SeatTable table, RaftMembers members, Snapshots.Saver state) throws IOException {
+LogPosition start = new LogPosition(1, 1);
+LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
     DurableFiles.delete(draft.root);
-    draft.reset(lineage);
+    draft.reset(table.cluster());
+draft.save(table);
     draft.enterTerm(start.term());
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

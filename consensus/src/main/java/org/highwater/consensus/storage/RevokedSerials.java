@@ -19,18 +19,18 @@ import org.slf4j.LoggerFactory;
 /**
  * The revoked certificates that this node has ever known of, by serial number. They are kept in a
  * file beside the log, so they are known before the state is loaded, and outlast a log that is
- * damaged or superseded. Any thread may read, and one saves.
+ * damaged or set aside. Safe for any thread.
  */
 public final class RevokedSerials {
   private static final Logger LOG = LoggerFactory.getLogger(RevokedSerials.class);
 
   private final Path file;
-  private final RevokedTokens tokens;
+  private final Object saving = new Object();
   private final Supplier<Set<BigInteger>> applied;
   private final Consumer<Set<BigInteger>> onChange;
   private volatile Set<BigInteger> known = Set.of();
   private Set<BigInteger> saved;
-  private boolean warned;
+  private volatile boolean warned;
 
   /**
    * @param applied those in the state now
@@ -39,7 +39,6 @@ public final class RevokedSerials {
   public RevokedSerials(
       Path dataDir, Supplier<Set<BigInteger>> applied, Consumer<Set<BigInteger>> onChange) {
     this.file = dataDir.resolve("revoked");
-    this.tokens = new RevokedTokens(dataDir);
     this.applied = applied;
     this.onChange = onChange;
     try {
@@ -56,10 +55,7 @@ public final class RevokedSerials {
     saved = known;
   }
 
-  /** They are saved and forgotten with the certificates. */
-  public RevokedTokens tokens() {
-    return tokens;
-  }
+
 
   public boolean contains(BigInteger serial) {
     return known.contains(serial) || applied.get().contains(serial);
@@ -70,36 +66,29 @@ public final class RevokedSerials {
     return known;
   }
 
-  /** Returns whether any of them is new. */
-  public synchronized boolean learn(Collection<BigInteger> serials) {
+  public synchronized void learn(Collection<BigInteger> serials) {
     if (known.containsAll(serials)) {
-      return false;
+      return;
     }
     Set<BigInteger> more = new HashSet<>(known);
     more.addAll(serials);
     known = Set.copyOf(more);
     onChange.accept(known);
-    return true;
+    
   }
 
-  /** For a node that was misled, and so knows only what the holder of a revoked key told it. */
-  public synchronized void forget() {
-    tokens.forget();
-    known = Set.of();
-    onChange.accept(known);
-  }
+
 
   /** Writes the file if it is out of date. */
   public void save() throws IOException {
-    tokens.save();
+    synchronized (saving) {
     Set<BigInteger> now = all();
     if (!now.equals(saved)) {
       String lines =
           now.stream().sorted().map(one -> one.toString(16) + "\n").collect(Collectors.joining());
       DurableFiles.write(file, lines.getBytes(ISO_8859_1));
       saved = now;
-      warned = false;
-    }
+      warned = false; } }
   }
 
   /** The same, for while the log holds them too, and a failure can wait for the next call. */

@@ -2,23 +2,19 @@ package org.highwater.consensus.supervisor;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.highwater.consensus.recovery.NodeStatus;
+import java.util.stream.Stream;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.core.catalog.Member;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next step from the log's members to the wanted ones. No I/O. A step changes one
- * member, and is taken only if a majority of the result is at work. A change of role is a removal
- * and then an addition.
+ * Chooses the next step from the log's non-voters to the wanted ones. The voters never change. No
+ * I/O.
  */
 final class MembershipChanges {
   private MembershipChanges() {}
@@ -26,57 +22,34 @@ final class MembershipChanges {
   static RaftMembers membersOf(List<Member> members) {
     Map<Boolean, Map<String, String>> byRole =
         members.stream()
-            .collect(
-                Collectors.partitioningBy(
-                    Member::voter, Collectors.toMap(Member::name, Member::logAddress)));
-    return new RaftMembers(
-        requireNonNull(byRole.get(true)), Map.of(), requireNonNull(byRole.get(false)));
+            .collect(Collectors.partitioningBy(Member::voter, Collectors.toMap(Member::name, Member::logAddress)));
+    return new RaftMembers(requireNonNull(byRole.get(true)), Map.of(), requireNonNull(byRole.get(false)));
   }
 
   static boolean isComplete(RaftMembers current, RaftMembers wanted) {
-    return wanted.voters().isEmpty()
-        || (current.voters().keySet().equals(wanted.voters().keySet())
-            && current.listeners().keySet().equals(wanted.listeners().keySet()));
+    return wanted.everyone().isEmpty() || current.listeners().keySet().equals(listeners(current, wanted).keySet());
   }
 
-  static Optional<RaftMembers> nextStep(RaftMembers current, RaftMembers wanted, StatusPoll poll) {
-    // Additions come first, so that a replacement never lowers the number of copies.
-    for (String name : wanted.everyone().keySet()) {
-      NodeStatus status = poll.present().get(name);
-      if (!current.everyone().containsKey(name)
-          && status != null
-          && status.history() == poll.history()
-          && status.stage() != NodeStatus.Stage.WAITING) {
-        RaftMembers next = with(current, name, wanted);
-        // The newcomer can only finish its recovery as a member, so it is counted in advance.
-        if (hasMajority(next, poll, name)) {
-          return Optional.of(next);
-        }
-      }
-    }
-    for (String name : current.everyone().keySet()) {
-      Map<String, String> sameRole =
-          current.voters().containsKey(name) ? wanted.voters() : wanted.listeners();
-      RaftMembers next = with(current, name, RaftMembers.NONE);
-      if (!sameRole.containsKey(name) && hasMajority(next, poll, null)) {
-        return Optional.of(next);
-      }
-    }
-    return Optional.empty();
+  /**
+   * Adds or removes one non-voter.
+   *
+   * @param running those that take part in Raft now. Ratis would wait for any other newcomer
+   */
+  static Optional<RaftMembers> nextStep(RaftMembers current, RaftMembers wanted, Set<String> running) {
+    Map<String, String> goal = listeners(current, wanted);
+    Map<String, String> next = new TreeMap<>(current.listeners());
+    Optional<String> changed =
+        Stream.concat(
+                goal.keySet().stream().filter(name -> !next.containsKey(name) && running.contains(name)),
+                next.keySet().stream().filter(name -> !goal.containsKey(name)))
+            .findFirst();
+    changed.ifPresent(name -> next.compute(name, (key, old) -> goal.get(name)));
+    return changed.map(name -> new RaftMembers(current.voters(), Map.of(), next));
   }
 
-  private static boolean hasMajority(RaftMembers next, StatusPoll poll, @Nullable String newcomer) {
-    Set<String> others = new TreeSet<>(next.voters().keySet());
-    int joining = newcomer != null && others.remove(newcomer) ? 1 : 0;
-    return poll.recoveredAmong(others) + joining > next.voters().size() / 2;
-  }
-
-  /** The current members, with this one added, changed or removed to match the source. */
-  private static RaftMembers with(RaftMembers current, String name, RaftMembers source) {
-    Map<String, String> voters = new HashMap<>(current.voters());
-    Map<String, String> listeners = new HashMap<>(current.listeners());
-    voters.compute(name, (key, old) -> source.voters().get(name));
-    listeners.compute(name, (key, old) -> source.listeners().get(name));
-    return new RaftMembers(voters, Map.of(), listeners);
+  private static Map<String, String> listeners(RaftMembers current, RaftMembers wanted) {
+    Map<String, String> listeners = new TreeMap<>(wanted.everyone());
+    listeners.keySet().removeAll(current.voters().keySet());
+    return listeners;
   }
 }

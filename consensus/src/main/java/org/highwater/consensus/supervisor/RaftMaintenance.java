@@ -3,14 +3,14 @@ package org.highwater.consensus.supervisor;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.raft.RatisServer;
+import org.highwater.consensus.recovery.NodeStatus;
+import org.highwater.consensus.recovery.NodeStatus.Stage;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.StatusPoll;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The periodic work on a running Raft server: it takes snapshots, compacts the log, changes
- * members, and moves the lead away from a node that holds up the log. One thread calls it. Its
+ * non-voters, and moves the lead away from a node that holds up the log. One thread calls it. Its
  * limits and times were chosen by hand, not measured.
  */
 final class RaftMaintenance {
@@ -71,7 +71,7 @@ final class RaftMaintenance {
     nextTransferMs = nowMs;
   }
 
-  void run(RaftMembers wanted, boolean excluded, Callable<StatusPoll> polling) throws Exception {
+  void run(RaftMembers wanted, boolean excluded, Callable<Polls.Poll> polling) throws Exception {
     repairIfDamaged(polling);
     snapshotIfDue();
     purge();
@@ -94,7 +94,7 @@ final class RaftMaintenance {
    * restarts, and so gives up its disk, only when the others can admit it again. Until then its log
    * and its vote may be needed.
    */
-  private void repairIfDamaged(Callable<StatusPoll> polling) throws Exception {
+  private void repairIfDamaged(Callable<Polls.Poll> polling) throws Exception {
     long now = clock.monotonicMs();
     if (now - nextRepairMs < 0) {
       return;
@@ -109,10 +109,8 @@ final class RaftMaintenance {
     }
     nextRepairMs = now + REPAIR_GAP_MS;
     Set<String> voters = server.members().voters().keySet();
-    Set<String> others = new TreeSet<>(voters);
-    others.remove(server.name());
-    long sound = polling.call().recoveredAmong(others);
-    if (server.info().isLeader()) {
+    long sound = polling.call().members(one -> voters.contains(one.name()) && one.stage() == Stage.CAUGHT_UP).size();
+if (server.info().isLeader()) {
       // Not at once again, or two such nodes would leave the cluster with no leader at all.
       if (fresh.isPresent() && sound > 0 && transfer.isDone() && now - nextTransferMs >= 0) {
         nextTransferMs = now + TRANSFER_GAP_MS;
@@ -197,7 +195,7 @@ final class RaftMaintenance {
     return now - appliedMs > STUCK_MS + node.votes().patienceMs();
   }
 
-  private void changeMembers(RaftMembers wanted, Callable<StatusPoll> polling) throws Exception {
+  private void changeMembers(RaftMembers wanted, Callable<Polls.Poll> polling) throws Exception {
     RaftMembers current = server.members();
     if (!change.isDone()
         || clock.monotonicMs() - nextChangeMs < 0
@@ -205,18 +203,14 @@ final class RaftMaintenance {
         || MembershipChanges.isComplete(current, wanted)) {
       return;
     }
-    Optional<RaftMembers> step = MembershipChanges.nextStep(current, wanted, polling.call());
+    Optional<RaftMembers> step = MembershipChanges.nextStep(current, wanted, polling.call().members(NodeStatus::takesPart));
     nextChangeMs = clock.monotonicMs() + CHANGE_GAP_MS;
     if (step.isEmpty() || !current.equals(server.members())) {
       return;
     }
     RaftMembers next = step.get();
-    if (!next.voters().containsKey(server.name())) {
-      change = node.transferLeadership();
-      return;
-    }
-    LOG.info("Changing to voters {}, listeners {}", next.voters(), next.listeners());
-    node.followers().settleListeners();
+    LOG.info("Changing the non-voters to {}", next.listeners());
+node.followers().settleListeners();
     node.followers().dropRemoved();
     change =
         server

@@ -3,7 +3,9 @@ package org.highwater.consensus.supervisor;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -30,14 +32,14 @@ import org.highwater.consensus.raft.NodeContext;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.raft.RatisServer;
 import org.highwater.consensus.raft.Replica;
-import org.highwater.consensus.recovery.CrashObserver;
-import org.highwater.consensus.recovery.DurabilityMarkSender;
+import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.recovery.MachineGeneration;
-import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.StatusRound;
+import org.highwater.consensus.seats.ClusterIdentity;
+import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDigest;
 import org.highwater.consensus.storage.LogDisk;
+import org.highwater.consensus.storage.MarkFile;
 import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.transport.LinkServer;
 import org.highwater.consensus.transport.Links;
@@ -72,6 +74,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final NodeContext context;
   private final RaftSupervisor supervisor;
   private final LinkServer port;
+private final Closeable lock;
+private final MarkFile markFile;
   private final Thread supervising = new Thread(this::supervise, "log-supervisor");
   private final CountDownLatch closing = new CountDownLatch(1);
 
@@ -127,13 +131,15 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       MachineGeneration machine)
       throws IOException {
     LogDisk disk = new LogDisk(settings.dataDir(), clock);
-    disk.requireReadableFormat();
+    Seats seats = new Seats(settings.name(), clock);
     Replica replica = new Replica(state);
     RevokedSerials revoked =
         new RevokedSerials(settings.dataDir(), replica::revoked, state::onRevoked);
     PeerAuthorizer authorizer =
         PeerAuthorizer.of(settings.credentials(), settings.revoked().or(revoked::contains));
-    Links links = new Links(authorizer, settings.self().logAddress(), clock);
+    lock = disk.lock();
+markFile = MarkFile.open(LogSettings.markFile(settings.markDir(), settings.name(), settings.dataDir()), machine);
+Links links = new Links(authorizer, seats, clock);
     context =
         new NodeContext(
             settings,
@@ -141,12 +147,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             new BootstrapRequests(settings.dataDir()),
             replica,
             links,
-            new DurabilityMarkSender(links),
-            new CrashObserver(settings.observesCrashes()),
+            seats, new DurabilityMark(markFile),
             revoked,
             LogMeters.in(meters),
             clock);
-    supervisor = new RaftSupervisor(context, machine, this::resetPort);
+    supervisor = new RaftSupervisor(context, machine);
     String own = settings.self().logAddress();
     InetSocketAddress address =
         settings
@@ -154,23 +159,22 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             .map(listen -> new InetSocketAddress(listen, Addresses.hostAndPort(own).getPort()))
             .orElseGet(() -> Addresses.resolve(own));
     try {
-      port =
+disk.upgrade(settings.name());
+port =
           new LinkServer(
               address,
               authorizer,
-              supervisor::hasLeft,
-              this::serve,
-              context.crashes(),
+              seats, clock, this::serve,
               DroppedConnections.of("log", meters));
-    } catch (IOException e) {
-      links.close();
+    } catch (IOException | RuntimeException e) { release();
       throw e;
     }
   }
 
-  private void resetPort() {
-    port.reset();
-  }
+private void release() {
+  supervisor.requests().close();
+  try (lock; markFile) { context.links().close(); } catch (IOException e) { LOG.warn("The log's files did not close cleanly", e); }
+}
 
   @Override
   public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
@@ -204,22 +208,20 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   /**
-   * Sets the members that the log should have. Call it on every node whenever the catalog's list
+   * Sets the members that the log should have: each one without a seat is a non-voter. Call it on every node whenever the catalog's list
    * changes: whichever leads takes the steps, as the nodes concerned become reachable.
    */
   public void reconcile(List<Member> members) {
     supervisor.want(MembershipChanges.membersOf(members));
   }
 
-  /** Every revocation that this node knows of, in this history or in an earlier one. */
+  /** Every revocation that this node knows of, in this cluster or in an earlier one. */
   public Set<BigInteger> revoked() {
     return context.revoked().all();
   }
 
-  /** The ids of the tokens that this node has seen revoked in an earlier history. */
-  public Set<String> revokedTokens() {
-    return context.revoked().tokens().all();
-  }
+@Override
+public Optional<String> cluster() { return Optional.of(supervisor.clusterId()).filter(id -> id != 0).map(ClusterIdentity::format); }
 
   @Override
   public Set<String> voters() {
@@ -268,9 +270,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    supervisor.requests().close();
     port.close();
-    context.links().close();
+release();
   }
 
   private void supervise() {
@@ -319,29 +320,18 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     }
   }
 
-  private CompletableFuture<byte[]> serve(
-      Identity peer, MessageKind kind, long history, byte[] body) {
-    RaftNode node = supervisor.node();
-    if (kind == MessageKind.STATUS) {
-      supervisor.onAsked(peer.name(), history, StatusRound.requestIn(body));
-      // Not on the socket's thread: the log's lock may be held while it waits for the disk.
-      return CompletableFuture.supplyAsync(() -> supervisor.statusFor(peer.name()), callbacks)
-          .thenCompose(this::answer);
-    }
-    if (node == null || node.server().history() != history || !supervisor.mayTalkTo(peer.name())) {
-      return CompletableFuture.failedFuture(new IOException("not taking part in that history"));
-    }
-    String self = node.server().name();
-    return RaftNode.endsSnapshot(kind, body)
-        ? supervisor.askAbout(peer).thenCompose(believed -> node.call(self, kind, body))
-        : node.call(self, kind, body);
+private CompletableFuture<byte[]> serve(Identity peer, MessageKind kind, byte[] body) {
+  if (kind == MessageKind.STATUS) {
+    // Not on the socket's thread, since it may wait for the disk.
+    return CompletableFuture.supplyAsync(() -> answerPoll(peer.name(), body), callbacks);
   }
+  RaftNode node = supervisor.node();
+  return node != null && supervisor.mayTalkTo(peer.name()) ? node.call(node.server().name(), kind, body) : CompletableFuture.failedFuture(new IOException("not taking part"));
+}
 
-  private CompletableFuture<byte[]> answer(NodeStatus status) {
-    return status == null
-        ? CompletableFuture.failedFuture(new IOException("still checking its disk"))
-        : CompletableFuture.completedFuture(StatusRound.encode(status));
-  }
+private byte[] answerPoll(String peer, byte[] request) {
+  try { return supervisor.polls().answer(peer, request); } catch (IOException e) { throw new UncheckedIOException(e); }
+}
 
   private <T> CompletableFuture<T> completeOnCallbackThread(CompletableFuture<T> result) {
     return result.whenCompleteAsync(

@@ -21,6 +21,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.highwater.consensus.seats.Run;
+import org.highwater.consensus.seats.Seats;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsConnection.DialOptions;
@@ -39,14 +42,16 @@ final class ChannelClient implements Connection.Listener {
   /** After a long cut TCP may not retransmit for most of a minute, so silence ends a connection. */
   private static final int MAX_SILENCE_MS = 1_500;
 
-  private final String peerName;
+  private record Call(MessageKind kind, CompletableFuture<byte[]> reply) {}
+
+private final String peerName;
   private final ChannelKind kind;
   private final PeerAuthorizer authorizer;
-  private final long incarnation;
-  private final byte[] ownAddress;
-  private final Consumer<Identity> onMet;
+  private final long process;
+private final LinkEnd end;
+private final Consumer<Identity> onMet;
   private final TlsConnection connection = new TlsConnection(this, Runnable::run);
-  private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
+  private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
   private final AtomicReference<Throwable> fault = new AtomicReference<>();
 
@@ -54,7 +59,9 @@ final class ChannelClient implements Connection.Listener {
   private volatile EventLoop loop;
 
   private volatile @Nullable Identity peer;
-  private volatile boolean replaced;
+  
+/** No call is made before, so that each one echoes a time of the other end's. */
+private volatile boolean answered;
 
   /**
    * @param onMet is told of a certificate with the expected name, even of one that is refused
@@ -63,15 +70,14 @@ final class ChannelClient implements Connection.Listener {
       String peerName,
       ChannelKind kind,
       PeerAuthorizer authorizer,
-      long incarnation,
-      String ownAddress,
+      long process, Seats seats, Clock clock,
       Consumer<Identity> onMet) {
     this.onMet = onMet;
     this.peerName = peerName;
     this.kind = kind;
     this.authorizer = authorizer;
-    this.incarnation = incarnation;
-    this.ownAddress = ownAddress.getBytes(UTF_8);
+    this.process = process;
+this.end = new LinkEnd(peerName, connection, seats, clock);
   }
 
   void open(EventLoop thread, InetSocketAddress address) {
@@ -84,14 +90,13 @@ final class ChannelClient implements Connection.Listener {
         new DialOptions(
             CONNECT_TIMEOUT_MS,
             HANDSHAKE_TIMEOUT_MS,
-            LinkMessage.MAX_BYTES,
-            kind == ChannelKind.MARKS);
+            LinkMessage.MAX_BYTES);
     connection.whenDialled(() -> {}, this::abort);
     connection.dial(address, options, authorizer.client(), thread, this::watchForSilence);
   }
 
   private void watchForSilence(ChannelPipeline socket) {
-    if (kind != ChannelKind.MARKS) {
+    
       socket.addFirst(
           new IdleStateHandler(MAX_SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS) {
             @Override
@@ -101,11 +106,10 @@ final class ChannelClient implements Connection.Listener {
               }
             }
           });
-    }
-  }
+}
 
-  boolean ready() {
-    return peer != null && fault.get() == null;
+boolean ready() {
+    return answered && fault.get() == null;
   }
 
   /** Returns why the channel ended, or null if it has not. */
@@ -113,39 +117,26 @@ final class ChannelClient implements Connection.Listener {
     return fault.get();
   }
 
-  /** Whether the other end has said that this node's address has been replaced. */
-  boolean wasRefusedAsReplaced() {
-    return replaced;
-  }
 
-  CompletableFuture<byte[]> call(MessageKind message, long history, byte[] body) {
+
+  CompletableFuture<byte[]> call(MessageKind message, Run run, byte[] body) {
     long call = lastCall.incrementAndGet();
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    calls.put(call, reply);
+    calls.put(call, new Call(message, reply));
     reply.whenComplete((result, failure) -> calls.remove(call));
     // The entries that follow a revocation carry a new hash secret, so this checks before it sends.
-    if (ready() && authorize(requireNonNull(peer))) {
-      connection.send(new LinkMessage(message, call, history, body).encode());
-    } else {
-      reply.completeExceptionally(new IOException("no connection to " + peerName));
+    if (!ready() || !authorize(requireNonNull(peer)) || !end.sendAs(run, message, call, body)) {
+reply.completeExceptionally(new IOException("no connection to " + peerName));
     }
     return reply;
   }
 
-  /**
-   * On the socket's thread only. On return the kernel has the message, or the connection is reset.
-   */
-  void sendNow(MessageKind message, byte[] body) {
-    if (ready() && !connection.trySendNow(new LinkMessage(message, 0, 0, body).encode())) {
-      abort(new IOException(peerName + " does not read"));
-    }
-  }
 
-  /** Resets the connection, so that the other end cannot take this for the end of the process. */
+
   void abort(Throwable cause) {
     fault.compareAndSet(null, cause);
     connection.reset();
-    calls.values().forEach(call -> call.completeExceptionally(cause));
+    calls.values().forEach(call -> call.reply().completeExceptionally(cause));
   }
 
   private boolean authorize(Identity other) {
@@ -162,35 +153,33 @@ final class ChannelClient implements Connection.Listener {
     }
     onMet.accept(other);
     if (authorize(other)) {
-      byte[] hello =
-          ByteBuffer.allocate(LinkServer.HELLO_BYTES + ownAddress.length)
-              .put((byte) kind.ordinal())
-              .putLong(incarnation)
-              .putChar((char) connection.diallersPort())
-              .put(ownAddress)
-              .array();
-      opened.sendAtOnce(new LinkMessage(MessageKind.HELLO, 0, 0, hello).encode());
       peer = other;
+end.send(MessageKind.HELLO, 0, ByteBuffer.allocate(LinkServer.HELLO_BYTES).put((byte) kind.ordinal()).putLong(process).array());
     }
   }
 
-  @Override
-  public void received(Connection from, byte[] bytes) {
-    LinkMessage message = LinkMessage.decode(bytes);
-    if (message.kind() == MessageKind.REPLACED && authorize(requireNonNull(peer))) {
-      replaced = true;
-      abort(new IOException(peerName + " says that this node's address has been replaced"));
-      return;
-    }
-    CompletableFuture<byte[]> call =
-        authorize(requireNonNull(peer)) ? calls.get(message.call()) : null;
-    if (call != null && message.kind() == MessageKind.REPLY) {
-      call.complete(message.body());
-    } else if (call != null) {
-      call.completeExceptionally(
-          new IOException(peerName + ": " + new String(message.body(), UTF_8)));
-    }
+@Override
+public void received(Connection from, byte[] bytes) {
+  if (!authorize(requireNonNull(peer))) { return; }
+  LinkMessage message = end.receive(bytes);
+  answered = true;
+  Call call = calls.get(message.call());
+  if (message.kind() == MessageKind.KEEPALIVE) {
+    end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
+  } else if (call != null) {
+    complete(call, message);
   }
+}
+
+private void complete(Call call, LinkMessage message) {
+  if (message.kind() != MessageKind.REPLY) {
+    call.reply().completeExceptionally(new IOException(peerName + ": " + new String(message.body(), UTF_8)));
+  } else if (end.mayActOn(call.kind(), message)) {
+    call.reply().complete(message.body());
+  } else {
+    call.reply().completeExceptionally(new IOException(peerName + " or this node has lost its seat"));
+  }
+}
 
   /** It waits its turn on the socket's thread, so that a failed dial can report its cause first. */
   @Override

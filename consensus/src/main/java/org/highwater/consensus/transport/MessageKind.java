@@ -2,13 +2,11 @@ package org.highwater.consensus.transport;
 
 /** What a message carries. The ordinal is on the wire: add to the end only. */
 public enum MessageKind {
-  /** Opens a connection: its channel and the sender's incarnation. */
+  /** Opens a connection: its channel, and a random number that stands for the calling process. */
   HELLO(ChannelKind.CONTROL),
   KEEPALIVE(ChannelKind.CONTROL),
   REPLY(ChannelKind.CONTROL),
   FAILURE(ChannelKind.CONTROL),
-  /** A durability mark, which gets no reply. */
-  MARK(ChannelKind.MARKS),
   /** Asks for the node's state of recovery. */
   STATUS(ChannelKind.CONTROL),
   VOTE(ChannelKind.CONTROL),
@@ -20,11 +18,9 @@ public enum MessageKind {
   SNAPSHOT(ChannelKind.BULK),
   PROPOSE(ChannelKind.BULK),
   /** Travels as a proposal does, and writes nothing. */
-  PROBE(ChannelKind.BULK),
-  /** Answers a greeting from an address that has been replaced. The connection then ends. */
-  REPLACED(ChannelKind.CONTROL);
+  PROBE(ChannelKind.BULK);
 
-  final ChannelKind channel;
+final ChannelKind channel;
 
   MessageKind(ChannelKind channel) {
     this.channel = channel;

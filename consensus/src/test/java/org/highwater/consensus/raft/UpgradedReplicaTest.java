@@ -13,7 +13,6 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.highwater.consensus.ReplicatedState;
-import org.highwater.consensus.recovery.Anchor;
 import org.highwater.consensus.storage.LogDigest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

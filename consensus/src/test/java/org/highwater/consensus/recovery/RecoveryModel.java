@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.highwater.consensus.recovery.NodeStatus.Stage;
-import org.highwater.consensus.recovery.StatusPoll.Absence;
 import org.jspecify.annotations.Nullable;
 
 /**

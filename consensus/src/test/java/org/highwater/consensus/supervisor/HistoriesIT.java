@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.highwater.consensus.raft.BootstrapRequests;
-import org.highwater.consensus.recovery.Reliance;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.time.Clock;
 import org.highwater.identity.NodeCertificate;

@@ -7,14 +7,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.NodeStatus.Stage;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.StatusPoll;
-import org.highwater.consensus.recovery.StatusPoll.Absence;
-import org.highwater.consensus.recovery.VoterNames;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -7,12 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.highwater.consensus.recovery.Lineage;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
-import org.highwater.consensus.recovery.StatusPoll;
-import org.highwater.consensus.recovery.VoterNames;
 import org.junit.jupiter.api.Test;
 
 /** One letter is one coordinator. */

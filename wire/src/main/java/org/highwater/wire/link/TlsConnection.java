@@ -52,17 +52,12 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** The end that dials keeps a window of its own, so this only catches a fault in that. */
   private static final long MAX_UNSENT_BYTES_OF_DIALLER = 8L * Messages.MAX_BYTES;
 
-  /**
-   * How to dial.
-   *
-   * @param finOnExit whether the other end sees a FIN when this process ends, and only then.
-   *     Closing such a connection resets it. Any other connection is reset in both cases.
-   */
-  public record DialOptions(
-      int connectTimeoutMs, int handshakeTimeoutMs, int maxMessageBytes, boolean finOnExit) {
+  /** How to dial. */
+public record DialOptions(
+      int connectTimeoutMs, int handshakeTimeoutMs, int maxMessageBytes) {
     /** The 2 s allow for one lost SYN, which Linux sends again after 1 s. */
     public static final DialOptions DEFAULT =
-        new DialOptions(2_000, HANDSHAKE_TIMEOUT_MS, Messages.MAX_BYTES, false);
+        new DialOptions(2_000, HANDSHAKE_TIMEOUT_MS, Messages.MAX_BYTES);
   }
 
   private final Listener listener;
@@ -80,7 +75,6 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private volatile Transmission transmission = Transmission.NONE;
   private volatile boolean closed;
-  private volatile boolean finOnExit;
   private volatile LongConsumer waitingBytes = bytes -> {};
 
   /**
@@ -104,7 +98,6 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       SslContext tls,
       EventLoopGroup threads,
       Consumer<ChannelPipeline> onSocket) {
-    finOnExit = options.finOnExit();
     ChannelFuture connecting =
         new Bootstrap()
             .group(threads)
@@ -165,7 +158,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       Channel socket, SslContext tls, int handshakeTimeoutMs, int maxMessageBytes) {
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     // A reset, so that bytes stuck in an abandoned socket never leave later on top of the budget.
-    socket.config().setOption(ChannelOption.SO_LINGER, finOnExit ? -1 : 0);
+    socket.config().setOption(ChannelOption.SO_LINGER, 0);
     SslHandler handler = tls.newHandler(socket.alloc());
     handler.setHandshakeTimeoutMillis(handshakeTimeoutMs);
     handler.setCloseNotifyFlushTimeoutMillis(1);
@@ -194,14 +187,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  /** On the socket's own thread only. Returns whether the kernel has taken the whole message. */
-  public boolean trySendNow(byte[] message) {
-    if (!enqueue(message)) {
-      return false;
-    }
-    flush();
-    return lastWrite.isSuccess();
-  }
+
 
   /** Closes the connection rather than keep everything for an end that talks but never reads. */
   private boolean enqueue(byte[] message) {
@@ -263,14 +249,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     return closed;
   }
 
-  /**
-   * The port from which this connection was dialled, as this end sees it. Only while it is open.
-   */
-  public int diallersPort() {
-    SocketAddress dialler =
-        channel.parent() == null ? channel.localAddress() : channel.remoteAddress();
-    return dialler instanceof InetSocketAddress address ? address.getPort() : 0;
-  }
+
 
   /** Closes with a reset. On the socket's own thread, that is done on return. */
   public void reset() {
@@ -309,9 +288,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     transmission();
-    if (finOnExit) {
-      reset();
-    } else if (isBackedUp()
+    if (isBackedUp()
         && channel.eventLoop().inEventLoop()
         && channel.pipeline().first() != null) {
       // From below TLS, which would first write all that it is holding back.

@@ -1,0 +1,119 @@
+package org.highwater.consensus.recovery;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.highwater.consensus.recovery.NodeStatus.Stage;
+import org.highwater.consensus.seats.ClusterIdentity;
+import org.highwater.consensus.seats.DiskCondition;
+
+/**
+ * Decides whether a poll's answers admit a node that cannot trust its own disk. No I/O.
+ *
+ * <p>Raft is safe only if nodes remember their votes and entries. As in Viewstamped Replication's
+ * recovery (Liskov and Cowling, 2012), a starting node gets that memory back from the others.
+ * Either enough of them never lost theirs, and it follows without voting until it has caught up. Or
+ * every seat answers, and it votes only for a log as new as any of theirs.
+ */
+final class RollCall {
+  private static final String HOW_TO_OVERRIDE =
+      "To go on without, see \"highwater coordinator recover\" in the runbook";
+
+  private final ClusterIdentity cluster;
+  private final List<NodeStatus> answers;
+
+  /** Those in a seat. An empty disk may sit in any cluster's. */
+  private final List<NodeStatus> voters;
+
+  private RollCall(ClusterIdentity cluster, List<NodeStatus> answers) {
+    this.cluster = cluster;
+    this.answers = answers;
+    this.voters =
+        answers.stream()
+            .filter(one -> cluster.seats().contains(one.name()))
+            .filter(one -> isMember(one) || !one.log().holdsLog())
+            .filter(one -> condition(one) != DiskCondition.DISPLACED)
+            .toList();
+  }
+
+  /** The answers include that of the node which asks. */
+  static StartDecision decide(ClusterIdentity cluster, List<NodeStatus> answers) {
+    return new RollCall(cluster, answers).decide();
+  }
+
+  private StartDecision decide() {
+    Optional<NodeStatus> newest =
+        voters.stream().filter(one -> one.log().holdsLog()).max(Comparator.comparing(one -> one.log().last()));
+    if (newest.isEmpty()) {
+      return new StartDecision.Wait("a voter that holds the log" + strangers());
+    }
+    Optional<String> obstacle = obstacle(newest.get());
+    long caughtUp = voters.stream().filter(one -> isMember(one) && one.stage() == Stage.CAUGHT_UP).count();
+    if (obstacle.isPresent() && !cluster.meetsEveryMajority(caughtUp)) {
+      return new StartDecision.Wait(obstacle.get() + ". " + HOW_TO_OVERRIDE + strangers());
+    }
+    return new StartDecision.Admit(
+        cluster,
+        answers.stream().filter(this::isMember).mapToLong(one -> one.log().term()).max().orElseThrow(),
+        obstacle.isPresent() ? LogPosition.BEYOND : newest.get().log().last(),
+        newest.get().log().members(),
+        isNew());
+  }
+
+  /** Why the newest log among the answers may lack something that was saved, if it may. */
+  private Optional<String> obstacle(NodeStatus newest) {
+    List<String> absent = new ArrayList<>(cluster.seats());
+    voters.forEach(one -> absent.remove(one.name()));
+    if (!absent.isEmpty()) {
+      return Optional.of(
+          "%s, which may hold saved data that no disk here has (the newest log here is on %s). If a machine is gone for good, start another in its place"
+              .formatted(String.join(" and ", absent), newest.name()));
+    }
+    List<String> blank = those(DiskCondition.BLANK);
+    if (!isNew() && !cluster.meetsEveryMajority(voters.size() - blank.size())) {
+      return Optional.of(
+          "the disks of %s: with a majority of disks lost, the newest log left (on %s) may lack saved data"
+              .formatted(String.join(" and ", blank), newest.name()));
+    }
+    return answers.stream()
+        .filter(one -> isMember(one) && !newest.log().last().reaches(one.saved()))
+        .findFirst()
+        .map(witness ->
+            "a disk with %s, which %s knows to be saved (the newest log here is on %s, up to %s)"
+                .formatted(witness.saved(), witness.name(), newest.name(), newest.log().last()));
+  }
+
+  /** For the operator: those that answer, and yet count for nothing. */
+  private String strangers() {
+    StringBuilder words = new StringBuilder();
+    for (NodeStatus one : answers) {
+      if (!isMember(one) && one.log().holdsLog()) {
+        words.append(
+            "; the disk of %s belongs to %s, not to %s: see \"highwater coordinator join\""
+                .formatted(one.name(), one.cluster(), ClusterIdentity.format(cluster.id())));
+      } else if (condition(one) == DiskCondition.DISPLACED) {
+        words.append(
+            "; the disk of %s has been replaced: start the later one, or empty this one if that is gone"
+                .formatted(one.name()));
+      }
+    }
+    return words.toString();
+  }
+
+  private boolean isNew() {
+    return those(DiskCondition.WHOLE).isEmpty() && !those(DiskCondition.NEW).isEmpty();
+  }
+
+  private List<String> those(DiskCondition condition) {
+    return voters.stream().filter(one -> condition(one) == condition).map(NodeStatus::name).sorted().toList();
+  }
+
+  private DiskCondition condition(NodeStatus one) {
+    return isMember(one) ? one.table().condition() : DiskCondition.BLANK;
+  }
+
+  private boolean isMember(NodeStatus one) {
+    return one.cluster().equals(cluster);
+  }
+}
