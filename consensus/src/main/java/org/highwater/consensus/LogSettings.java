@@ -55,18 +55,22 @@ public record LogSettings(
     return members.stream().filter(member -> member.name().equals(name)).findFirst().orElseThrow();
   }
 
-/** The voters that the configuration file names. */
-public Set<String> voters() { return members.stream().filter(Member::voter).map(Member::name).collect(Collectors.toSet()); }
+  /** The voters that the configuration file names. */
+  public Set<String> voters() {
+    return members.stream().filter(Member::voter).map(Member::name).collect(Collectors.toSet());
+  }
 
-/** The runtime directory that systemd gives a service, or else one in shared memory. */
-public static Path defaultMarkDir() {
-  String given = System.getenv("RUNTIME_DIRECTORY");
-  return given == null || given.isEmpty() ? Path.of("/dev/shm", "highwater-" + System.getProperty("user.name")) : Path.of(given.split(":", 2)[0]);
-}
+  /** The runtime directory that systemd gives a service, or else one in shared memory. */
+  public static Path defaultMarkDir() {
+    String given = System.getenv("RUNTIME_DIRECTORY");
+    return given == null || given.isEmpty()
+        ? Path.of("/dev/shm", "highwater-" + System.getProperty("user.name"))
+        : Path.of(given.split(":", 2)[0]);
+  }
 
-/** Where that coordinator keeps its mark. Without the file, its next start counts as a reboot. */
-public static Path markFile(Path markDir, String name, Path dataDir) {
-  byte[] path = dataDir.toAbsolutePath().normalize().toString().getBytes(UTF_8);
-  return markDir.resolve(name + "-" + UUID.nameUUIDFromBytes(path) + ".mark");
-}
+  /** Where that coordinator keeps its mark. Without the file, its next start counts as a reboot. */
+  public static Path markFile(Path markDir, String name, Path dataDir) {
+    byte[] path = dataDir.toAbsolutePath().normalize().toString().getBytes(UTF_8);
+    return markDir.resolve(name + "-" + UUID.nameUUIDFromBytes(path) + ".mark");
+  }
 }

@@ -39,11 +39,14 @@ public interface ReplicatedLog {
   /** The leader's name, if one is known. */
   Optional<String> leader();
 
-/** The id of this node's cluster, as 16 hexadecimal digits. An empty disk has none until it finds one. It never changes once this node has recovered. */
-Optional<String> cluster();
+  /**
+   * The id of this node's cluster, as 16 hexadecimal digits. An empty disk has none until it finds
+   * one. It never changes once this node has recovered.
+   */
+  Optional<String> cluster();
 
-/** The names of the cluster's seats, which never change. Empty while this node takes no part. */
-Set<String> voters();
+  /** The names of the cluster's seats, which never change. Empty while this node takes no part. */
+  Set<String> voters();
 
   /** In words for an operator: what keeps this node from being in touch. Empty if nothing does. */
   Optional<String> waitingFor();

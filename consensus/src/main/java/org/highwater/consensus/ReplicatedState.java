@@ -25,21 +25,9 @@ public interface ReplicatedState {
    */
   void releaseDisk() throws IOException;
 
-
-
-
-
-
-
   /** The serial numbers of the certificates that the state has as revoked. For any thread. */
   Set<BigInteger> revoked();
 
-
-
-
-
   /** These are all that this node knows to be revoked, from any source. It must not block. */
   void onRevoked(Set<BigInteger> serials);
-
-
 }

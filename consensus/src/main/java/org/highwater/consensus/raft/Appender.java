@@ -78,7 +78,6 @@ final class Appender extends LogAppenderBase {
       RatisServer server,
       VotePolicy votes,
       FollowerTracker followers,
-      
       RaftServer.Division division,
       LeaderState leader,
       FollowerInfo follower) {
@@ -179,7 +178,7 @@ final class Appender extends LogAppenderBase {
         probing = false;
         stride = 1;
         getFollower().updateMatchIndex(sent.last());
-long snapshotIndex = getServer().getStateMachine().getLatestSnapshot().getIndex();
+        long snapshotIndex = getServer().getStateMachine().getLatestSnapshot().getIndex();
         server.context().disk().holds().advance(heartbeats.name(), sent.last(), snapshotIndex);
         getLeaderState().onFollowerSuccessAppendEntries(getFollower());
         getLeaderState().onFollowerCommitIndex(getFollower(), followerCommit);

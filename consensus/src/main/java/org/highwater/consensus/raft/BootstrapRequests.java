@@ -8,9 +8,9 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
-import org.highwater.consensus.storage.DurableFiles;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.disk.DurableFiles;
 
 /**
  * An operator's requests to form or join a cluster, left as files in the data directory. Each is
@@ -39,11 +39,13 @@ public final class BootstrapRequests {
   }
 
   /**
-   * Join that cluster at the next start, and take no part in any other. A log of another is set aside, but only once a member of that one answers.
-*/
+   * Join that cluster at the next start, and take no part in any other. A log of another is set
+   * aside, but only once a member of that one answers.
+   */
   public void join(String clusterId) throws IOException {
     if (!ID.matcher(clusterId).matches()) {
-      throw new IOException("\"" + clusterId + "\" is not a cluster id, which has 16 hexadecimal digits");
+      throw new IOException(
+          "\"" + clusterId + "\" is not a cluster id, which has 16 hexadecimal digits");
     }
     DurableFiles.createDirectories(dataDir);
     DurableFiles.write(join, clusterId.getBytes(UTF_8));
@@ -57,7 +59,9 @@ public final class BootstrapRequests {
   public OptionalLong clusterToJoin() {
     try {
       String id = Files.readString(join);
-      return ID.matcher(id).matches() ? OptionalLong.of(HexFormat.fromHexDigitsToLong(id)) : OptionalLong.empty();
+      return ID.matcher(id).matches()
+          ? OptionalLong.of(HexFormat.fromHexDigitsToLong(id))
+          : OptionalLong.empty();
     } catch (IOException absentOrDamaged) {
       return OptionalLong.empty();
     }

@@ -109,11 +109,17 @@ public final class FollowerTracker {
 
   /** The latest moment at which a majority is known to have accepted this node in that term. */
   long quorumNanos(long term) {
-    long[] times = server.members().voters().keySet().stream().mapToLong(name -> heardFrom(name, term)).sorted().toArray();
-return times.length == 0 ? Heartbeat.NEVER : Math.min(clock.monotonicNanos(), times[(times.length - 1) / 2]);
-}
+    long[] times =
+        server.members().voters().keySet().stream()
+            .mapToLong(name -> heardFrom(name, term))
+            .sorted()
+            .toArray();
+    return times.length == 0
+        ? Heartbeat.NEVER
+        : Math.min(clock.monotonicNanos(), times[(times.length - 1) / 2]);
+  }
 
-private long heardFrom(String name, long term) {
+  private long heardFrom(String name, long term) {
     long heard = name.equals(server.name()) ? Long.MAX_VALUE : Heartbeat.NEVER;
     for (Follower follower : followers) {
       if (follower.term() == term && follower.name().equals(name)) {

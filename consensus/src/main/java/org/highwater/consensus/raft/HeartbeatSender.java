@@ -50,11 +50,8 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
   private record Ack(long sentNanos, long followerNanos) {}
 
   HeartbeatSender(
-      RatisServer server,
-      VotePolicy votes,
-      FollowerTracker followers,
-      
-      LogAppender appender) {
+      RatisServer server, VotePolicy votes, FollowerTracker followers, LogAppender appender) {
+
     this.server = server;
     this.votes = votes;
     this.followers = followers;
@@ -143,7 +140,6 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
     Ack ack = lastAck;
     long quorumNanos = followers.quorumNanos(term);
     if (quorumNanos == Heartbeat.NEVER
-        
         || ack.sentNanos() < clock.monotonicNanos() - MAX_ACK_AGE_NANOS) {
       return Heartbeat.NEVER;
     }

@@ -15,7 +15,8 @@ public record NodeContext(
     BootstrapRequests bootstrap,
     Replica replica,
     Links links,
-    Seats seats, DurabilityMark mark,
+    Seats seats,
+    DurabilityMark mark,
     RevokedSerials revoked,
     LogMeters meters,
     Clock clock) {}

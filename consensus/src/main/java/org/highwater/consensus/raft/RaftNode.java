@@ -31,18 +31,12 @@ public final class RaftNode implements AutoCloseable {
    * @param mayCall by name, whether a peer may be sent anything now
    */
   public RaftNode(
-      NodeContext context,
-      
-      LogPosition minLog,
-      RaftMembers members,
-      Predicate<String> mayCall)
+      NodeContext context, LogPosition minLog, RaftMembers members, Predicate<String> mayCall)
       throws IOException {
     server = new RatisServer(context, mayCall);
     stateMachine =
         new RatisStateMachine(
-            context.replica(),
-            context.disk(),
-            context.mark(), context.revoked(), server::fail);
+            context.replica(), context.disk(), context.mark(), context.revoked(), server::fail);
     votes = new VotePolicy(server.name(), minLog, context.clock());
     contact = new QuorumContact(context.replica()::applied, context.clock());
     followers = new FollowerTracker(server, contact);
@@ -59,8 +53,6 @@ public final class RaftNode implements AutoCloseable {
         ? dispatcher.serve(kind, body)
         : server.callPeer(peer, kind, body);
   }
-
-
 
   /** If this node leads, has the most up-to-date follower take over (Ongaro's thesis, 3.10). */
   public CompletableFuture<?> transferLeadership() throws IOException {

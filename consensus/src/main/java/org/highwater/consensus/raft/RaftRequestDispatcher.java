@@ -120,12 +120,16 @@ final class RaftRequestDispatcher implements AutoCloseable {
                 server.fail(failure);
               }
             })
-        .thenApply(reply -> {
-if (reply.getResult() == AppendResult.SUCCESS) { server.context().mark().raise(term, last); }
-return reply.toByteArray(); });
-}
+        .thenApply(
+            reply -> {
+              if (reply.getResult() == AppendResult.SUCCESS) {
+                server.context().mark().raise(term, last);
+              }
+              return reply.toByteArray();
+            });
+  }
 
-private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestProto request)
+  private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestProto request)
       throws IOException {
     if (server.contradicts(request)) {
       throw refuse("it has saved other entries than this node");
@@ -138,14 +142,15 @@ private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestP
   }
 
   /**
-   * A rightful leader has every saved entry. So this refuses only a log that went on without some. Ratis would replace them without a word, and the state would keep them.
+   * A rightful leader has every saved entry. So this refuses only a log that went on without some.
+   * Ratis would replace them without a word, and the state would keep them.
    */
   private void requireSavedKept(List<LogEntryProto> entries) throws IOException {
     if (entries.isEmpty()) {
       return;
     }
     long saved = Math.max(server.context().replica().trail().through(), server.commitIndex());
-for (LogEntryProto entry : entries) {
+    for (LogEntryProto entry : entries) {
       TermIndex own =
           entry.getIndex() <= saved ? server.log().getTermIndex(entry.getIndex()) : null;
       if (own != null && own.getTerm() != entry.getTerm()) {
@@ -208,8 +213,8 @@ for (LogEntryProto entry : entries) {
     RequestVoteReplyProto reply = server.rpc().requestVote(request);
     votes.backoff().onTerm(reply.getTerm(), clock.monotonicMs());
     server.context().mark().raise(reply.getTerm(), LogPosition.NONE);
-return CompletableFuture.completedFuture(reply.toByteArray());
-}
+    return CompletableFuture.completedFuture(reply.toByteArray());
+  }
 
   private CompletableFuture<byte[]> timeoutNow(byte[] body) throws IOException {
     votes.checkTimeoutNow();

@@ -46,9 +46,9 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
   private static final String KEY = RaftTransport.class.getName();
 
   /** Longer than the usual round of voting. Chosen by hand. */
-private static final int REPLY_TIMEOUT_MS = 400;
+  private static final int REPLY_TIMEOUT_MS = 400;
 
-/** Ratis makes one by name, so this is public and has no arguments. */
+  /** Ratis makes one by name, so this is public and has no arguments. */
   public static final class Type implements RpcType {
     @Override
     public String name() {
@@ -68,15 +68,6 @@ private static final int REPLY_TIMEOUT_MS = 400;
   /** What Ratis's election threads are waiting for. */
   private final Set<CompletableFuture<?>> awaited = ConcurrentHashMap.newKeySet();
 
-
-
-
-
-
-
-
-
-
   RaftTransport(RatisServer server, VotePolicy votes, FollowerTracker followers) {
     this.server = server;
     this.votes = votes;
@@ -95,13 +86,13 @@ private static final int REPLY_TIMEOUT_MS = 400;
     LogPosition log = LogPosition.of(TermIndex.valueOf(request.getCandidateLastEntry()));
     int extraMs = request.getPreVote() ? 0 : votes.backoff().extraRoundMs(term);
     Seats seats = server.context().seats();
-List<Run> runs = votes.checkOwnRequest(request.getPreVote(), term, log, seats.vector().runs());
-server.context().mark().raise(term, LogPosition.NONE);
-long askedMs = server.context().clock().monotonicMs();
+    List<Run> runs = votes.checkOwnRequest(request.getPreVote(), term, log, seats.vector().runs());
+    server.context().mark().raise(term, LogPosition.NONE);
+    long askedMs = server.context().clock().monotonicMs();
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(
             call(request.getServerRequest(), MessageKind.VOTE, request.toByteArray(), extraMs));
-VotePolicy.checkReply(runs, seats.vector().runs());
+    VotePolicy.checkReply(runs, seats.vector().runs());
     if (request.getPreVote() && reply.getServerReply().getSuccess()) {
       await(
           new CompletableFuture<>()
@@ -111,22 +102,21 @@ VotePolicy.checkReply(runs, seats.vector().runs());
     return reply.toBuilder().clearLastEntry().build();
   }
 
-
-
-
-
-/**
- * Reports a failure as a refusal. If this throws before Ratis 3.3.0 has set the transfer's timeout,
- * the transfer stays pending, and the leader refuses every write for the rest of its term.
- */
-@Override
-public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request) {
-  try {
-    return StartLeaderElectionReplyProto.parseFrom(call(request.getServerRequest(), MessageKind.TIMEOUT_NOW, request.toByteArray(), 0));
-  } catch (IOException refusedOrLost) {
-    return StartLeaderElectionReplyProto.getDefaultInstance();
+  /**
+   * Reports a failure as a refusal. If this throws before Ratis 3.3.0 has set the transfer's
+   * timeout, the transfer stays pending, and the leader refuses every write for the rest of its
+   * term.
+   */
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    try {
+      return StartLeaderElectionReplyProto.parseFrom(
+          call(request.getServerRequest(), MessageKind.TIMEOUT_NOW, request.toByteArray(), 0));
+    } catch (IOException refusedOrLost) {
+      return StartLeaderElectionReplyProto.getDefaultInstance();
+    }
   }
-}
 
   /**
    * Ends this node's round of voting, if it has one. Call it before giving Ratis a request that
@@ -165,8 +155,7 @@ public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequ
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
-    Appender appender =
-        new Appender(server, votes, followers,  division, leader, follower);
+    Appender appender = new Appender(server, votes, followers, division, leader, follower);
     followers.onCreated(appender);
     return appender;
   }

@@ -40,8 +40,8 @@ import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
 
 /**
- * A Ratis server from its start to its end, as the classes around it use it: its state, the requests that can be
- * made of it, and its first failure. It holds no policy. Safe for any thread.
+ * A Ratis server from its start to its end, as the classes around it use it: its state, the
+ * requests that can be made of it, and its first failure. It holds no policy. Safe for any thread.
  */
 public final class RatisServer {
   /** Far longer than a snapshot takes, which is mostly hard links. Chosen by hand. */
@@ -65,7 +65,7 @@ public final class RatisServer {
   /** Ratis is built from parts that need this object, so this is filled in by {@link #start}. */
   private final CompletableFuture<RaftServer.Division> built = new CompletableFuture<>();
 
-  RatisServer(NodeContext context,  Predicate<String> mayCall) {
+  RatisServer(NodeContext context, Predicate<String> mayCall) {
     this.mayCall = mayCall;
     this.context = context;
     this.run = context.seats().run();
@@ -104,10 +104,10 @@ public final class RatisServer {
     }
   }
 
-
-
-/** A leader's own copy counts toward a commit, so it raises its mark before it tells of one. */
-void markCommitted(long index) { context.mark().onCommitted(LogPosition.of(log().getTermIndex(index))); }
+  /** A leader's own copy counts toward a commit, so it raises its mark before it tells of one. */
+  void markCommitted(long index) {
+    context.mark().onCommitted(LogPosition.of(log().getTermIndex(index)));
+  }
 
   /** Adds what this node has applied up to that entry. Raft compares only terms and indexes. */
   AppendEntriesRequestProto withClaim(AppendEntriesRequestProto request, long index) {
@@ -224,10 +224,8 @@ void markCommitted(long index) { context.mark().onCommitted(LogPosition.of(log()
     SnapshotInfo snapshot = division().getStateMachine().getLatestSnapshot();
     LogPosition last = LogPosition.of(log().getLastEntryTermIndex());
     last = snapshot == null ? last : last.max(LogPosition.of(snapshot.getTermIndex()));
-    return new DiskContents( info().getCurrentTerm(), last, members());
+    return new DiskContents(info().getCurrentTerm(), last, members());
   }
-
-
 
   public Optional<String> leader() {
     return Optional.ofNullable(info().getLeaderId()).map(RaftPeerId::toString);
@@ -244,8 +242,6 @@ void markCommitted(long index) { context.mark().onCommitted(LogPosition.of(log()
   public String name() {
     return context.settings().name();
   }
-
-
 
   public RaftLog log() {
     return division().getRaftLog();

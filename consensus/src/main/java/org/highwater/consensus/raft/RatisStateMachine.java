@@ -48,7 +48,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final LogDisk disk;
   private final Snapshots snapshots;
   private final DurabilityMark mark;
-private final RevokedSerials revoked;
+  private final RevokedSerials revoked;
   private final Consumer<Throwable> onFailure;
   private final LogRetention retention = new LogRetention();
   private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
@@ -61,14 +61,16 @@ private final RevokedSerials revoked;
   RatisStateMachine(
       Replica replica,
       LogDisk disk,
-      DurabilityMark mark, RevokedSerials revoked, Consumer<Throwable> onFailure)
+      DurabilityMark mark,
+      RevokedSerials revoked,
+      Consumer<Throwable> onFailure)
       throws IOException {
     this.replica = replica;
     this.disk = disk;
     this.snapshots = disk.snapshots();
     disk.holds().clear();
     this.mark = mark;
-this.revoked = revoked;
+    this.revoked = revoked;
     this.onFailure = onFailure;
     Optional<Snapshot> found = snapshots.latest();
     if (found.isPresent()) {
@@ -117,8 +119,6 @@ this.revoked = revoked;
     }
   }
 
-
-
   private void saveTrail() {
     Trail trail = replica.trail();
     if (trail.through() > savedThrough) {
@@ -131,8 +131,6 @@ this.revoked = revoked;
       }
     }
   }
-
-
 
   @Override
   public void notifyTermIndexUpdated(long term, long index) {
@@ -223,7 +221,7 @@ this.revoked = revoked;
 
   private void load() throws IOException {
     mark.onCommitted(requireNonNull(latest).position());
-replica.load(latest.position().index(), latest.state());
+    replica.load(latest.position().index(), latest.state());
     setLastAppliedTermIndex(requireNonNull(latestInfo).getTermIndex());
     revoked.trySave();
     saveTrail();

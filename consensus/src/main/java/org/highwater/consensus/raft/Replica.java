@@ -21,8 +21,6 @@ import org.highwater.consensus.storage.LogDigest;
 public final class Replica {
   private static final byte[] NOTHING = {};
 
-
-
   private final ReplicatedState state;
   private final ConcurrentNavigableMap<Long, CompletableFuture<Void>> waiting =
       new ConcurrentSkipListMap<>();
@@ -35,7 +33,6 @@ public final class Replica {
   private volatile LogDigest digest = new LogDigest();
   private volatile Trail earlier = new Trail();
   private volatile boolean used;
-
 
   public Replica(ReplicatedState state) {
     this.state = state;
@@ -109,12 +106,10 @@ public final class Replica {
     earlier = new Trail();
   }
 
-
-
   public synchronized void saveTo(Path directory) throws IOException {
     state.saveTo(directory);
     digest.saveTo(directory);
-    }
+  }
 
   /** Of the commands that have been applied. */
   public LogDigest digest() {
@@ -133,20 +128,10 @@ public final class Replica {
     earlier = trail;
   }
 
-
-
-
-
   /** The serial numbers of the certificates that the state has as revoked. */
   public Set<BigInteger> revoked() {
     return valid ? state.revoked() : Set.of();
   }
-
-
-
-
-
-
 
   boolean isAt(long index) {
     return valid && applied == index;

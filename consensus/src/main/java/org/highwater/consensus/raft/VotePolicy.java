@@ -13,12 +13,12 @@ import org.highwater.core.time.Clock;
  * which to Raft is a lost or slow message, so none can make it unsafe. No I/O. Safe for any thread.
  *
  * <p>Two rules make recovery safe, as docs/recovery.md argues: the {@linkplain #lowerMinLog minimum
- * log} and the {@linkplain #checkReply end of an election} in which a seat changes hands. The others shorten failovers, and act
- * only on pre-votes (Ongaro's thesis, 9.6): {@link ElectionBackoff}, the {@linkplain #tieBreakMs
- * tie-break}, and the wait of a leader that has {@linkplain #onResigned resigned}.
+ * log} and the {@linkplain #checkReply end of an election} in which a seat changes hands. The
+ * others shorten failovers, and act only on pre-votes (Ongaro's thesis, 9.6): {@link
+ * ElectionBackoff}, the {@linkplain #tieBreakMs tie-break}, and the wait of a leader that has
+ * {@linkplain #onResigned resigned}.
  */
 public final class VotePolicy {
-
 
   /** With 700 ms, the lossy node that had resigned often won again (journal/log-elections.md). */
   private static final int STAND_ASIDE_MS = 2_000;
@@ -67,8 +67,6 @@ public final class VotePolicy {
     return minLog;
   }
 
-
-
   /** Throws unless this node may take over from a leader that asks it to. */
   synchronized void checkTimeoutNow() throws IOException {
     if (!minLog.equals(LogPosition.NONE)) {
@@ -77,12 +75,15 @@ public final class VotePolicy {
   }
 
   /**
-   * Throws unless this node may ask for a vote. Given the runs in the seats now, it returns those with which the election began.
+   * Throws unless this node may ask for a vote. Given the runs in the seats now, it returns those
+   * with which the election began.
    */
-  synchronized List<Run> checkOwnRequest(boolean preVote, long term, LogPosition log, List<Run> runs)
-      throws IOException {
+  synchronized List<Run> checkOwnRequest(
+      boolean preVote, long term, LogPosition log, List<Run> runs) throws IOException {
     long nowMs = clock.monotonicMs();
-    if (!log.reaches(minLog)) { throw new IOException("this node may not stand until it has caught up"); }
+    if (!log.reaches(minLog)) {
+      throw new IOException("this node may not stand until it has caught up");
+    }
     if (preVote && nowMs < asideUntilMs) {
       throw new IOException("this node has just given up the lead");
     }
@@ -99,13 +100,15 @@ public final class VotePolicy {
     return electionRuns;
   }
 
-/**
- * Throws if a seat has changed hands since the election began. The earlier run's vote must stop
- * counting, and Ratis cannot take a vote back, so no more are added to it.
- */
-static void checkReply(List<Run> atStart, List<Run> now) throws IOException {
-  if (!now.equals(atStart)) { throw new IOException("a voter has started anew during this election"); }
-}
+  /**
+   * Throws if a seat has changed hands since the election began. The earlier run's vote must stop
+   * counting, and Ratis cannot take a vote back, so no more are added to it.
+   */
+  static void checkReply(List<Run> atStart, List<Run> now) throws IOException {
+    if (!now.equals(atStart)) {
+      throw new IOException("a voter has started anew during this election");
+    }
+  }
 
   /** Throws unless Ratis may consider another candidate's request. */
   synchronized void checkRequest(String candidate, boolean preVote, LogPosition log)

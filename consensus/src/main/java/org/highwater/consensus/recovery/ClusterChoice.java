@@ -22,20 +22,30 @@ final class ClusterChoice {
   static StartDecision decide(
       String self, Set<String> configuredVoters, OptionalLong ordered, List<NodeStatus> answers) {
     List<ClusterIdentity> found =
-        answers.stream().filter(one -> one.log().holdsLog()).map(NodeStatus::cluster).distinct().toList();
+        answers.stream()
+            .filter(one -> one.log().holdsLog())
+            .map(NodeStatus::cluster)
+            .distinct()
+            .toList();
     List<StartDecision> decisions =
         found.stream()
-            .filter(one -> ordered.isPresent() ? one.id() == ordered.getAsLong() : seatsMost(one, configuredVoters))
+            .filter(
+                one ->
+                    ordered.isPresent()
+                        ? one.id() == ordered.getAsLong()
+                        : seatsMost(one, configuredVoters))
             .map(one -> RollCall.decide(one, answers))
             .toList();
-    List<StartDecision> admitting = decisions.stream().filter(StartDecision.Admit.class::isInstance).toList();
+    List<StartDecision> admitting =
+        decisions.stream().filter(StartDecision.Admit.class::isInstance).toList();
     if (admitting.size() == 1) {
       return admitting.get(0);
     } else if (decisions.size() == 1) {
       return decisions.get(0);
     } else if (ordered.isPresent()) {
       return new StartDecision.Wait(
-          "a coordinator of cluster %s, which it was told to join".formatted(ClusterIdentity.format(ordered.getAsLong())));
+          "a coordinator of cluster %s, which it was told to join"
+              .formatted(ClusterIdentity.format(ordered.getAsLong())));
     } else if (!found.isEmpty()) {
       return new StartDecision.Wait(
           "an operator to say which cluster this empty disk belongs in: its file lists the voters %s, and it finds %s. See \"highwater coordinator join\""
@@ -54,7 +64,11 @@ final class ClusterChoice {
     answers.forEach(one -> absent.remove(one.name()));
     String names = String.join(" and ", absent);
     Optional<String> first =
-        answers.stream().filter(NodeStatus::forming).map(NodeStatus::name).filter(voters::contains).min(String::compareTo);
+        answers.stream()
+            .filter(NodeStatus::forming)
+            .map(NodeStatus::name)
+            .filter(voters::contains)
+            .min(String::compareTo);
     if (first.isEmpty()) {
       return new StartDecision.Wait(
           "a cluster to join: this disk holds no log, nor does that of any coordinator that answers"

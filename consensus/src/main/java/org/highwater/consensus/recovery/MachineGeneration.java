@@ -32,9 +32,11 @@ public final class MachineGeneration {
   }
 
   /** The generation that this process goes by. */
-public OptionalLong accepted() { return accepted; }
+  public OptionalLong accepted() {
+    return accepted;
+  }
 
-public boolean isWatched() {
+  public boolean isWatched() {
     return accepted.isPresent();
   }
 

@@ -13,7 +13,12 @@ import org.highwater.consensus.seats.SeatTable;
  * @param forming an operator asked it to form a cluster, and it has not yet caught up in one
  */
 public record NodeStatus(
-    SeatTable table, Stage stage, DiskContents log, LogPosition saved, Set<String> heard, boolean forming) {
+    SeatTable table,
+    Stage stage,
+    DiskContents log,
+    LogPosition saved,
+    Set<String> heard,
+    boolean forming) {
 
   /** A start goes through all of these, unless it resumes a run that had caught up. */
   public enum Stage {
@@ -21,7 +26,9 @@ public record NodeStatus(
     ASKING,
     /** It has a new run, and makes that known. */
     CLAIMING,
-    /** It knows a term as high as any that it ever saw, so may take entries. Its vote is restricted. */
+    /**
+     * It knows a term as high as any that it ever saw, so may take entries. Its vote is restricted.
+     */
     ADMITTED,
     /** It holds everything that its seat ever acknowledged. */
     CAUGHT_UP

@@ -30,18 +30,12 @@ public record RaftMembers(
         .collect(Collectors.toMap(peer -> peer.getId().toString(), RaftPeer::getAddress));
   }
 
-
-
   public Map<String, String> everyone() {
     Map<String, String> all = new TreeMap<>(formerVoters);
     all.putAll(listeners);
     all.putAll(voters);
     return all;
   }
-
-
-
-
 
   public List<RaftPeer> votingPeers() {
     return peers(voters, RaftPeerRole.FOLLOWER);

@@ -57,7 +57,9 @@ public final class Recovery {
   /** What the disk holds. Null until it is inspected, and again from when Raft may change it. */
   private volatile @Nullable DiskContents atRest;
 
-  /** What was last written to the disk. Null while the files there are not this node's to change. */
+  /**
+   * What was last written to the disk. Null while the files there are not this node's to change.
+   */
   private @Nullable SeatTable onDisk;
 
   private Run caughtUpRun = Run.NONE;
@@ -74,7 +76,12 @@ public final class Recovery {
    * @param configuredVoters those in its configuration file, which matter only to an empty disk
    */
   public Recovery(
-      String address, Set<String> configuredVoters, Seats seats, DurabilityMark mark, Disk disk, RandomGenerator random) {
+      String address,
+      Set<String> configuredVoters,
+      Seats seats,
+      DurabilityMark mark,
+      Disk disk,
+      RandomGenerator random) {
     this.address = address;
     this.configuredVoters = configuredVoters;
     this.seats = seats;
@@ -88,7 +95,9 @@ public final class Recovery {
     }
   }
 
-  /** Call it at the start, and whenever Raft has stopped. The run goes on if nothing is forgotten. */
+  /**
+   * Call it at the start, and whenever Raft has stopped. The run goes on if nothing is forgotten.
+   */
   public void inspect() throws IOException {
     // Without the lock, since it reads every file.
     onInspected(disk.inspect());
@@ -154,10 +163,18 @@ public final class Recovery {
    * @param log what this node held at some moment after the request arrived
    * @param applied the last entry that the disk records as applied
    */
-  public synchronized NodeStatus status(DiskContents log, LogPosition applied, boolean forming) throws IOException {
+  public synchronized NodeStatus status(DiskContents log, LogPosition applied, boolean forming)
+      throws IOException {
     SeatTable table = sync();
     if (onDisk == null) {
-      table = new SeatTable(table.cluster(), table.name(), Run.NONE, DiskCondition.BLANK, table.runs(), table.locations());
+      table =
+          new SeatTable(
+              table.cluster(),
+              table.name(),
+              Run.NONE,
+              DiskCondition.BLANK,
+              table.runs(),
+              table.locations());
     }
     return new NodeStatus(table, stage, log, mark.committed().max(applied), seats.heard(), forming);
   }
@@ -183,8 +200,8 @@ public final class Recovery {
    * @param ordered the id of the cluster that an operator has told it to join
    * @return empty if this node is admitted
    */
-  public synchronized Optional<StartDecision> onPoll(NodeStatus self, List<NodeStatus> replies, OptionalLong ordered)
-      throws IOException {
+  public synchronized Optional<StartDecision> onPoll(
+      NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) throws IOException {
     replies.forEach(reply -> seats.learn(reply.table()));
     StartDecision decision = new StartDecision.Wait("the answers to a poll");
     if (self.run().equals(seats.run()) && stage != Stage.CAUGHT_UP) {
@@ -194,7 +211,8 @@ public final class Recovery {
   }
 
   /** A claim unseats the holder, so it is made only if it can succeed and the holder seems gone. */
-  private StartDecision ask(NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) throws IOException {
+  private StartDecision ask(NodeStatus self, List<NodeStatus> replies, OptionalLong ordered)
+      throws IOException {
     List<NodeStatus> answers = with(status(self.log(), self.saved(), self.forming()), replies);
     StartDecision decision =
         onDisk == null
@@ -206,7 +224,8 @@ public final class Recovery {
     for (NodeStatus reply : replies) {
       if (reply.cluster().equals(admit.cluster()) && reply.heard().contains(self.name())) {
         return new StartDecision.Wait(
-            "its seat: %s still hears another process named %s".formatted(reply.name(), self.name()));
+            "its seat: %s still hears another process named %s"
+                .formatted(reply.name(), self.name()));
       }
     }
     claim(admit, replies);
@@ -243,10 +262,14 @@ public final class Recovery {
   private StartDecision callRoll(NodeStatus self, List<NodeStatus> replies) throws IOException {
     ClusterIdentity cluster = seats.cluster();
     List<NodeStatus> holders =
-        replies.stream().filter(one -> one.cluster().equals(cluster) && seats.holds(one.name(), one.run())).toList();
-    List<NodeStatus> second = holders.stream().filter(one -> one.run().equals(told.get(one.name()))).toList();
+        replies.stream()
+            .filter(one -> one.cluster().equals(cluster) && seats.holds(one.name(), one.run()))
+            .toList();
+    List<NodeStatus> second =
+        holders.stream().filter(one -> one.run().equals(told.get(one.name()))).toList();
     told = holders.stream().collect(Collectors.toMap(NodeStatus::name, NodeStatus::run));
-    if (!seats.isUnseated() && RollCall.decide(cluster, with(self, second)) instanceof StartDecision.Admit admit) {
+    if (!seats.isUnseated()
+        && RollCall.decide(cluster, with(self, second)) instanceof StartDecision.Admit admit) {
       admit(admit);
       return admit;
     }

@@ -44,18 +44,25 @@ final class RollCall {
 
   private StartDecision decide() {
     Optional<NodeStatus> newest =
-        voters.stream().filter(one -> one.log().holdsLog()).max(Comparator.comparing(one -> one.log().last()));
+        voters.stream()
+            .filter(one -> one.log().holdsLog())
+            .max(Comparator.comparing(one -> one.log().last()));
     if (newest.isEmpty()) {
       return new StartDecision.Wait("a voter that holds the log" + strangers());
     }
     Optional<String> obstacle = obstacle(newest.get());
-    long caughtUp = voters.stream().filter(one -> isMember(one) && one.stage() == Stage.CAUGHT_UP).count();
+    long caughtUp =
+        voters.stream().filter(one -> isMember(one) && one.stage() == Stage.CAUGHT_UP).count();
     if (obstacle.isPresent() && !cluster.meetsEveryMajority(caughtUp)) {
       return new StartDecision.Wait(obstacle.get() + ". " + HOW_TO_OVERRIDE + strangers());
     }
     return new StartDecision.Admit(
         cluster,
-        answers.stream().filter(this::isMember).mapToLong(one -> one.log().term()).max().orElseThrow(),
+        answers.stream()
+            .filter(this::isMember)
+            .mapToLong(one -> one.log().term())
+            .max()
+            .orElseThrow(),
         obstacle.isPresent() ? LogPosition.BEYOND : newest.get().log().last(),
         newest.get().log().members(),
         isNew());
@@ -79,9 +86,11 @@ final class RollCall {
     return answers.stream()
         .filter(one -> isMember(one) && !newest.log().last().reaches(one.saved()))
         .findFirst()
-        .map(witness ->
-            "a disk with %s, which %s knows to be saved (the newest log here is on %s, up to %s)"
-                .formatted(witness.saved(), witness.name(), newest.name(), newest.log().last()));
+        .map(
+            witness ->
+                "a disk with %s, which %s knows to be saved (the newest log here is on %s, up to %s)"
+                    .formatted(
+                        witness.saved(), witness.name(), newest.name(), newest.log().last()));
   }
 
   /** For the operator: those that answer, and yet count for nothing. */
@@ -106,7 +115,11 @@ final class RollCall {
   }
 
   private List<String> those(DiskCondition condition) {
-    return voters.stream().filter(one -> condition(one) == condition).map(NodeStatus::name).sorted().toList();
+    return voters.stream()
+        .filter(one -> condition(one) == condition)
+        .map(NodeStatus::name)
+        .sorted()
+        .toList();
   }
 
   private DiskCondition condition(NodeStatus one) {

@@ -17,6 +17,7 @@ public sealed interface StartDecision {
    * @param minLog until caught up, elect only a log that reaches this
    * @param isNew no voter of that cluster has caught up yet
    */
-  record Admit(ClusterIdentity cluster, long term, LogPosition minLog, RaftMembers members, boolean isNew)
+  record Admit(
+      ClusterIdentity cluster, long term, LogPosition minLog, RaftMembers members, boolean isNew)
       implements StartDecision {}
 }

@@ -5,8 +5,8 @@ import java.util.Comparator;
 import java.util.random.RandomGenerator;
 
 /**
- * One life of a coordinator in which it forgets nothing: an incarnation number that needs no
- * stable storage. A process that restarts with its durability mark continues the same run.
+ * One life of a coordinator in which it forgets nothing: an incarnation number that needs no stable
+ * storage. A process that restarts with its durability mark continues the same run.
  *
  * <p>A ticket is a counter above 32 random bits, so two starts that draw on the same knowledge are
  * still ordered. The disk ticket counts first, so a replaced machine cannot win its seat back by

@@ -35,12 +35,16 @@ public record SeatTable(
 
   /** Of a disk that has no part in the log yet. */
   public static SeatTable blank(ClusterIdentity cluster, String name) {
-    return new SeatTable(cluster, name, Run.NONE, DiskCondition.BLANK, firstRuns(cluster), Map.of());
+    return new SeatTable(
+        cluster, name, Run.NONE, DiskCondition.BLANK, firstRuns(cluster), Map.of());
   }
 
   /** Of a disk that holds the log before any seat has had a run. */
   public static SeatTable first(
-      ClusterIdentity cluster, String name, DiskCondition condition, Map<String, String> addresses) {
+      ClusterIdentity cluster,
+      String name,
+      DiskCondition condition,
+      Map<String, String> addresses) {
     Map<String, Location> locations = new HashMap<>();
     addresses.forEach((seat, address) -> locations.put(seat, new Location(Run.FIRST, address)));
     locations.keySet().retainAll(cluster.seats());

@@ -86,7 +86,8 @@ public final class Seats {
   public synchronized Set<String> heard() {
     long sinceMs = clock.monotonicMs() - HEARD_FOR_MS;
     return offsets.entrySet().stream()
-        .filter(seat -> seat.getValue().atMs() > sinceMs && holds(seat.getKey(), seat.getValue().run()))
+        .filter(
+            seat -> seat.getValue().atMs() > sinceMs && holds(seat.getKey(), seat.getValue().run()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }
@@ -101,7 +102,8 @@ public final class Seats {
   }
 
   public synchronized SeatTable table() {
-    DiskCondition now = hasLaterDisk() && condition != DiskCondition.BLANK ? DiskCondition.DISPLACED : condition;
+    DiskCondition now =
+        hasLaterDisk() && condition != DiskCondition.BLANK ? DiskCondition.DISPLACED : condition;
     return new SeatTable(cluster, self, own, now, List.copyOf(runs.values()), locations);
   }
 

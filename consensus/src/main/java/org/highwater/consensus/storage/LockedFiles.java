@@ -19,7 +19,8 @@ final class LockedFiles {
       return file;
     } catch (IOException | OverlappingFileLockException e) {
       file.close();
-      throw new IOException("cannot lock " + path + ": stop the coordinator that is running there", e);
+      throw new IOException(
+          "cannot lock " + path + ": stop the coordinator that is running there", e);
     }
   }
 }

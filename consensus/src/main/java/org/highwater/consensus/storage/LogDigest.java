@@ -27,11 +27,9 @@ public final class LogDigest {
   private static final String TRAIL_FILE = "trail";
   private static final HexFormat HEX = HexFormat.of();
 
-  
   private final Trail trail;
   private byte[] hash = new byte[32];
   private long since;
-
 
   /**
    * It began at a snapshot of an earlier release, which other nodes took at other entries. It then
@@ -73,7 +71,7 @@ public final class LogDigest {
 
   public void saveTo(Path state) throws IOException {
     String lines = since + "\n" + startsAlone + "\n" + HEX.formatHex(hash) + "\n";
-DurableFiles.write(state.resolve(FILE), lines.getBytes(UTF_8));
+    DurableFiles.write(state.resolve(FILE), lines.getBytes(UTF_8));
     if (trail.claim().isPresent()) {
       DurableFiles.write(state.resolve(TRAIL_FILE), trail.encode());
     }
@@ -114,12 +112,6 @@ DurableFiles.write(state.resolve(FILE), lines.getBytes(UTF_8));
   public Trail trail() {
     return trail;
   }
-
-
-
-
-
-
 
   static MessageDigest sha256() {
     try {

@@ -64,12 +64,10 @@ public final class LogDisk implements Recovery.Disk {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogDisk.class);
 
-
-
   private static final ObjectMapper JSON = new ObjectMapper();
-private static final String SEATS = "seats";
-private static final String TRAIL = "trail";
-private static final int MAX_SET_ASIDE = 3;
+  private static final String SEATS = "seats";
+  private static final String TRAIL = "trail";
+  private static final int MAX_SET_ASIDE = 3;
   private static final String SET_ASIDE = "set-aside";
   private static final String DRAFT = "log.draft";
 
@@ -86,7 +84,7 @@ private static final int MAX_SET_ASIDE = 3;
   private final Path current;
   private final Path kept;
   private final LogFormat format;
-private final CatchUpHolds holds;
+  private final CatchUpHolds holds;
   private final Snapshots snapshots;
   private boolean endsInBadEntry;
 
@@ -102,7 +100,7 @@ private final CatchUpHolds holds;
     this.current = group.resolve("current");
     this.kept = group.resolve("kept");
     this.format = new LogFormat(dataDir, root);
-this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
+    this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
     this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes);
   }
 
@@ -139,28 +137,38 @@ this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
    * @throws UncheckedIOException if the process can open no file, which says nothing of the disk
    */
   @Override
-public DiskContents inspect() {
-  DiskContents found = inspectEntries();
-  try {
-    if (found.holdsLog()) { format.requireCurrent(seatTable().cluster()); }
-    return found;
-  } catch (IOException | RuntimeException e) { return lost(e); }
-}
-
-private DiskContents inspectEntries() { try { settleDraft(); return Files.exists(root) ? read() : DiskContents.EMPTY;
-    } catch (IOException | RuntimeException e) {
-      return lost(e); } }
-
-private DiskContents lost(Exception e) {
-if (String.valueOf(e.getMessage()).contains("Too many open files")) {
-        throw new UncheckedIOException(new IOException(e));
+  public DiskContents inspect() {
+    DiskContents found = inspectEntries();
+    try {
+      if (found.holdsLog()) {
+        format.requireCurrent(seatTable().cluster());
       }
-      LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString()); return DiskContents.EMPTY;
+      return found;
+    } catch (IOException | RuntimeException e) {
+      return lost(e);
+    }
+  }
+
+  private DiskContents inspectEntries() {
+    try {
+      settleDraft();
+      return Files.exists(root) ? read() : DiskContents.EMPTY;
+    } catch (IOException | RuntimeException e) {
+      return lost(e);
+    }
+  }
+
+  private DiskContents lost(Exception e) {
+    if (String.valueOf(e.getMessage()).contains("Too many open files")) {
+      throw new UncheckedIOException(new IOException(e));
+    }
+    LOG.error("The log in {} is damaged, and counts as lost: {}", root, e.toString());
+    return DiskContents.EMPTY;
   }
 
   /**
-   * After a crash in {@link #found}. A draft is whole once it has its snapshot, and must
-   * then take the place of a log that was set aside for it, which may be the only one left.
+   * After a crash in {@link #found}. A draft is whole once it has its snapshot, and must then take
+   * the place of a log that was set aside for it, which may be the only one left.
    */
   private void settleDraft() throws IOException {
     LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
@@ -244,46 +252,38 @@ if (String.valueOf(e.getMessage()).contains("Too many open files")) {
         RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
   }
 
-public void requireNoLog() throws IOException { if (snapshots.latest().isPresent()) { throw new IOException(dataDir + " already holds a cluster's log"); } }
-
-/** Keeps other processes out until the result is closed. Throws for a log of an unknown format. */
-public Closeable lock() throws IOException {
-  format.requireKnown();
-  return LockedFiles.open(Files.createDirectories(dataDir).resolve("lock"));
-}
-
-/**
- * Converts a sound log of the previous format in place, for the node of that name. Throws, and
- * converts nothing, if that log was stopped amid a change.
- */
-public void upgrade(String name) throws IOException {
-  DiskContents found = format.isPrevious() ? inspectEntries() : DiskContents.EMPTY;
-  if (found.holdsLog()) {
-    format.requireSettled(found.members());
-    SeatTable table = format.tableFor(name, found.members());
-    save(table);
-    format.finishUpgrade(table.cluster());
+  public void requireNoLog() throws IOException {
+    if (snapshots.latest().isPresent()) {
+      throw new IOException(dataDir + " already holds a cluster's log");
+    }
   }
-}
 
-@Override
-public SeatTable seatTable() throws IOException { return JSON.readValue(TwinLines.read(root.resolve(SEATS)), SeatTable.class); }
+  /**
+   * Keeps other processes out until the result is closed. Throws for a log of an unknown format.
+   */
+  public Closeable lock() throws IOException {
+    format.requireKnown();
+    return LockedFiles.open(Files.createDirectories(dataDir).resolve("lock"));
+  }
 
+  /**
+   * Converts a sound log of the previous format in place, for the node of that name. Throws, and
+   * converts nothing, if that log was stopped amid a change.
+   */
+  public void upgrade(String name) throws IOException {
+    DiskContents found = format.isPrevious() ? inspectEntries() : DiskContents.EMPTY;
+    if (found.holdsLog()) {
+      format.requireSettled(found.members());
+      SeatTable table = format.tableFor(name, found.members());
+      save(table);
+      format.finishUpgrade(table.cluster());
+    }
+  }
 
-
-
-
-
-
-
-
-
-
-
-
-
-
-
+  @Override
+  public SeatTable seatTable() throws IOException {
+    return JSON.readValue(TwinLines.read(root.resolve(SEATS)), SeatTable.class);
+  }
 
   /**
    * What was applied from this log, which ends at that position. Ratis forgets that at a restart.
@@ -307,17 +307,15 @@ public SeatTable seatTable() throws IOException { return JSON.readValue(TwinLine
   }
 
   @Override
-public void save(SeatTable table) throws IOException { TwinLines.write(root.resolve(SEATS), JSON.writeValueAsString(table)); }
+  public void save(SeatTable table) throws IOException {
+    TwinLines.write(root.resolve(SEATS), JSON.writeValueAsString(table));
+  }
 
-/** In place and with no sync, so that no command waits. It has a checksum. */
+  /** In place and with no sync, so that no command waits. It has a checksum. */
   public void save(Trail trail) throws IOException {
     Files.write(
         root.resolve(TRAIL), trail.encode(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }
-
-
-
-
 
   /** Gives every entry after the latest snapshot, committed or not. */
   public void replay(Consumer<LogEntryProto> reader) throws IOException {
@@ -325,28 +323,29 @@ public void save(SeatTable table) throws IOException { TwinLines.write(root.reso
   }
 
   @Override
-public void reset(ClusterIdentity cluster) throws IOException {
+  public void reset(ClusterIdentity cluster) throws IOException {
     setAside();
     Files.createDirectories(current);
     Files.createDirectories(group.resolve("sm"));
     format.write(cluster);
-DurableFiles.syncTree(root);
+    DurableFiles.syncTree(root);
     DurableFiles.sync(dataDir);
   }
 
   @Override
-public void enterTerm(long term) throws IOException {
+  public void enterTerm(long term) throws IOException {
     String meta = "term=" + term + "\nvotedFor=" + NOBODY + "\n";
     DurableFiles.write(current.resolve("raft-meta"), meta.getBytes(UTF_8));
   }
 
   /** Begins a new cluster's log with a state, and only then sets the old log aside. */
-public void found(SeatTable table, RaftMembers members, Snapshots.Saver state) throws IOException {
-LogPosition start = new LogPosition(1, 1);
-LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
+  public void found(SeatTable table, RaftMembers members, Snapshots.Saver state)
+      throws IOException {
+    LogPosition start = new LogPosition(1, 1);
+    LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
     DurableFiles.delete(draft.root);
     draft.reset(table.cluster());
-draft.save(table);
+    draft.save(table);
     draft.enterTerm(start.term());
     LogEntryProto configuration =
         LogEntryProto.newBuilder()

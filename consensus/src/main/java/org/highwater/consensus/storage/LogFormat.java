@@ -19,6 +19,7 @@ import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.DiskCondition;
 import org.highwater.consensus.seats.SeatTable;
+import org.highwater.wire.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +39,13 @@ final class LogFormat {
   private static final Pattern LINE = Pattern.compile("format (\\d{1,9}) history (\\d+)");
 
   private static final List<String> ONLY_IN_PREVIOUS =
-      List.of("log/lineage", "log/reliance", "log/anchor", "log/former-voters", "addresses", "revoked-tokens");
+      List.of(
+          "log/lineage",
+          "log/reliance",
+          "log/anchor",
+          "log/former-voters",
+          "addresses",
+          "revoked-tokens");
 
   /** A start of the previous format carried these out, and then deleted them. */
   private static final List<String> ORDERS_IN_PREVIOUS = List.of("force-start", "restore-from");
@@ -86,11 +93,14 @@ final class LogFormat {
   /** Throws if a log of the previous format, with these members, was stopped amid a change. */
   void requireSettled(RaftMembers members) throws IOException {
     boolean changesVoters =
-        !members.formerVoters().isEmpty() && !members.formerVoters().keySet().equals(members.voters().keySet());
-    if (changesVoters || ORDERS_IN_PREVIOUS.stream().map(dataDir::resolve).anyMatch(Files::exists)) {
+        !members.formerVoters().isEmpty()
+            && !members.formerVoters().keySet().equals(members.voters().keySet());
+    if (changesVoters
+        || ORDERS_IN_PREVIOUS.stream().map(dataDir::resolve).anyMatch(Files::exists)) {
       throw new IOException(
           "%s was stopped amid %s. The log was not changed. Let the release that wrote it finish that, and then upgrade"
-              .formatted(root, changesVoters ? "a change of voters" : "a forced start or a restore"));
+              .formatted(
+                  root, changesVoters ? "a change of voters" : "a forced start or a restore"));
     }
   }
 
@@ -100,16 +110,20 @@ final class LogFormat {
    */
   SeatTable tableFor(String name, RaftMembers members) throws IOException {
     Set<String> voters = new TreeSet<>(members.voters().keySet());
-    byte[] hash = LogDigest.sha256().digest((number() + " " + String.join(" ", voters)).getBytes(UTF_8));
+    byte[] hash =
+        LogDigest.sha256().digest((number() + " " + String.join(" ", voters)).getBytes(UTF_8));
     ClusterIdentity cluster = ClusterIdentity.of(ByteBuffer.wrap(hash).getLong(), voters);
     return SeatTable.first(cluster, name, DiskCondition.WHOLE, lastAddresses(members.voters()));
   }
 
-  /** Raft's configuration keeps the address that a voter was added with, though it may have moved. */
+  /**
+   * Raft's configuration keeps the address that a voter was added with, though it may have moved.
+   */
   private Map<String, String> lastAddresses(Map<String, String> added) {
     Map<String, String> addresses = new HashMap<>(added);
     try {
-      JsonNode places = new ObjectMapper().readTree(dataDir.resolve("addresses").toFile()).path("places");
+      JsonNode places =
+          new ObjectMapper().readTree(dataDir.resolve("addresses").toFile()).path("places");
       addresses.replaceAll((name, first) -> places.path(name).path("address").asText(first));
       return addresses;
     } catch (IOException absentOrDamaged) {

@@ -32,10 +32,13 @@ import org.slf4j.LoggerFactory;
 public final class MarkFile implements DurabilityMark.Memory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MarkFile.class);
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
-  private static final Set<PosixFilePermission> PRIVATE = PosixFilePermissions.fromString("rwx------");
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  /** Taken at the start, so that a tmpfs which fills later fails no write. A seat needs under 1 kB. */
+  /**
+   * Taken at the start, so that a tmpfs which fills later fails no write. A seat needs under 1 kB.
+   */
   private static final int RESERVED_BYTES = 16 << 10;
 
   private final @Nullable RandomAccessFile file;
@@ -48,7 +51,9 @@ public final class MarkFile implements DurabilityMark.Memory, AutoCloseable {
     this.machine = machine;
   }
 
-  /** If that file cannot be trusted with a mark, the result keeps none, and every start is suspect. */
+  /**
+   * If that file cannot be trusted with a mark, the result keeps none, and every start is suspect.
+   */
   public static MarkFile open(Path path, MachineGeneration machine) {
     try {
       requirePrivateMemory(requireNonNull(path.getParent()));
@@ -57,14 +62,16 @@ public final class MarkFile implements DurabilityMark.Memory, AutoCloseable {
     } catch (IOException e) {
       LOG.warn(
           "Cannot keep a durability mark in {}, so each restart of this process will count as a reboot: {}",
-          path, e.toString());
+          path,
+          e.toString());
       return new MarkFile(null, "", machine);
     }
   }
 
   private static void requirePrivateMemory(Path directory) throws IOException {
     Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(PRIVATE));
-    PosixFileAttributes facts = Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+    PosixFileAttributes facts =
+        Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
     if (!facts.owner().equals(Files.getOwner(Path.of("/proc/self")))
         || facts.permissions().contains(PosixFilePermission.GROUP_WRITE)
         || facts.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {

@@ -55,8 +55,6 @@ public final class RevokedSerials {
     saved = known;
   }
 
-
-
   public boolean contains(BigInteger serial) {
     return known.contains(serial) || applied.get().contains(serial);
   }
@@ -74,21 +72,20 @@ public final class RevokedSerials {
     more.addAll(serials);
     known = Set.copyOf(more);
     onChange.accept(known);
-    
   }
-
-
 
   /** Writes the file if it is out of date. */
   public void save() throws IOException {
     synchronized (saving) {
-    Set<BigInteger> now = all();
-    if (!now.equals(saved)) {
-      String lines =
-          now.stream().sorted().map(one -> one.toString(16) + "\n").collect(Collectors.joining());
-      DurableFiles.write(file, lines.getBytes(ISO_8859_1));
-      saved = now;
-      warned = false; } }
+      Set<BigInteger> now = all();
+      if (!now.equals(saved)) {
+        String lines =
+            now.stream().sorted().map(one -> one.toString(16) + "\n").collect(Collectors.joining());
+        DurableFiles.write(file, lines.getBytes(ISO_8859_1));
+        saved = now;
+        warned = false;
+      }
+    }
   }
 
   /** The same, for while the log holds them too, and a failure can wait for the next call. */

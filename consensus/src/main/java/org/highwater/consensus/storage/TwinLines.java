@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.highwater.wire.disk.DurableFiles;
 
 /** Files of one line that is written twice, so that a flipped bit cannot pass for another value. */
 final class TwinLines {

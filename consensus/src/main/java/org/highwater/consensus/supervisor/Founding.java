@@ -104,7 +104,8 @@ public final class Founding {
 
   private String found(Source source, Amendment amendment) throws IOException {
     if (!settings.self().voter()) {
-      throw new IOException(settings.name() + " must be a voter in its configuration file to found a cluster");
+      throw new IOException(
+          settings.name() + " must be a voter in its configuration file to found a cluster");
     }
     Closeable lock = disk.lock();
     try (lock) {
@@ -130,7 +131,8 @@ public final class Founding {
     return ClusterIdentity.of(new SecureRandom().nextLong(), settings.voters());
   }
 
-  private static void write(ClusterIdentity cluster, LogSettings settings, LogDisk disk, Replica replica)
+  private static void write(
+      ClusterIdentity cluster, LogSettings settings, LogDisk disk, Replica replica)
       throws IOException {
     LOG.info("Forming a new {}", cluster);
     replica.discard();

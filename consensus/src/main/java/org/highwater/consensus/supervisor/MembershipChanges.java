@@ -22,12 +22,16 @@ final class MembershipChanges {
   static RaftMembers membersOf(List<Member> members) {
     Map<Boolean, Map<String, String>> byRole =
         members.stream()
-            .collect(Collectors.partitioningBy(Member::voter, Collectors.toMap(Member::name, Member::logAddress)));
-    return new RaftMembers(requireNonNull(byRole.get(true)), Map.of(), requireNonNull(byRole.get(false)));
+            .collect(
+                Collectors.partitioningBy(
+                    Member::voter, Collectors.toMap(Member::name, Member::logAddress)));
+    return new RaftMembers(
+        requireNonNull(byRole.get(true)), Map.of(), requireNonNull(byRole.get(false)));
   }
 
   static boolean isComplete(RaftMembers current, RaftMembers wanted) {
-    return wanted.everyone().isEmpty() || current.listeners().keySet().equals(listeners(current, wanted).keySet());
+    return wanted.everyone().isEmpty()
+        || current.listeners().keySet().equals(listeners(current, wanted).keySet());
   }
 
   /**
@@ -35,12 +39,14 @@ final class MembershipChanges {
    *
    * @param running those that take part in Raft now. Ratis would wait for any other newcomer
    */
-  static Optional<RaftMembers> nextStep(RaftMembers current, RaftMembers wanted, Set<String> running) {
+  static Optional<RaftMembers> nextStep(
+      RaftMembers current, RaftMembers wanted, Set<String> running) {
     Map<String, String> goal = listeners(current, wanted);
     Map<String, String> next = new TreeMap<>(current.listeners());
     Optional<String> changed =
         Stream.concat(
-                goal.keySet().stream().filter(name -> !next.containsKey(name) && running.contains(name)),
+                goal.keySet().stream()
+                    .filter(name -> !next.containsKey(name) && running.contains(name)),
                 next.keySet().stream().filter(name -> !goal.containsKey(name)))
             .findFirst();
     changed.ifPresent(name -> next.compute(name, (key, old) -> goal.get(name)));

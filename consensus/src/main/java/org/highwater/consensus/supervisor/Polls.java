@@ -38,7 +38,10 @@ final class Polls {
   private static final Logger LOG = LoggerFactory.getLogger(Polls.class);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** A node that has not replied by then counts as absent. Chosen by hand: over three round trips of 120 ms. */
+  /**
+   * A node that has not replied by then counts as absent. Chosen by hand: over three round trips of
+   * 120 ms.
+   */
   private static final int TIMEOUT_MS = 400;
 
   /** What this node said, and the replies that it may believe. */
@@ -53,7 +56,11 @@ final class Polls {
   }
 
   /** A request, or its reply. */
-  private record Said(NodeStatus status, Set<BigInteger> revoked, Trail.@Nullable Claim applied, Set<String> apart) {}
+  private record Said(
+      NodeStatus status,
+      Set<BigInteger> revoked,
+      Trail.@Nullable Claim applied,
+      Set<String> apart) {}
 
   private final NodeContext context;
   private final Recovery recovery;
@@ -81,26 +88,36 @@ final class Polls {
     Links links = context.links();
     Map<Identity, CompletableFuture<byte[]>> calls = new HashMap<>();
     for (String name : links.names()) {
-      links.lastMet(name).ifPresent(peer ->
-          calls.put(peer,
-              links.call(name, MessageKind.STATUS, own.status().run(), request)
-                  .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
-                  .exceptionally(absent -> new byte[0])));
+      links
+          .lastMet(name)
+          .ifPresent(
+              peer ->
+                  calls.put(
+                      peer,
+                      links
+                          .call(name, MessageKind.STATUS, own.status().run(), request)
+                          .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                          .exceptionally(absent -> new byte[0])));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
         .thenApplyAsync(done -> new Poll(own.status(), believed(own.status(), calls)));
   }
 
-  private List<NodeStatus> believed(NodeStatus self, Map<Identity, CompletableFuture<byte[]>> calls) {
+  private List<NodeStatus> believed(
+      NodeStatus self, Map<Identity, CompletableFuture<byte[]>> calls) {
     Map<Identity, Said> replies = new HashMap<>();
-    calls.forEach((peer, call) -> hear(peer.name(), call.join()).ifPresent(said -> replies.put(peer, said)));
+    calls.forEach(
+        (peer, call) -> hear(peer.name(), call.join()).ifPresent(said -> replies.put(peer, said)));
     Set<BigInteger> revoked = new HashSet<>(context.revoked().all());
     if (!self.log().holdsLog()) {
       // An empty disk may not know its cluster yet, so it heeds every revocation that it hears of.
       replies.values().forEach(said -> revoked.addAll(said.revoked()));
     }
     replies.keySet().removeIf(peer -> revoked.contains(peer.serial()) || isApartFrom(peer.name()));
-    return replies.values().stream().map(Said::status).sorted(Comparator.comparing(NodeStatus::name)).toList();
+    return replies.values().stream()
+        .map(Said::status)
+        .sorted(Comparator.comparing(NodeStatus::name))
+        .toList();
   }
 
   /** It may wait for the disk. */
@@ -111,7 +128,9 @@ final class Polls {
     return JSON.writeValueAsBytes(say());
   }
 
-  /** Each of two logs that have parted may be the only copy of what it has saved, so both are kept. */
+  /**
+   * Each of two logs that have parted may be the only copy of what it has saved, so both are kept.
+   */
   boolean isApartFrom(String peer) {
     return contradicting.contains(peer) || contradicted.contains(peer);
   }
@@ -119,7 +138,10 @@ final class Polls {
   private Said say() throws IOException {
     ClusterIdentity cluster = context.seats().cluster();
     Trail.Claim claim = context.replica().trail().claim().orElse(null);
-    LogPosition applied = claim == null ? LogPosition.NONE : new LogPosition(claim.last().term(), claim.last().index());
+    LogPosition applied =
+        claim == null
+            ? LogPosition.NONE
+            : new LogPosition(claim.last().term(), claim.last().index());
     DiskContents log = held.get().orElseThrow(() -> new IOException("still checking its disk"));
     NodeStatus status = recovery.status(log, applied, context.bootstrap().forming());
     if (!status.cluster().equals(cluster)) {
@@ -147,7 +169,10 @@ final class Polls {
     }
     boolean wasApart = isApartFrom(peer);
     Trail.Claim claim = said.applied();
-    set(contradicting, peer, isMember && claim != null && context.replica().trail().contradicts(claim));
+    set(
+        contradicting,
+        peer,
+        isMember && claim != null && context.replica().trail().contradicts(claim));
     set(contradicted, peer, isMember && said.apart().contains(context.settings().name()));
     if (isApartFrom(peer) && !wasApart) {
       LOG.error(

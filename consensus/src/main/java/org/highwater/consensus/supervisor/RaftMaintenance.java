@@ -109,8 +109,12 @@ final class RaftMaintenance {
     }
     nextRepairMs = now + REPAIR_GAP_MS;
     Set<String> voters = server.members().voters().keySet();
-    long sound = polling.call().members(one -> voters.contains(one.name()) && one.stage() == Stage.CAUGHT_UP).size();
-if (server.info().isLeader()) {
+    long sound =
+        polling
+            .call()
+            .members(one -> voters.contains(one.name()) && one.stage() == Stage.CAUGHT_UP)
+            .size();
+    if (server.info().isLeader()) {
       // Not at once again, or two such nodes would leave the cluster with no leader at all.
       if (fresh.isPresent() && sound > 0 && transfer.isDone() && now - nextTransferMs >= 0) {
         nextTransferMs = now + TRANSFER_GAP_MS;
@@ -203,14 +207,15 @@ if (server.info().isLeader()) {
         || MembershipChanges.isComplete(current, wanted)) {
       return;
     }
-    Optional<RaftMembers> step = MembershipChanges.nextStep(current, wanted, polling.call().members(NodeStatus::takesPart));
+    Optional<RaftMembers> step =
+        MembershipChanges.nextStep(current, wanted, polling.call().members(NodeStatus::takesPart));
     nextChangeMs = clock.monotonicMs() + CHANGE_GAP_MS;
     if (step.isEmpty() || !current.equals(server.members())) {
       return;
     }
     RaftMembers next = step.get();
     LOG.info("Changing the non-voters to {}", next.listeners());
-node.followers().settleListeners();
+    node.followers().settleListeners();
     node.followers().dropRemoved();
     change =
         server

@@ -66,11 +66,11 @@ final class RaftSupervisor {
   private final MachineGeneration machine;
   private final String name;
   private final RaftMembers configured;
-  
-/** The id of the cluster that an operator has told this node to join. */
-private final OptionalLong ordered;
 
-private final Recovery recovery;
+  /** The id of the cluster that an operator has told this node to join. */
+  private final OptionalLong ordered;
+
+  private final Recovery recovery;
   private final Polls polls;
   private final LeaderRequests requests;
   private final AtomicBoolean yieldWanted = new AtomicBoolean();
@@ -101,8 +101,14 @@ private final Recovery recovery;
     this.name = settings.name();
     this.configured = MembershipChanges.membersOf(settings.members());
     this.ordered = context.bootstrap().clusterToJoin();
-this.recovery =
-        new Recovery(settings.self().logAddress(), settings.voters(), context.seats(), context.mark(), context.disk(), new SecureRandom());
+    this.recovery =
+        new Recovery(
+            settings.self().logAddress(),
+            settings.voters(),
+            context.seats(),
+            context.mark(),
+            context.disk(),
+            new SecureRandom());
     this.polls = new Polls(context, recovery, this::held);
     this.requests = new LeaderRequests(this::node, context.meters(), context.clock());
     this.lacksRoomUntilMs = context.clock().monotonicMs();
@@ -159,8 +165,11 @@ this.recovery =
   private boolean isInspectionDue() {
     return recovery
         .atRest()
-        .map(found -> !found.holdsLog() && recovery.stage() == Stage.ASKING
-            && context.clock().monotonicMs() - inspectedMs > INSPECTION_GAP_MS)
+        .map(
+            found ->
+                !found.holdsLog()
+                    && recovery.stage() == Stage.ASKING
+                    && context.clock().monotonicMs() - inspectedMs > INSPECTION_GAP_MS)
         .orElse(true);
   }
 
@@ -175,7 +184,7 @@ this.recovery =
     }
     context.replica().recall(context.disk().trail(recovery.atRest().orElseThrow().last()));
     inspectedMs = context.clock().monotonicMs();
-connect();
+    connect();
   }
 
   /** It never waits for an answer. */
@@ -195,15 +204,19 @@ connect();
 
   private void onPoll(Polls.Poll answers) throws IOException {
     lastReplies = answers.replies();
-    if (isOrderedAway()) { obeyOrder(); return; }
-ClusterIdentity before = context.seats().cluster();
-Optional<StartDecision> decision = recovery.onPoll(answers.self(), answers.replies(), ordered);
+    if (isOrderedAway()) {
+      obeyOrder();
+      return;
+    }
+    ClusterIdentity before = context.seats().cluster();
+    Optional<StartDecision> decision = recovery.onPoll(answers.self(), answers.replies(), ordered);
     if (!context.seats().cluster().equals(before)) {
       context.replica().discard();
     }
     seekHolders(answers);
     if (decision.isEmpty()) {
-      waitReason = inTouch() ? "word from a majority of the voters" : whyNoQuorum(answers) + partedLogs();
+      waitReason =
+          inTouch() ? "word from a majority of the voters" : whyNoQuorum(answers) + partedLogs();
     } else if (decision.get() instanceof StartDecision.Wait wait) {
       waitReason = wait.reason() + withErrors(context.links()::isOutOfReach) + partedLogs();
     } else {
@@ -212,32 +225,46 @@ Optional<StartDecision> decision = recovery.onPoll(answers.self(), answers.repli
     }
   }
 
-  private boolean isOrderedAway() { return clusterId() != context.seats().cluster().id(); }
+  private boolean isOrderedAway() {
+    return clusterId() != context.seats().cluster().id();
+  }
 
-/** The id of the cluster that this process takes part in, or 0 if it knows none. Safe for any thread. */
-long clusterId() { return ordered.orElse(context.seats().cluster().id()); }
+  /**
+   * The id of the cluster that this process takes part in, or 0 if it knows none. Safe for any
+   * thread.
+   */
+  long clusterId() {
+    return ordered.orElse(context.seats().cluster().id());
+  }
 
-/** Nothing is set aside for a mistyped id. */
-private void obeyOrder() throws IOException {
-  waitReason = "a coordinator of cluster %s, which this one was told to join%s".formatted(ClusterIdentity.format(clusterId()), withErrors(peer -> true));
-  for (NodeStatus reply : lastReplies) {
-    if (reply.log().holdsLog() && reply.cluster().id() == clusterId()) {
-      LOG.warn("Leaving for {}, as an operator has ordered", reply.cluster());
-      context.replica().discard();
-      recovery.leaveFor(reply.cluster());
-      return;
+  /** Nothing is set aside for a mistyped id. */
+  private void obeyOrder() throws IOException {
+    waitReason =
+        "a coordinator of cluster %s, which this one was told to join%s"
+            .formatted(ClusterIdentity.format(clusterId()), withErrors(peer -> true));
+    for (NodeStatus reply : lastReplies) {
+      if (reply.log().holdsLog() && reply.cluster().id() == clusterId()) {
+        LOG.warn("Leaving for {}, as an operator has ordered", reply.cluster());
+        context.replica().discard();
+        recovery.leaveFor(reply.cluster());
+        return;
+      }
     }
   }
-}
 
-/** A seat's earlier machine may still answer at another of the addresses that are known for it. */
+  /**
+   * A seat's earlier machine may still answer at another of the addresses that are known for it.
+   */
   private void seekHolders(Polls.Poll answers) {
     Set<String> holders = answers.members(one -> context.seats().holds(one.name(), one.run()));
-    lastLocations().forEach((seat, location) -> {
-      if (!holders.contains(seat) && answers.replies().stream().anyMatch(one -> one.name().equals(seat))) {
-        context.links().hangUpUnlessAt(seat, location.address());
-      }
-    });
+    lastLocations()
+        .forEach(
+            (seat, location) -> {
+              if (!holders.contains(seat)
+                  && answers.replies().stream().anyMatch(one -> one.name().equals(seat))) {
+                context.links().hangUpUnlessAt(seat, location.address());
+              }
+            });
   }
 
   /** A node that is in no cluster yet goes by what the others know. */
@@ -248,14 +275,18 @@ private void obeyOrder() throws IOException {
     }
     return lastReplies.stream()
         .flatMap(reply -> reply.table().locations().entrySet().stream())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue,
-            BinaryOperator.maxBy(Comparator.comparing(SeatTable.Location::run))));
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                Map.Entry::getValue,
+                BinaryOperator.maxBy(Comparator.comparing(SeatTable.Location::run))));
   }
 
   /** An address proves nothing, so a voter is looked for at every one that is known for it. */
   private void connect() {
     Map<String, Set<String>> addresses = new HashMap<>();
-    BiConsumer<String, String> add = (peer, at) -> addresses.computeIfAbsent(peer, key -> new LinkedHashSet<>()).add(at);
+    BiConsumer<String, String> add =
+        (peer, at) -> addresses.computeIfAbsent(peer, key -> new LinkedHashSet<>()).add(at);
     lastLocations().forEach((seat, location) -> add.accept(seat, location.address()));
     configured.everyone().forEach(add);
     wanted.everyone().forEach(add);
@@ -268,12 +299,15 @@ private void obeyOrder() throws IOException {
       lastReplies.forEach(reply -> reply.log().members().voters().forEach(add));
     }
     List<String> seats = context.seats().cluster().seats();
-    wanted.everyone().forEach((peer, at) -> {
-      // Nothing else tells a non-voter from the machine that it has replaced.
-      if (!seats.contains(peer)) {
-        addresses.put(peer, Set.of(at));
-      }
-    });
+    wanted
+        .everyone()
+        .forEach(
+            (peer, at) -> {
+              // Nothing else tells a non-voter from the machine that it has replaced.
+              if (!seats.contains(peer)) {
+                addresses.put(peer, Set.of(at));
+              }
+            });
     addresses.remove(name);
     context.links().connectTo(addresses);
   }
@@ -290,7 +324,8 @@ private void obeyOrder() throws IOException {
     RaftMembers members = recovery.startRaft();
     if (!members.everyone().containsKey(name)) {
       // With no members at all, Ratis would wait to be added as a voter.
-      members = new RaftMembers(Map.of(), Map.of(), Map.of(name, context.settings().self().logAddress()));
+      members =
+          new RaftMembers(Map.of(), Map.of(), Map.of(name, context.settings().self().logAddress()));
     }
     node = new RaftNode(context, recovery.minLog(), members, this::mayTalkTo);
     maintenance = new RaftMaintenance(node, context.clock());
@@ -352,7 +387,8 @@ private void obeyOrder() throws IOException {
     running.votes().lowerMinLog(recovery.minLog());
     if (!isServing()) {
       passBarrier(running);
-    } else if (running.server().members().listeners().containsKey(name) && !running.server().info().isListener()) {
+    } else if (running.server().members().listeners().containsKey(name)
+        && !running.server().info().isListener()) {
       // Ratis takes up the role of a listener only as it starts.
       stop();
     } else {
@@ -368,7 +404,8 @@ private void obeyOrder() throws IOException {
       running.votes().lowerMinLog(recovery.minLog());
       servingRun = context.seats().run();
       LOG.info("Caught up, at {}", running.server().contents().last());
-    } else if ((barrier == null || barrier.isDone()) && running.server().members().everyone().containsKey(name)) {
+    } else if ((barrier == null || barrier.isDone())
+        && running.server().members().everyone().containsKey(name)) {
       barrier =
           requests
               .send(MessageKind.PROPOSE, context.replica().digest().barrier(), BARRIER_TIMEOUT)
@@ -395,7 +432,8 @@ private void obeyOrder() throws IOException {
       String leader = node.server().leader().orElse(name);
       return requests.reachesLeader() || leader.equals(name)
           ? "this node to catch up with the log"
-          : "its requests to reach the leader, %s (%s)".formatted(leader, context.links().lastError(leader));
+          : "its requests to reach the leader, %s (%s)"
+              .formatted(leader, context.links().lastError(leader));
     }
     Set<String> present = answers.members(one -> true);
     return "a majority of the voters to elect a leader"
@@ -416,12 +454,19 @@ private void obeyOrder() throws IOException {
   }
 
   private String partedLogs() {
-    return about(polls::isApartFrom,
-        peer -> peer + " has saved other entries, and it takes an operator to choose between the two disks");
+    return about(
+        polls::isApartFrom,
+        peer ->
+            peer
+                + " has saved other entries, and it takes an operator to choose between the two disks");
   }
 
   private String about(Predicate<String> test, UnaryOperator<String> words) {
-    return context.links().names().stream().filter(test).sorted().map(peer -> "; " + words.apply(peer)).collect(Collectors.joining());
+    return context.links().names().stream()
+        .filter(test)
+        .sorted()
+        .map(peer -> "; " + words.apply(peer))
+        .collect(Collectors.joining());
   }
 
   void onFailure(Throwable failure) throws IOException {

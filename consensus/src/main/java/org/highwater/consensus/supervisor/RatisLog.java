@@ -74,8 +74,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   private final NodeContext context;
   private final RaftSupervisor supervisor;
   private final LinkServer port;
-private final Closeable lock;
-private final MarkFile markFile;
+  private final Closeable lock;
+  private final MarkFile markFile;
   private final Thread supervising = new Thread(this::supervise, "log-supervisor");
   private final CountDownLatch closing = new CountDownLatch(1);
 
@@ -138,8 +138,10 @@ private final MarkFile markFile;
     PeerAuthorizer authorizer =
         PeerAuthorizer.of(settings.credentials(), settings.revoked().or(revoked::contains));
     lock = disk.lock();
-markFile = MarkFile.open(LogSettings.markFile(settings.markDir(), settings.name(), settings.dataDir()), machine);
-Links links = new Links(authorizer, seats, clock);
+    markFile =
+        MarkFile.open(
+            LogSettings.markFile(settings.markDir(), settings.name(), settings.dataDir()), machine);
+    Links links = new Links(authorizer, seats, clock);
     context =
         new NodeContext(
             settings,
@@ -147,7 +149,8 @@ Links links = new Links(authorizer, seats, clock);
             new BootstrapRequests(settings.dataDir()),
             replica,
             links,
-            seats, new DurabilityMark(markFile),
+            seats,
+            new DurabilityMark(markFile),
             revoked,
             LogMeters.in(meters),
             clock);
@@ -159,22 +162,25 @@ Links links = new Links(authorizer, seats, clock);
             .map(listen -> new InetSocketAddress(listen, Addresses.hostAndPort(own).getPort()))
             .orElseGet(() -> Addresses.resolve(own));
     try {
-disk.upgrade(settings.name());
-port =
+      disk.upgrade(settings.name());
+      port =
           new LinkServer(
-              address,
-              authorizer,
-              seats, clock, this::serve,
-              DroppedConnections.of("log", meters));
-    } catch (IOException | RuntimeException e) { release();
+              address, authorizer, seats, clock, this::serve, DroppedConnections.of("log", meters));
+    } catch (IOException | RuntimeException e) {
+      release();
       throw e;
     }
   }
 
-private void release() {
-  supervisor.requests().close();
-  try (lock; markFile) { context.links().close(); } catch (IOException e) { LOG.warn("The log's files did not close cleanly", e); }
-}
+  private void release() {
+    supervisor.requests().close();
+    try (lock;
+        markFile) {
+      context.links().close();
+    } catch (IOException e) {
+      LOG.warn("The log's files did not close cleanly", e);
+    }
+  }
 
   @Override
   public CompletableFuture<byte[]> append(byte[] command, Duration timeout) {
@@ -208,8 +214,9 @@ private void release() {
   }
 
   /**
-   * Sets the members that the log should have: each one without a seat is a non-voter. Call it on every node whenever the catalog's list
-   * changes: whichever leads takes the steps, as the nodes concerned become reachable.
+   * Sets the members that the log should have: each one without a seat is a non-voter. Call it on
+   * every node whenever the catalog's list changes: whichever leads takes the steps, as the nodes
+   * concerned become reachable.
    */
   public void reconcile(List<Member> members) {
     supervisor.want(MembershipChanges.membersOf(members));
@@ -220,8 +227,10 @@ private void release() {
     return context.revoked().all();
   }
 
-@Override
-public Optional<String> cluster() { return Optional.of(supervisor.clusterId()).filter(id -> id != 0).map(ClusterIdentity::format); }
+  @Override
+  public Optional<String> cluster() {
+    return Optional.of(supervisor.clusterId()).filter(id -> id != 0).map(ClusterIdentity::format);
+  }
 
   @Override
   public Set<String> voters() {
@@ -271,7 +280,7 @@ public Optional<String> cluster() { return Optional.of(supervisor.clusterId()).f
       Thread.currentThread().interrupt();
     }
     port.close();
-release();
+    release();
   }
 
   private void supervise() {
@@ -320,18 +329,24 @@ release();
     }
   }
 
-private CompletableFuture<byte[]> serve(Identity peer, MessageKind kind, byte[] body) {
-  if (kind == MessageKind.STATUS) {
-    // Not on the socket's thread, since it may wait for the disk.
-    return CompletableFuture.supplyAsync(() -> answerPoll(peer.name(), body), callbacks);
+  private CompletableFuture<byte[]> serve(Identity peer, MessageKind kind, byte[] body) {
+    if (kind == MessageKind.STATUS) {
+      // Not on the socket's thread, since it may wait for the disk.
+      return CompletableFuture.supplyAsync(() -> answerPoll(peer.name(), body), callbacks);
+    }
+    RaftNode node = supervisor.node();
+    return node != null && supervisor.mayTalkTo(peer.name())
+        ? node.call(node.server().name(), kind, body)
+        : CompletableFuture.failedFuture(new IOException("not taking part"));
   }
-  RaftNode node = supervisor.node();
-  return node != null && supervisor.mayTalkTo(peer.name()) ? node.call(node.server().name(), kind, body) : CompletableFuture.failedFuture(new IOException("not taking part"));
-}
 
-private byte[] answerPoll(String peer, byte[] request) {
-  try { return supervisor.polls().answer(peer, request); } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+  private byte[] answerPoll(String peer, byte[] request) {
+    try {
+      return supervisor.polls().answer(peer, request);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   private <T> CompletableFuture<T> completeOnCallbackThread(CompletableFuture<T> result) {
     return result.whenCompleteAsync(

@@ -44,12 +44,12 @@ final class ChannelClient implements Connection.Listener {
 
   private record Call(MessageKind kind, CompletableFuture<byte[]> reply) {}
 
-private final String peerName;
+  private final String peerName;
   private final ChannelKind kind;
   private final PeerAuthorizer authorizer;
   private final long process;
-private final LinkEnd end;
-private final Consumer<Identity> onMet;
+  private final LinkEnd end;
+  private final Consumer<Identity> onMet;
   private final TlsConnection connection = new TlsConnection(this, Runnable::run);
   private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final AtomicLong lastCall = new AtomicLong();
@@ -59,9 +59,9 @@ private final Consumer<Identity> onMet;
   private volatile EventLoop loop;
 
   private volatile @Nullable Identity peer;
-  
-/** No call is made before, so that each one echoes a time of the other end's. */
-private volatile boolean answered;
+
+  /** No call is made before, so that each one echoes a time of the other end's. */
+  private volatile boolean answered;
 
   /**
    * @param onMet is told of a certificate with the expected name, even of one that is refused
@@ -70,14 +70,16 @@ private volatile boolean answered;
       String peerName,
       ChannelKind kind,
       PeerAuthorizer authorizer,
-      long process, Seats seats, Clock clock,
+      long process,
+      Seats seats,
+      Clock clock,
       Consumer<Identity> onMet) {
     this.onMet = onMet;
     this.peerName = peerName;
     this.kind = kind;
     this.authorizer = authorizer;
     this.process = process;
-this.end = new LinkEnd(peerName, connection, seats, clock);
+    this.end = new LinkEnd(peerName, connection, seats, clock);
   }
 
   void open(EventLoop thread, InetSocketAddress address) {
@@ -87,28 +89,25 @@ this.end = new LinkEnd(peerName, connection, seats, clock);
     }
     loop = thread;
     DialOptions options =
-        new DialOptions(
-            CONNECT_TIMEOUT_MS,
-            HANDSHAKE_TIMEOUT_MS,
-            LinkMessage.MAX_BYTES);
+        new DialOptions(CONNECT_TIMEOUT_MS, HANDSHAKE_TIMEOUT_MS, LinkMessage.MAX_BYTES);
     connection.whenDialled(() -> {}, this::abort);
     connection.dial(address, options, authorizer.client(), thread, this::watchForSilence);
   }
 
   private void watchForSilence(ChannelPipeline socket) {
-    
-      socket.addFirst(
-          new IdleStateHandler(MAX_SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS) {
-            @Override
-            protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
-              if (peer != null) {
-                abort(new IOException(peerName + " is silent"));
-              }
-            }
-          });
-}
 
-boolean ready() {
+    socket.addFirst(
+        new IdleStateHandler(MAX_SILENCE_MS, 0, 0, TimeUnit.MILLISECONDS) {
+          @Override
+          protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
+            if (peer != null) {
+              abort(new IOException(peerName + " is silent"));
+            }
+          }
+        });
+  }
+
+  boolean ready() {
     return answered && fault.get() == null;
   }
 
@@ -117,8 +116,6 @@ boolean ready() {
     return fault.get();
   }
 
-
-
   CompletableFuture<byte[]> call(MessageKind message, Run run, byte[] body) {
     long call = lastCall.incrementAndGet();
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
@@ -126,12 +123,10 @@ boolean ready() {
     reply.whenComplete((result, failure) -> calls.remove(call));
     // The entries that follow a revocation carry a new hash secret, so this checks before it sends.
     if (!ready() || !authorize(requireNonNull(peer)) || !end.sendAs(run, message, call, body)) {
-reply.completeExceptionally(new IOException("no connection to " + peerName));
+      reply.completeExceptionally(new IOException("no connection to " + peerName));
     }
     return reply;
   }
-
-
 
   void abort(Throwable cause) {
     fault.compareAndSet(null, cause);
@@ -154,32 +149,43 @@ reply.completeExceptionally(new IOException("no connection to " + peerName));
     onMet.accept(other);
     if (authorize(other)) {
       peer = other;
-end.send(MessageKind.HELLO, 0, ByteBuffer.allocate(LinkServer.HELLO_BYTES).put((byte) kind.ordinal()).putLong(process).array());
+      end.send(
+          MessageKind.HELLO,
+          0,
+          ByteBuffer.allocate(LinkServer.HELLO_BYTES)
+              .put((byte) kind.ordinal())
+              .putLong(process)
+              .array());
     }
   }
 
-@Override
-public void received(Connection from, byte[] bytes) {
-  if (!authorize(requireNonNull(peer))) { return; }
-  LinkMessage message = end.receive(bytes);
-  answered = true;
-  Call call = calls.get(message.call());
-  if (message.kind() == MessageKind.KEEPALIVE) {
-    end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
-  } else if (call != null) {
-    complete(call, message);
+  @Override
+  public void received(Connection from, byte[] bytes) {
+    if (!authorize(requireNonNull(peer))) {
+      return;
+    }
+    LinkMessage message = end.receive(bytes);
+    answered = true;
+    Call call = calls.get(message.call());
+    if (message.kind() == MessageKind.KEEPALIVE) {
+      end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
+    } else if (call != null) {
+      complete(call, message);
+    }
   }
-}
 
-private void complete(Call call, LinkMessage message) {
-  if (message.kind() != MessageKind.REPLY) {
-    call.reply().completeExceptionally(new IOException(peerName + ": " + new String(message.body(), UTF_8)));
-  } else if (end.mayActOn(call.kind(), message)) {
-    call.reply().complete(message.body());
-  } else {
-    call.reply().completeExceptionally(new IOException(peerName + " or this node has lost its seat"));
+  private void complete(Call call, LinkMessage message) {
+    if (message.kind() != MessageKind.REPLY) {
+      call.reply()
+          .completeExceptionally(
+              new IOException(peerName + ": " + new String(message.body(), UTF_8)));
+    } else if (end.mayActOn(call.kind(), message)) {
+      call.reply().complete(message.body());
+    } else {
+      call.reply()
+          .completeExceptionally(new IOException(peerName + " or this node has lost its seat"));
+    }
   }
-}
 
   /** It waits its turn on the socket's thread, so that a failed dial can report its cause first. */
   @Override

@@ -15,7 +15,11 @@ import org.highwater.wire.codec.BadFrameException;
  * @param echoMs the last such time that the sender had received on this connection
  */
 record LinkMessage(
-    MessageKind kind, long call, long sentMs, long echoMs, CrashVector vector,
+    MessageKind kind,
+    long call,
+    long sentMs,
+    long echoMs,
+    CrashVector vector,
     @SuppressWarnings("ArrayRecordComponent") byte[] body) {
   /** A batch of entries can end with one of the largest size, which is 16 MiB. */
   static final int MAX_BYTES = 32 << 20;
@@ -28,7 +32,11 @@ record LinkMessage(
     ByteBuffer in = ByteBuffer.wrap(bytes);
     try {
       return new LinkMessage(
-          KINDS[in.get()], in.getLong(), in.getLong(), in.getLong(), CrashVector.decode(in),
+          KINDS[in.get()],
+          in.getLong(),
+          in.getLong(),
+          in.getLong(),
+          CrashVector.decode(in),
           Arrays.copyOfRange(bytes, in.position(), bytes.length));
     } catch (BufferUnderflowException | IndexOutOfBoundsException malformed) {
       throw new BadFrameException("not a message of the log");

@@ -42,21 +42,22 @@ public final class LinkServer implements AutoCloseable {
    */
   private static final int CALL_COST_BYTES = 1_024;
 
-/** The kind of channel (1 byte), and the number of the calling process (8). */
-static final int HELLO_BYTES = 9;
+  /** The kind of channel (1 byte), and the number of the calling process (8). */
+  static final int HELLO_BYTES = 9;
 
-/** A caller answers each keepalive. After a longer silence its echo would be too old to check its clock by. Chosen by hand: twice the silence that a caller bears. */
-private static final int MAX_SILENCE_MS = 3_000;
+  /**
+   * A caller answers each keepalive. After a longer silence its echo would be too old to check its
+   * clock by. Chosen by hand: twice the silence that a caller bears.
+   */
+  private static final int MAX_SILENCE_MS = 3_000;
 
   /** A caller greets as soon as its handshake ends. Chosen by hand: over its time for that. */
   private static final int HELLO_TIMEOUT_MS = 5_000;
 
   /** Answers calls. It runs on a socket's thread, so it must not block. */
   public interface Service {
-    CompletableFuture<byte[]> serve(Identity peer, MessageKind kind,  byte[] body);
+    CompletableFuture<byte[]> serve(Identity peer, MessageKind kind, byte[] body);
   }
-
-
 
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
@@ -68,13 +69,11 @@ private static final int MAX_SILENCE_MS = 3_000;
   /** The newest connection of each process and kind of channel. */
   private final Map<String, Caller> newest = new ConcurrentHashMap<>();
 
-
   private final PeerAuthorizer authorizer;
   private final Seats seats;
   private final Service service;
   private final Clock clock;
   private final Consumer<String> dropped;
-
 
   /**
    * @param dropped is told the reason for each connection that the port closes to keep its limits
@@ -82,7 +81,9 @@ private static final int MAX_SILENCE_MS = 3_000;
   public LinkServer(
       InetSocketAddress address,
       PeerAuthorizer authorizer,
-      Seats seats, Clock clock, Service service,
+      Seats seats,
+      Clock clock,
+      Service service,
       Consumer<String> dropped)
       throws IOException {
     this.authorizer = authorizer;
@@ -103,8 +104,6 @@ private static final int MAX_SILENCE_MS = 3_000;
     }
     PeriodicTask.start(loops, KEEPALIVE_MS, () -> callers.values().forEach(Caller::keepAlive));
   }
-
-
 
   @Override
   public void close() {
@@ -137,89 +136,111 @@ private static final int MAX_SILENCE_MS = 3_000;
     }
   }
 
-/** One authenticated connection. */
-private final class Caller {
-  private final TlsConnection connection;
-  private final Identity peer;
-  private final LinkEnd end;
-  private final AtomicInteger silentMs = new AtomicInteger();
-  private volatile @Nullable ChannelKind channel;
-  private volatile long process;
+  /** One authenticated connection. */
+  private final class Caller {
+    private final TlsConnection connection;
+    private final Identity peer;
+    private final LinkEnd end;
+    private final AtomicInteger silentMs = new AtomicInteger();
+    private volatile @Nullable ChannelKind channel;
+    private volatile long process;
 
-  Caller(TlsConnection connection, Identity peer) {
-    this.connection = connection;
-    this.peer = peer;
-    this.end = new LinkEnd(peer.name(), connection, seats, clock);
-  }
-
-  boolean dropIfRefused() {
-    boolean isRefused = authorizer.refusal(peer).isPresent();
-    if (isRefused) { drop("revoked"); }
-    return isRefused;
-  }
-
-  private void drop(String reason) {
-    if (!connection.wasAborted()) { dropped.accept(reason); }
-    connection.reset();
-  }
-
-  void onMessage(byte[] bytes) {
-    if (dropIfRefused()) { return; }
-    LinkMessage message = end.receive(bytes);
-    silentMs.set(0);
-    if (channel == null) {
-      onHello(message);
-    } else if (message.kind() != MessageKind.KEEPALIVE) {
-      serve(message);
+    Caller(TlsConnection connection, Identity peer) {
+      this.connection = connection;
+      this.peer = peer;
+      this.end = new LinkEnd(peer.name(), connection, seats, clock);
     }
-  }
 
-  private void onHello(LinkMessage message) {
-    byte[] hello = message.body();
-    if (message.kind() != MessageKind.HELLO || hello.length != HELLO_BYTES || Byte.toUnsignedInt(hello[0]) >= ChannelKind.values().length) {
-      throw new BadFrameException("not a greeting of the log");
-    }
-    process = ByteBuffer.wrap(hello).getLong(1);
-    channel = ChannelKind.values()[hello[0]];
-    Caller replaced = newest.put(key(channel), this);
-    if (replaced != null) { replaced.connection.reset(); }
-    end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
-  }
-
-  String key(@Nullable ChannelKind kind) { return peer.name() + "/" + process + "/" + kind; }
-
-  private void serve(LinkMessage request) {
-    long call = request.call();
-    Run run = seats.run();
-    if (!end.mayActOn(request.kind(), request)) {
-      fail(call, "the two nodes do not both hold a place in one cluster");
-      return;
-    }
-    int cost = request.body().length + CALL_COST_BYTES;
-    connection.addWaitingBytes(cost);
-    service.serve(peer, request.kind(), request.body()).whenComplete((reply, failure) -> {
-      connection.addWaitingBytes(-cost);
-      if (failure != null) {
-        fail(call, String.valueOf(failure.getMessage()));
-      } else if (!end.sendAs(run, MessageKind.REPLY, call, reply)) {
-        fail(call, "the run that was asked has ended");
+    boolean dropIfRefused() {
+      boolean isRefused = authorizer.refusal(peer).isPresent();
+      if (isRefused) {
+        drop("revoked");
       }
-    });
-  }
+      return isRefused;
+    }
 
-  private void fail(long call, String reason) { end.send(MessageKind.FAILURE, call, reason.getBytes(UTF_8)); }
-
-  void keepAlive() {
-    if (dropIfRefused()) { return; }
-    int ms = silentMs.addAndGet(KEEPALIVE_MS);
-    if (channel == null) {
-      if (ms > HELLO_TIMEOUT_MS) { drop("no_greeting"); }
-    } else if (ms > MAX_SILENCE_MS && (channel == ChannelKind.CONTROL || !newest.containsKey(key(ChannelKind.CONTROL)))) {
-      // One large message can keep the bulk channel silent, so it lasts while the other does.
+    private void drop(String reason) {
+      if (!connection.wasAborted()) {
+        dropped.accept(reason);
+      }
       connection.reset();
-    } else {
+    }
+
+    void onMessage(byte[] bytes) {
+      if (dropIfRefused()) {
+        return;
+      }
+      LinkMessage message = end.receive(bytes);
+      silentMs.set(0);
+      if (channel == null) {
+        onHello(message);
+      } else if (message.kind() != MessageKind.KEEPALIVE) {
+        serve(message);
+      }
+    }
+
+    private void onHello(LinkMessage message) {
+      byte[] hello = message.body();
+      if (message.kind() != MessageKind.HELLO
+          || hello.length != HELLO_BYTES
+          || Byte.toUnsignedInt(hello[0]) >= ChannelKind.values().length) {
+        throw new BadFrameException("not a greeting of the log");
+      }
+      process = ByteBuffer.wrap(hello).getLong(1);
+      channel = ChannelKind.values()[hello[0]];
+      Caller replaced = newest.put(key(channel), this);
+      if (replaced != null) {
+        replaced.connection.reset();
+      }
       end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
     }
+
+    String key(@Nullable ChannelKind kind) {
+      return peer.name() + "/" + process + "/" + kind;
+    }
+
+    private void serve(LinkMessage request) {
+      long call = request.call();
+      Run run = seats.run();
+      if (!end.mayActOn(request.kind(), request)) {
+        fail(call, "the two nodes do not both hold a place in one cluster");
+        return;
+      }
+      int cost = request.body().length + CALL_COST_BYTES;
+      connection.addWaitingBytes(cost);
+      service
+          .serve(peer, request.kind(), request.body())
+          .whenComplete(
+              (reply, failure) -> {
+                connection.addWaitingBytes(-cost);
+                if (failure != null) {
+                  fail(call, String.valueOf(failure.getMessage()));
+                } else if (!end.sendAs(run, MessageKind.REPLY, call, reply)) {
+                  fail(call, "the run that was asked has ended");
+                }
+              });
+    }
+
+    private void fail(long call, String reason) {
+      end.send(MessageKind.FAILURE, call, reason.getBytes(UTF_8));
+    }
+
+    void keepAlive() {
+      if (dropIfRefused()) {
+        return;
+      }
+      int ms = silentMs.addAndGet(KEEPALIVE_MS);
+      if (channel == null) {
+        if (ms > HELLO_TIMEOUT_MS) {
+          drop("no_greeting");
+        }
+      } else if (ms > MAX_SILENCE_MS
+          && (channel == ChannelKind.CONTROL || !newest.containsKey(key(ChannelKind.CONTROL)))) {
+        // One large message can keep the bulk channel silent, so it lasts while the other does.
+        connection.reset();
+      } else {
+        end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
+      }
+    }
   }
-}
 }

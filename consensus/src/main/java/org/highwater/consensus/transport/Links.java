@@ -57,19 +57,15 @@ public final class Links implements AutoCloseable {
 
   private final Future<?> reconnecting;
 
-
-
   public Links(PeerAuthorizer authorizer, Seats seats, Clock clock) {
-this.seats = seats;
-this.clock = clock;
+    this.seats = seats;
+    this.clock = clock;
     this.connectedByMs = clock.monotonicMs() + CONNECT_ALL_MS;
     this.authorizer = authorizer;
     this.reconnecting =
         PeriodicTask.start(
             controlLoop, RECONNECT_MS, () -> peers.values().forEach(Peer::reconnect));
   }
-
-
 
   /**
    * Sets whom to stay connected to. One that has moved may be known by several addresses: they are
@@ -85,35 +81,31 @@ this.clock = clock;
     }
   }
 
-/** Tries that coordinator's next address, unless this is the one that was dialled. */
-public void hangUpUnlessAt(String name, String address) {
-  Peer peer = peers.get(name);
-  if (peer != null && !address.equals(peer.address)) { controlLoop.execute(peer::drop); }
-}
+  /** Tries that coordinator's next address, unless this is the one that was dialled. */
+  public void hangUpUnlessAt(String name, String address) {
+    Peer peer = peers.get(name);
+    if (peer != null && !address.equals(peer.address)) {
+      controlLoop.execute(peer::drop);
+    }
+  }
 
   /** Discards whatever has not been delivered yet. The channels then open again. */
   public void reset() {
     controlLoop.execute(() -> peers.values().forEach(Peer::drop));
   }
 
-
-
   public Set<String> names() {
     return Set.copyOf(peers.keySet());
   }
 
   /** The call fails if this process no longer speaks as that run. */
-public CompletableFuture<byte[]> call(String name, MessageKind kind, Run run, byte[] body) {
+  public CompletableFuture<byte[]> call(String name, MessageKind kind, Run run, byte[] body) {
     Peer peer = peers.get(name);
     ChannelClient connection = peer == null ? null : peer.channels.get(kind.channel);
     return connection == null
         ? CompletableFuture.failedFuture(new IOException("no connection to " + name))
         : connection.call(kind, run, body);
   }
-
-
-
-
 
   /** Whether there is no connection, and not only because none has been tried yet. */
   public boolean isOutOfReach(String name) {
@@ -126,10 +118,6 @@ public CompletableFuture<byte[]> call(String name, MessageKind kind, Run run, by
     return Optional.ofNullable(peers.get(name)).map(peer -> peer.met);
   }
 
-
-
-
-
   /** In words, why the last attempt to connect failed. */
   public String lastError(String name) {
     Peer peer = peers.get(name);
@@ -138,7 +126,8 @@ public CompletableFuture<byte[]> call(String name, MessageKind kind, Run run, by
 
   /** Whether there has been time to connect to every coordinator that can be reached. */
   public boolean hadTimeToConnect() {
-    return clock.monotonicMs() > connectedByMs || peers.values().stream().allMatch(peer -> peer.tried);
+    return clock.monotonicMs() > connectedByMs
+        || peers.values().stream().allMatch(peer -> peer.tried);
   }
 
   /** For short tasks that must be on time, such as heartbeats. */
@@ -166,14 +155,12 @@ public CompletableFuture<byte[]> call(String name, MessageKind kind, Run run, by
     volatile List<String> addresses = List.of();
 
     volatile boolean tried;
-volatile boolean outOfReach;
+    volatile boolean outOfReach;
 
     volatile @Nullable Identity met;
     volatile String lastError = "no answer";
     volatile @Nullable String address;
     int attempts;
-
-
 
     Peer(String name) {
       this.name = name;
@@ -183,25 +170,23 @@ volatile boolean outOfReach;
       List<String> known = addresses;
       ChannelClient control = channels.get(ChannelKind.CONTROL);
       if (control != null && address != null && !known.contains(address)) {
-  drop();
-} else if (control != null && control.ready()) {
-  tried = true;
-  outOfReach = false;
-  lastError = "no answer";
-  reopenIfEnded(ChannelKind.BULK);
-} else if (!known.isEmpty() && (control == null || control.fault() != null)) {
-  if (control != null) {
-    lastError = String.valueOf(requireNonNull(control.fault()).getMessage());
-    tried = true;
-    outOfReach = true;
-    drop();
-  }
-address = known.get(Math.floorMod(attempts++, known.size()));
+        drop();
+      } else if (control != null && control.ready()) {
+        tried = true;
+        outOfReach = false;
+        lastError = "no answer";
+        reopenIfEnded(ChannelKind.BULK);
+      } else if (!known.isEmpty() && (control == null || control.fault() != null)) {
+        if (control != null) {
+          lastError = String.valueOf(requireNonNull(control.fault()).getMessage());
+          tried = true;
+          outOfReach = true;
+          drop();
+        }
+        address = known.get(Math.floorMod(attempts++, known.size()));
         reopenIfEnded(ChannelKind.CONTROL);
       }
     }
-
-
 
     void reopenIfEnded(ChannelKind channel) {
       ChannelClient last = channels.get(channel);

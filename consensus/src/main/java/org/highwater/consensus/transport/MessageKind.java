@@ -20,7 +20,7 @@ public enum MessageKind {
   /** Travels as a proposal does, and writes nothing. */
   PROBE(ChannelKind.BULK);
 
-final ChannelKind channel;
+  final ChannelKind channel;
 
   MessageKind(ChannelKind channel) {
     this.channel = channel;

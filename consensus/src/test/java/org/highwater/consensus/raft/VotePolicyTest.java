@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.seats.Run;
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
 
 class VotePolicyTest {
   private static final LogPosition OLDER = new LogPosition(3, 10);
   private static final LogPosition NEWER = new LogPosition(3, 11);
+
+  private static final List<Run> RUNS = List.of(Run.FIRST);
 
   private long nowMs = 1_000_000;
   private final Clock clock = Clock.of(() -> nowMs);
@@ -20,7 +24,8 @@ class VotePolicyTest {
     VotePolicy votes = new VotePolicy("a", NEWER, clock);
 
     assertThatThrownBy(() -> votes.checkRequest("b", false, OLDER)).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> votes.checkOwnRequest(true, 3, OLDER)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> votes.checkOwnRequest(true, 3, OLDER, RUNS))
+        .isInstanceOf(IOException.class);
     assertThatThrownBy(votes::checkTimeoutNow).isInstanceOf(IOException.class);
     votes.checkRequest("b", false, NEWER);
 
@@ -30,17 +35,15 @@ class VotePolicyTest {
   }
 
   @Test
-  void allVotesOfATermMustArriveInOneWindow() throws IOException {
+  void noVoteCountsOnceASeatHasChangedHandsInThatElection() throws IOException {
     VotePolicy votes = policy("a");
-    long endsMs = votes.checkOwnRequest(false, 4, NEWER);
+    List<Run> later = List.of(new Run(1, 2, false));
+    VotePolicy.checkReply(votes.checkOwnRequest(false, 4, NEWER, RUNS), RUNS);
 
-    nowMs += VotePolicy.VOTING_WINDOW_MS - 1;
-    assertThat(votes.checkOwnRequest(false, 4, NEWER)).isEqualTo(endsMs);
-    votes.checkReply(endsMs);
-
-    nowMs += 1;
-    assertThatThrownBy(() -> votes.checkReply(endsMs)).isInstanceOf(IOException.class);
-    assertThatThrownBy(() -> votes.checkOwnRequest(false, 3, NEWER))
+    List<Run> atStart = votes.checkOwnRequest(false, 4, NEWER, later);
+    assertThatThrownBy(() -> VotePolicy.checkReply(atStart, later)).isInstanceOf(IOException.class);
+    VotePolicy.checkReply(votes.checkOwnRequest(false, 5, NEWER, later), later);
+    assertThatThrownBy(() -> votes.checkOwnRequest(false, 4, NEWER, later))
         .isInstanceOf(IOException.class);
   }
 
@@ -68,9 +71,10 @@ class VotePolicyTest {
     votes.onResigned(3);
 
     nowMs += 1_999;
-    assertThatThrownBy(() -> votes.checkOwnRequest(true, 3, NEWER)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> votes.checkOwnRequest(true, 3, NEWER, RUNS))
+        .isInstanceOf(IOException.class);
     nowMs += 1;
-    votes.checkOwnRequest(true, 3, NEWER);
+    votes.checkOwnRequest(true, 3, NEWER, RUNS);
   }
 
   /** Both ask for pre-votes at the same moment, over a round trip of 40 ms. */

@@ -20,7 +20,7 @@ class TrailTest {
         term += random.nextInt(termLength) == 0 ? 1 : 0;
         log.add(new Trail.Step(term, index, random.nextLong()));
       }
-      Trail[] nodes = {Trail.ofANewHistory(), Trail.ofANewHistory(), new Trail()};
+      Trail[] nodes = {Trail.ofANewCluster(), Trail.ofANewCluster(), new Trail()};
       int[] next = {0, 0, random.nextInt(500)};
       for (int round = 0; round < 300; round++) {
         int node = random.nextInt(nodes.length);
@@ -83,7 +83,7 @@ class TrailTest {
   }
 
   private static Trail common() {
-    return go(Trail.ofANewHistory(), 1, 2, 10, 0);
+    return go(Trail.ofANewCluster(), 1, 2, 10, 0);
   }
 
   private static Trail restarted(Trail trail) {

@@ -4,26 +4,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.highwater.consensus.recovery.DiskContents;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.seats.ClusterIdentity;
+import org.highwater.consensus.seats.DiskCondition;
+import org.highwater.consensus.seats.Run;
+import org.highwater.consensus.seats.SeatTable;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.disk.DurableFiles;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LogDiskTest {
   private static final long HISTORY = 1_799_061_730_412L;
-  private static final Lineage LINEAGE = new Lineage(HISTORY, 7, Set.of(BigInteger.TEN));
+  private static final ClusterIdentity CLUSTER = new ClusterIdentity(7, List.of("a"));
 
   @TempDir Path directory;
 
@@ -31,38 +38,97 @@ class LogDiskTest {
   private Path historyFile;
 
   @BeforeEach
-  void beginHistory() throws IOException {
+  void found() throws IOException {
     disk = new LogDisk(directory, Clock.SYSTEM);
     RaftMembers members = new RaftMembers(Map.of("a", "localhost:8401"), Map.of(), Map.of());
-    disk.beginHistory(LINEAGE, new LogPosition(1, 1), members, Files::createDirectory);
+    disk.found(
+        SeatTable.first(CLUSTER, "a", DiskCondition.NEW, Map.of()),
+        members,
+        Files::createDirectory);
     historyFile = disk.root().resolve("history");
   }
 
   @Test
   void aLogOfThisReleaseIsRead() throws IOException {
-    disk.requireReadableFormat();
+    disk.lock().close();
 
-    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+    assertThat(disk.inspect().holdsLog()).isTrue();
   }
 
   @Test
-  void itsLineageIsReadOrElseInferredButNeverMisread() throws IOException {
-    LogPosition last = disk.inspect().last();
-    assertThat(disk.lineage(HISTORY, last)).isEqualTo(LINEAGE);
+  void aLogOfThePreviousFormatIsConvertedWithItsEntriesAndMoves() throws IOException {
+    writeOpenSegment(9);
+    turnIntoThePreviousFormat(HISTORY);
+    Path book =
+        Files.writeString(
+            directory.resolve("addresses"),
+            "{\"places\":{\"a\":{\"address\":\"moved:1\",\"left\":[]}}}");
 
-    Path file = disk.root().resolve("lineage");
-    Files.writeString(file, Files.readString(file).replaceFirst("7", "6"));
-    assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+    disk.upgrade("a");
 
-    Files.delete(file);
-    assertThat(disk.lineage(disk.inspect().history(), last).cluster()).isEqualTo(HISTORY);
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 9));
+    assertThat(disk.seatTable().cluster().seats()).containsExactly("a");
+    assertThat(disk.seatTable().condition()).isEqualTo(DiskCondition.WHOLE);
+    assertThat(disk.seatTable().locations())
+        .containsEntry("a", new SeatTable.Location(Run.FIRST, "moved:1"));
+    assertThat(historyFile)
+        .content()
+        .as("in words that the previous release refuses")
+        .matches("(format 3 history \\d+\n){2}");
+    assertThat(book).doesNotExist();
   }
 
   @Test
-  void aCrashBetweenTheTwoMovesOfANewHistoryLeavesThatHistory() throws IOException {
+  void aConversionThatIsCutShortGivesTheSameClusterAndAnotherHistoryAnother() throws IOException {
+    turnIntoThePreviousFormat(HISTORY);
+    String before = Files.readString(historyFile);
+    disk.upgrade("a");
+    ClusterIdentity first = disk.seatTable().cluster();
+
+    Files.writeString(historyFile, before);
+    disk.upgrade("a");
+    assertThat(disk.seatTable().cluster()).isEqualTo(first);
+
+    turnIntoThePreviousFormat(HISTORY + 1);
+    disk.upgrade("a");
+    assertThat(disk.seatTable().cluster()).isNotEqualTo(first);
+  }
+
+  @Test
+  void oneAmidAChangeOfVotersIsRefusedAndOneAfterItIsAnotherClusters() throws IOException {
+    turnIntoThePreviousFormat(HISTORY);
+    disk.upgrade("a");
+    long before = disk.seatTable().cluster().id();
+    turnIntoThePreviousFormat(HISTORY);
+    Path file = disk.root().resolve(LogDisk.GROUP.getUuid() + "/current/raft-meta.conf");
+    LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(file)).toBuilder();
+    RaftConfigurationProto.Builder change = entry.getConfigurationEntryBuilder();
+    change
+        .addOldPeers(change.getPeers(0))
+        .addPeers(change.getPeers(0).toBuilder().setId(ByteString.copyFromUtf8("b")));
+    Files.write(file, entry.build().toByteArray());
+    List<Path> files = DurableFiles.tree(directory);
+
+    assertThatThrownBy(() -> disk.upgrade("a")).hasMessageContaining("amid a change of voters");
+    assertThat(DurableFiles.tree(directory)).isEqualTo(files);
+    assertThat(historyFile).content().startsWith("format 2");
+
+    change.clearOldPeers();
+    Files.write(file, entry.build().toByteArray());
+    disk.upgrade("a");
+    assertThat(disk.seatTable().cluster().id()).isNotEqualTo(before);
+  }
+
+  private void turnIntoThePreviousFormat(long history) throws IOException {
+    Files.delete(disk.root().resolve("seats"));
+    Files.writeString(historyFile, ("format 2 history " + history + "\n").repeat(2));
+  }
+
+  @Test
+  void aCrashBetweenTheTwoMovesOfANewClusterLeavesThatCluster() throws IOException {
     Files.move(disk.root(), directory.resolve("log.draft"));
 
-    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+    assertThat(disk.inspect().holdsLog()).isTrue();
   }
 
   @Test
@@ -71,7 +137,7 @@ class LogDiskTest {
     for (Path path : DurableFiles.tree(disk.root())) {
       Files.copy(path, draft.resolve(disk.root().relativize(path)));
     }
-    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+    assertThat(disk.inspect().holdsLog()).isTrue();
 
     DurableFiles.delete(disk.root());
     assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
@@ -81,27 +147,28 @@ class LogDiskTest {
   void aLogOfTheFirstReleaseIsRefused() throws IOException {
     Files.move(historyFile, historyFile.resolveSibling("era"));
 
-    assertThatThrownBy(disk::requireReadableFormat)
-        .hasMessageContainingAll("a log of format 1", "backup save");
+    assertThatThrownBy(disk::lock).hasMessageContainingAll("a log of format 1", "backup save");
   }
 
   @Test
   void aLogOfALaterReleaseIsRefused() throws IOException {
     Files.writeString(historyFile, ("format 99 history " + HISTORY + "\n").repeat(2));
 
-    assertThatThrownBy(disk::requireReadableFormat).hasMessageContaining("a log of format 99");
+    assertThatThrownBy(disk::lock).hasMessageContaining("a log of format 99");
   }
 
   /** A damaged log is replaced by the majority's, and needs no operator. */
-  @Test
-  void noFlippedBitPassesForAnotherFormatOrHistory() throws IOException {
-    byte[] sound = Files.readAllBytes(historyFile);
+  @ParameterizedTest
+  @ValueSource(strings = {"history", "seats"})
+  void noFlippedBitPassesForAnotherFormatClusterOrRun(String name) throws IOException {
+    Path file = disk.root().resolve(name);
+    byte[] sound = Files.readAllBytes(file);
     for (int at = 0; at < sound.length; at++) {
       byte[] damaged = sound.clone();
       damaged[at] ^= 1;
-      Files.write(historyFile, damaged);
+      Files.write(file, damaged);
 
-      disk.requireReadableFormat();
+      disk.lock().close();
       assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
     }
   }
@@ -187,7 +254,7 @@ class LogDiskTest {
     Path left = Files.createDirectory(snapshots.resolveSibling("sm.tmp20270105-120000_000"));
     disk.dropUnfinishedTransfers();
     assertThat(left).doesNotExist();
-    assertThat(disk.inspect().history()).isEqualTo(HISTORY);
+    assertThat(disk.inspect().holdsLog()).isTrue();
   }
 
   @Test

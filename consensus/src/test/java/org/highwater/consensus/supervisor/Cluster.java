@@ -1,9 +1,11 @@
 package org.highwater.consensus.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,7 @@ final class Cluster implements AutoCloseable {
       new AtomicInteger(ThreadLocalRandom.current().nextInt(2_000, 9_000));
 
   final List<Node> nodes = new ArrayList<>();
+  private final List<Node> replaced = new ArrayList<>();
   private final Path directory;
   private final Authority authority;
   private final AtomicInteger lastNote = new AtomicInteger();
@@ -63,6 +66,44 @@ final class Cluster implements AutoCloseable {
     nodes.add(node);
     node.members = describe(nodes);
     return node;
+  }
+
+  /**
+   * Puts a machine with an empty disk and another address in that one's place. It is not started.
+   */
+  Node replace(Node old) throws IOException {
+    Path machine = Files.createDirectory(directory.resolve("machine-" + replaced.size()));
+    Node next = new Node(old.name, freePort(), machine, old.credentials);
+    next.voter = old.voter;
+    next.snapshotMegabytes = old.snapshotMegabytes;
+    replaced.addAll(List.of(old, next));
+    nodes.set(nodes.indexOf(old), next);
+    next.members = describe(nodes);
+    return next;
+  }
+
+  /** Starts those that are not running. */
+  void startAll() throws IOException {
+    for (Node node : nodes) {
+      if (!node.running()) {
+        node.start();
+      }
+    }
+  }
+
+  /** Restarts each with an operator's order to join that cluster. */
+  static void join(List<Node> nodes, String id) throws IOException {
+    for (Node node : nodes) {
+      node.kill();
+      new BootstrapRequests(node.disk).join(id);
+      node.start();
+    }
+  }
+
+  /** Several elections fit in the time that it is given. */
+  static void assertSavesNothing(Node node) {
+    assertThatThrownBy(node.append("unacknowledged", 0, 2_000)::join)
+        .hasMessageContaining("Timeout");
   }
 
   void renewCertificate(Node node) throws IOException {
@@ -157,7 +198,11 @@ final class Cluster implements AutoCloseable {
   }
 
   static void awaitWaitingFor(Node node, String words) throws Exception {
-    await(node + " to wait for " + words, () -> node.waitingFor().contains(words));
+    try {
+      await(node + " to wait for " + words, () -> node.waitingFor().contains(words));
+    } catch (AssertionError e) {
+      throw new AssertionError(e.getMessage() + ", but it is " + node.waitingFor(), e);
+    }
   }
 
   static void await(String what, Callable<Boolean> condition) throws Exception {
@@ -172,6 +217,7 @@ final class Cluster implements AutoCloseable {
 
   @Override
   public void close() {
-    nodes.forEach(Node::kill);
+    nodes.forEach(Node::powerOff);
+    replaced.forEach(Node::powerOff);
   }
 }

@@ -2,13 +2,10 @@ package org.highwater.consensus.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.stream.Collectors;
-import org.highwater.consensus.recovery.LogPosition;
-import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.junit.jupiter.api.Test;
 
@@ -16,43 +13,42 @@ import org.junit.jupiter.api.Test;
 class MembershipChangesTest {
   @Test
   void addsBeforeItRemoves() {
-    assertThat(MembershipChanges.nextStep(members("abc", ""), members("abd", ""), atWork("abcd")))
-        .contains(members("abcd", ""));
+    assertThat(next(members("abc", "d"), members("abc", "e"), "abcde"))
+        .contains(members("abc", "de"));
   }
 
   @Test
   void neverAddsOneThatDoesNotAnswer() {
-    assertThat(MembershipChanges.nextStep(members("abc", ""), members("abcd", ""), atWork("abc")))
-        .isEmpty();
+    assertThat(next(members("abc", ""), members("abc", "d"), "abc")).isEmpty();
   }
 
   @Test
-  void removesADeadVoter() {
-    assertThat(MembershipChanges.nextStep(members("abc", ""), members("ab", ""), atWork("ab")))
-        .contains(members("ab", ""));
+  void removesADeadNonVoter() {
+    assertThat(next(members("abc", "d"), members("abc", ""), "ab")).contains(members("abc", ""));
   }
 
   @Test
-  void keepsAVoterThatTheMajorityNeeds() {
-    assertThat(MembershipChanges.nextStep(members("abc", ""), members("ac", ""), atWork("ab")))
-        .isEmpty();
+  void takesNoSeatAway() {
+    assertThat(MembershipChanges.isComplete(members("abc", ""), members("a", "b"))).isTrue();
+    assertThat(next(members("abc", ""), members("a", "b"), "abc")).isEmpty();
   }
 
   @Test
-  void changesARoleInTwoSteps() {
-    RaftMembers wanted = members("abc", "");
-    assertThat(MembershipChanges.nextStep(members("ab", "c"), wanted, atWork("abc")))
-        .contains(members("ab", ""));
-    assertThat(MembershipChanges.nextStep(members("ab", ""), wanted, atWork("abc")))
-        .contains(wanted);
+  void givesNoVoteToOneWithoutASeat() {
+    assertThat(next(members("abc", ""), members("abcd", ""), "abcd")).contains(members("abc", "d"));
   }
 
   @Test
   void ignoresACatalogThatIsStillEmpty() {
     assertThat(
             MembershipChanges.isComplete(
-                members("abc", ""), MembershipChanges.membersOf(List.of())))
+                members("abc", "d"), MembershipChanges.membersOf(List.of())))
         .isTrue();
+  }
+
+  private static Optional<RaftMembers> next(
+      RaftMembers current, RaftMembers wanted, String running) {
+    return MembershipChanges.nextStep(current, wanted, addresses(running).keySet());
   }
 
   private static RaftMembers members(String voters, String listeners) {
@@ -61,35 +57,5 @@ class MembershipChangesTest {
 
   private static Map<String, String> addresses(String letters) {
     return letters.chars().mapToObj(Character::toString).collect(Collectors.toMap(n -> n, n -> n));
-  }
-
-  private static StatusPoll atWork(String letters) {
-    NodeStatus.Stage stage = NodeStatus.Stage.RECOVERED;
-    return new StatusPoll(
-        Arrays.stream(letters.split(""))
-            .map(
-                n ->
-                    new NodeStatus(
-                        n,
-                        stage,
-                        true,
-                        1,
-                        1,
-                        LogPosition.NONE,
-                        RaftMembers.NONE,
-                        false,
-                        false,
-                        List.of(),
-                        Lineage.NONE,
-                        Set.of(),
-                        -1,
-                        Set.of(),
-                        Set.of(),
-                        VoterNames.NONE))
-            .collect(Collectors.toMap(NodeStatus::name, status -> status)),
-        Map.of(),
-        1,
-        Lineage.NONE,
-        List.of());
   }
 }

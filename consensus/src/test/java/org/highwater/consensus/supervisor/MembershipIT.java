@@ -5,9 +5,7 @@ import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
 import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,31 +18,25 @@ class MembershipIT {
   Path directory;
 
   @Test
-  void replacesTheLeaderAndChangesRoles() throws Exception {
+  void replacesTheLeadersMachineAndThatOfANonVoter() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node replaced = cluster.leader();
-      List<Node> members = new ArrayList<>(cluster.others(replaced));
-      Node steady = members.get(0);
+      Node steady = cluster.others(replaced).get(0);
       cluster.write(steady, 10, 1_000);
-
-      Node voter = cluster.newNode(true);
       Node listener = cluster.newNode(false);
-      voter.start();
       listener.start();
-      awaitWaitingFor(voter, "to add n3");
-      members.addAll(List.of(voter, listener));
-      change(cluster, members, steady);
-      awaitWaitingFor(replaced, "to add " + replaced.name);
+      awaitWaitingFor(listener, "to add n3");
+      cluster.want(cluster.nodes);
+      cluster.assertNothingLost();
+
       replaced.stop();
+      Node voter = cluster.replace(replaced);
+      cluster.replace(listener);
+      cluster.startAll();
+      cluster.want(cluster.nodes);
       cluster.assertNothingLost();
 
-      listener.voter = true;
-      voter.voter = false;
-      change(cluster, members, steady);
-      cluster.assertNothingLost();
-      assertTimerEndedBeforePromotion(listener.output());
-
-      // The promoted one must now be able to make up a majority.
+      // The new machine must now be able to make up a majority.
       steady.kill();
       cluster.write(voter, 10, 1_000);
       cluster.assertNothingLost();
@@ -71,40 +63,43 @@ class MembershipIT {
     }
   }
 
-  /** L-45. The one that is elected is then the only voter, so no later election can mend it. */
+  /**
+   * L-45. Nothing is committed until the follower is back, so a removal that begins spans an
+   * election.
+   */
   @Test
-  void aVoterWhoseRemovalSpannedAnElectionCanBeAddedAgain() throws Exception {
+  void aNonVoterWhoseRemovalSpannedAnElectionCanBeAddedAgain() throws Exception {
     try (Cluster cluster = new Cluster(directory, 2).form()) {
-      cluster.write(cluster.leader(), 3, 0);
-      Node kept = leaveARemovalUnfinished(cluster);
-      Node removed = cluster.others(kept).get(0);
+      List<Node> voters = List.copyOf(cluster.nodes);
+      Node removed = cluster.newNode(false);
       removed.start();
-      cluster.write(kept, 3, 0);
+      Cluster.await("a removal to begin", () -> leavesARemovalUnfinished(cluster, voters));
+      cluster.startAll();
+      cluster.want(voters);
+      cluster.write(voters.get(0), 3, 0);
 
+      removed.powerOff();
+      removed.wipe();
+      removed.start();
+      awaitWaitingFor(removed, "to add n2");
       cluster.want(cluster.nodes);
-      Cluster.await("both to vote", () -> kept.ask("voters").join().equals("n0,n1"));
       cluster.write(removed, 3, 0);
       cluster.assertNothingLost();
     }
   }
 
-  /** Kills the follower of two voters. Returns the other, which began to remove it as leader. */
-  private static Node leaveARemovalUnfinished(Cluster cluster) throws Exception {
-    for (int tries = 0; tries < 10; tries++) {
-      Node leader = cluster.leader();
-      Node follower = cluster.others(leader).get(0);
-      follower.kill();
-      cluster.want(List.of(leader));
-      Cluster.await("it to step down", () -> !leader.ask("leader").join().equals(leader.name));
-      if (leader.ask("voters").join().equals(leader.name)) {
-        return leader;
-      }
-      // On a busy machine it may step down before it begins.
-      cluster.want(cluster.nodes);
-      follower.start();
-      awaitInTouch(cluster.nodes);
-    }
-    throw new AssertionError("no removal began");
+  /** On a busy machine the leader may step down before it begins. */
+  private static boolean leavesARemovalUnfinished(Cluster cluster, List<Node> voters)
+      throws Exception {
+    cluster.startAll();
+    cluster.want(cluster.nodes);
+    awaitInTouch(cluster.nodes);
+    Node leader = cluster.leader();
+    int before = leader.output().length();
+    cluster.others(leader).get(0).kill();
+    cluster.want(voters);
+    Cluster.await("it to step down", () -> !leader.ask("leader").join().equals(leader.name));
+    return leader.output().indexOf("Changing the non-voters to {}", before) >= 0;
   }
 
   @Test
@@ -161,6 +156,34 @@ class MembershipIT {
     }
   }
 
+  /** L-47. The only other voter cannot catch up, and so refuses to lead. */
+  @Test
+  void aLeaderWhoseSuccessorRefusesAtOnceGoesOnSaving() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      cluster.write(cluster.leader(), 3, 0);
+      Node refusing = cluster.others(cluster.leader()).get(0);
+      refusing.powerOff();
+      refusing.wipe();
+      refusing.start();
+      refusing.ask("jam true").join();
+      awaitWaitingFor(refusing, "to catch up");
+      cluster.nodes.forEach(node -> node.ask("patience 4000").join());
+      Node leader = cluster.leader();
+      cluster.others(leader).stream().filter(node -> node != refusing).forEach(Node::kill);
+
+      leader.ask("lose-races").join();
+      Cluster.await(
+          "a transfer",
+          () ->
+              leader.ask("yield").join().isEmpty()
+                  && leader.output().contains("sendStartLeaderElection"));
+      cluster.write(leader, 3, 0);
+
+      refusing.ask("jam false").join();
+      cluster.assertNothingLost();
+    }
+  }
+
   @Test
   void aLeaderThatCannotApplyGivesWay() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
@@ -191,32 +214,5 @@ class MembershipIT {
       jammed.forEach(node -> node.ask("jam false").join());
       cluster.assertNothingLost();
     }
-  }
-
-  /** Otherwise a promotion hangs now and then: see {@code ListenerTimer}. */
-  private static void assertTimerEndedBeforePromotion(String output) {
-    int promoted = output.indexOf("LISTENER to FOLLOWER");
-    // It has no such line if it happened to start between its removal and its addition.
-    if (promoted >= 0) {
-      assertThat(output.substring(output.lastIndexOf("startAsListener", promoted), promoted))
-          .contains("FollowerState was interrupted");
-    }
-  }
-
-  private static void change(Cluster cluster, List<Node> members, Node writer) throws Exception {
-    cluster.want(members);
-    String voters =
-        members.stream()
-            .filter(node -> node.voter)
-            .map(node -> node.name)
-            .sorted()
-            .collect(Collectors.joining(","));
-    Cluster.await(
-        "voters " + voters,
-        () -> {
-          cluster.write(writer, 1, 1_000);
-          return members.stream().allMatch(node -> node.ask("voters").join().equals(voters));
-        });
-    awaitInTouch(members);
   }
 }

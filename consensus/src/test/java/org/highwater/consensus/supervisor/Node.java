@@ -12,10 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.highwater.consensus.LogSettings;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.tls.Credentials;
 
@@ -52,6 +55,8 @@ final class Node {
     command.addAll(
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
             "-Xmx512m",
             "-XX:+UseSerialGC",
             // A JVM's own warnings go to the standard output, which here carries the replies.
@@ -137,6 +142,45 @@ final class Node {
       ending.process().toHandle().destroyForcibly();
       ending.process().onExit().join();
     }
+  }
+
+  /** Ends the process and the machine's memory, so that the next start is a reboot. */
+  void powerOff() {
+    kill();
+    try {
+      Files.deleteIfExists(mark());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Path mark() {
+    return LogSettings.markFile(LogSettings.defaultMarkDir(), name, disk);
+  }
+
+  /** Sets the monotonic clock of its process back by so much. */
+  void loseTime(long ms) throws IOException {
+    NodeMain.lostMs(disk).putLong(0, ms);
+  }
+
+  String cluster() {
+    return ask("cluster").join();
+  }
+
+  Founding founding() {
+    return new Founding(
+        new LogSettings(
+            name, disk, Optional.empty(), NodeMain.members(members), credentials, serial -> false),
+        new RecordingState(),
+        Clock.SYSTEM);
+  }
+
+  String recover() throws IOException {
+    return founding().fromLog(id -> {});
+  }
+
+  String restore(Path backup) throws IOException {
+    return founding().fromSaved(backup, id -> {});
   }
 
   void askToStop() {

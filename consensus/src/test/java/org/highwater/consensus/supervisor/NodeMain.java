@@ -6,7 +6,11 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.RandomAccessFile;
+import java.lang.reflect.Field;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
 import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.recovery.MachineGeneration;
 import org.highwater.core.catalog.Member;
@@ -36,10 +41,37 @@ final class NodeMain {
             Optional.ofNullable(System.getenv("LOG_LISTEN")),
             members(args[2]),
             credentials,
-            this::refuses,
-            System.getenv("LOG_BLIND") == null);
+            this::refuses);
     MachineGeneration machine = new MachineGeneration(Path.of(args[1] + ".vmclock"));
-    log = RatisLog.start(settings, state, metrics, Clock.SYSTEM, machine);
+    log = RatisLog.start(settings, state, metrics, clockOf(settings.dataDir()), machine);
+  }
+
+  /** The system's clock, less the time that a test has had this machine lose. */
+  private static Clock clockOf(Path disk) throws IOException {
+    ByteBuffer lostMs = lostMs(disk);
+    return new Clock() {
+      @Override
+      public long unixMs() {
+        return Clock.SYSTEM.unixMs();
+      }
+
+      @Override
+      public long monotonicMs() {
+        return monotonicNanos() / 1_000_000;
+      }
+
+      @Override
+      public long monotonicNanos() {
+        return Clock.SYSTEM.monotonicNanos() - lostMs.getLong(0) * 1_000_000;
+      }
+    };
+  }
+
+  /** Shared memory, so that a test can change it while the process is frozen. */
+  static ByteBuffer lostMs(Path disk) throws IOException {
+    try (RandomAccessFile file = new RandomAccessFile(disk + ".lost-ms", "rw")) {
+      return file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, Long.BYTES);
+    }
   }
 
   /** While muted, each request to the leader ends its connection. All other traffic goes on. */
@@ -80,11 +112,15 @@ final class NodeMain {
       case "members" -> log.reconcile(members(words[2]));
       case "jam" -> state.jam(Boolean.parseBoolean(words[2]));
       case "mute" -> muted = Boolean.parseBoolean(words[2]);
+      case "lose-races" -> loseRacesInTransfers();
       case "yield" -> log.yieldLead();
       case "patience" -> log.setPatience(Integer.parseInt(words[2]));
       case "backup" -> state.saveTo(Path.of(words[2]));
       case "leader" -> {
         return log.leader().orElse("");
+      }
+      case "cluster" -> {
+        return log.cluster().orElse("");
       }
       case "term" -> {
         return "" + metrics.get("highwater.log.term").gauge().value();
@@ -99,12 +135,32 @@ final class NodeMain {
     return "";
   }
 
+  /** As on starved cores, a request to lead is answered before Ratis takes its next step. */
+  private void loseRacesInTransfers() throws IOException {
+    try {
+      Object part = log;
+      for (String name : List.of("supervisor", "node", "server", "built")) {
+        part = field(part, name).get(part);
+      }
+      Object division = ((CompletableFuture<?>) part).join();
+      field(division, "serverExecutor").set(division, MoreExecutors.newDirectExecutorService());
+    } catch (ReflectiveOperationException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
+  }
+
   private static Duration millis(String number) {
     return Duration.ofMillis(Long.parseLong(number));
   }
 
   /** As in {@code a=8401=true,b=8402=false}. */
-  private static List<Member> members(String text) {
+  static List<Member> members(String text) {
     return Arrays.stream(text.split(","))
         .map(member -> member.split("="))
         .map(m -> new Member(m[0], "localhost:" + m[1], "", "", "", Boolean.parseBoolean(m[2])))

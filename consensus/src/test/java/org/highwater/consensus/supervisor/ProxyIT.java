@@ -23,20 +23,21 @@ class ProxyIT {
 
   @Test
   void theEndOfAProxyIsNotTakenForACrash() throws Exception {
-    loseADiskAfterACut(false, List.of("env", "LOG_LISTEN=" + BEHIND));
+    loseADiskAfterACut(false);
   }
 
+  /** L-26. */
   @Test
-  void norIsThatOfOneWhichKeepsPortsIfCrashesAreNotObserved() throws Exception {
-    loseADiskAfterACut(true, List.of("env", "LOG_LISTEN=" + BEHIND, "LOG_BLIND=1"));
+  void norIsThatOfOneWhichKeepsPorts() throws Exception {
+    loseADiskAfterACut(true);
   }
 
-  private void loseADiskAfterACut(boolean keepsPorts, List<String> launcher) throws Exception {
+  private void loseADiskAfterACut(boolean keepsPorts) throws Exception {
     try (Cluster cluster = new Cluster(directory, 3)) {
       Node a = cluster.nodes.get(0);
       Node b = cluster.nodes.get(1);
       Node c = cluster.nodes.get(2);
-      c.launcher = launcher;
+      c.launcher = List.of("env", "LOG_LISTEN=" + BEHIND);
       Proxy proxy = new Proxy(c.port, keepsPorts);
       try {
         cluster.form();
@@ -48,7 +49,7 @@ class ProxyIT {
         proxy.close();
         cluster.write(a, 3, 0);
         a.kill();
-        b.kill();
+        b.powerOff();
         b.wipe();
         proxy = new Proxy(c.port, keepsPorts);
         b.start();

@@ -10,11 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Seeded faults while every node writes and reads. Each round strikes any number of nodes at once,
@@ -39,13 +40,14 @@ class RandomFaultsIT {
   private final Random random = new Random(Long.getLong("log.seed", 1));
   private final Map<Node, Path> oldDisks = new HashMap<>();
 
-  @Test
-  void nothingAcknowledgedIsLostOrMissed() throws Exception {
+  @ParameterizedTest(name = "with reboots: {0}")
+  @ValueSource(booleans = {false, true})
+  void nothingAcknowledgedIsLostOrMissed(boolean reboots) throws Exception {
     try (Cluster cluster = new Cluster(directory, Integer.getInteger("log.voters", 3)).form();
         Workload load = new Workload(cluster)) {
       for (int round = Integer.getInteger("log.rounds", 3); round > 0; round--) {
         Thread.sleep(random.nextInt(500));
-        String faults = strike(cluster);
+        String faults = strike(cluster, reboots);
         long started = System.nanoTime();
         cluster.assertNothingLost();
         System.out.printf(
@@ -56,7 +58,7 @@ class RandomFaultsIT {
     }
   }
 
-  private String strike(Cluster cluster) throws Exception {
+  private String strike(Cluster cluster, boolean reboots) throws Exception {
     List<Node> victims = new ArrayList<>(cluster.nodes);
     Collections.shuffle(victims, random);
     victims = victims.subList(0, 1 + random.nextInt(victims.size()));
@@ -69,6 +71,9 @@ class RandomFaultsIT {
       }
       faults.put(victim, fault);
       inflict(fault, victim);
+      if (reboots && !victim.running()) {
+        victim.powerOff();
+      }
       Thread.sleep(random.nextInt(3) == 0 ? 0 : random.nextInt(700));
     }
     String description = victims.stream().map(node -> faults.get(node) + " " + node).toList() + "";

@@ -62,18 +62,8 @@ final class RecordingState implements ReplicatedState {
   public void releaseDisk() {}
 
   @Override
-  public void beginHistory(long unixMs) {}
-
-  @Override
   public Set<BigInteger> revoked() {
     return revoked;
-  }
-
-  @Override
-  public Set<BigInteger> revokedIn(Path directory, Commands later) throws IOException {
-    List<String> all = new ArrayList<>(Files.readAllLines(directory.resolve("notes")));
-    later.forEach(command -> all.add(noteIn(command)));
-    return revokedBy(all);
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.highwater.consensus.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
 import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -12,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import org.highwater.consensus.raft.BootstrapRequests;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -114,7 +112,7 @@ class RecoveryIT {
       rolledBack.freeze();
       Path old = rolledBack.copyDisk();
       rolledBack.thaw();
-      behind.kill();
+      behind.powerOff();
       cluster.write(current, 3, 0);
       current.kill();
       rolledBack.kill();
@@ -162,7 +160,7 @@ class RecoveryIT {
   }
 
   @Test
-  void aSurvivorSpeaksForTheDead() throws Exception {
+  void processesThatOnlyRestartGoOnBesideADeadVoter() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node dead = cluster.leader();
       Node restarted = cluster.others(dead).get(0);
@@ -175,10 +173,30 @@ class RecoveryIT {
       cluster.write(survivor, 10, 0);
       cluster.assertNothingLost();
 
-      // What the survivor saw has been passed on, so it can itself be restarted.
       survivor.stop();
       survivor.start();
       cluster.write(restarted, 10, 0);
+      cluster.assertNothingLost();
+    }
+  }
+
+  @Test
+  void twoOfThreeKilledProcessesGoOnButNotOnceOneHasRebooted() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node a = cluster.nodes.get(0);
+      Node b = cluster.nodes.get(1);
+      cluster.write(a, 5, 0);
+      cluster.nodes.forEach(Node::kill);
+      a.start();
+      b.start();
+      cluster.write(a, 5, 0);
+      cluster.assertNothingLost();
+
+      b.powerOff();
+      b.start();
+      awaitWaitingFor(b, "for n2, which may hold saved data");
+      Cluster.assertSavesNothing(a);
+      cluster.replace(cluster.nodes.get(2)).start();
       cluster.assertNothingLost();
     }
   }
@@ -212,7 +230,7 @@ class RecoveryIT {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node kept = cluster.leader();
       cluster.write(kept, 10, 0);
-      cluster.nodes.forEach(Node::kill);
+      cluster.nodes.forEach(Node::powerOff);
       for (Node node : cluster.others(kept)) {
         node.wipe();
         node.start();
@@ -221,8 +239,10 @@ class RecoveryIT {
       kept.start();
       awaitWaitingFor(kept, "a majority of disks lost");
 
-      new BootstrapRequests(kept.disk).forceStart();
-      cluster.want(cluster.nodes);
+      String lost = kept.cluster();
+      kept.stop();
+      assertThat(kept.recover()).isNotEqualTo(lost);
+      kept.start();
       cluster.assertNothingLost();
       Cluster.await("all to vote", () -> kept.ask("voters").join().equals("n0,n1,n2"));
       kept.kill();
@@ -232,7 +252,7 @@ class RecoveryIT {
   }
 
   @Test
-  void aBackupFormsANewClusterThatOldDisksJoin() throws Exception {
+  void aBackupFormsANewClusterThatOldDisksJoinOnlyOnAnOrder() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node first = cluster.leader();
       cluster.write(first, 10, 0);
@@ -242,13 +262,12 @@ class RecoveryIT {
       cluster.nodes.forEach(Node::kill);
 
       first.wipe();
-      new BootstrapRequests(first.disk).restoreFrom(backup);
-      first.start();
-      awaitInTouch(List.of(first));
-      for (Node node : cluster.others(first)) {
-        node.start();
-      }
-      cluster.want(cluster.nodes);
+      String id = first.restore(backup);
+      cluster.startAll();
+      awaitWaitingFor(first, "highwater coordinator join");
+      assertThat(cluster.others(first).get(0).read()).contains("after-the-backup");
+
+      Cluster.join(cluster.others(first), id);
       cluster.write(first, 10, 0);
       cluster.assertNothingLost();
       assertThat(cluster.others(first).get(0).read()).doesNotContain("after-the-backup");

@@ -3,13 +3,14 @@ package org.highwater.consensus.supervisor;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
+import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,43 +26,56 @@ class RestoredMachineIT {
   @Test
   void aMachineThatIsPutBackWithItsMemoryRecoversBeforeItVotes() throws Exception {
     try (Cluster cluster = formOnVirtualMachines()) {
-      Node a = cluster.leader();
-      Node b = cluster.others(a).get(0);
-      Node c = cluster.others(a).get(1);
-      cluster.write(a, 3, 0);
-      b.freeze();
-      Path elsewhere = Files.createDirectory(directory.resolve("later"));
-      Node later = new Node(b.name, Cluster.freePort(), elsewhere, b.credentials);
-      later.swapDisk(b.copyDisk());
-      later.members = Cluster.describe(List.of(a, later, c));
-      try {
-        a.ask("members " + later.members).join();
-        c.ask("members " + later.members).join();
-        later.start();
-        awaitInTouch(List.of(later));
-        c.freeze();
-        // More than the sockets to c can hold.
-        cluster.write(a, 24, 1 << 20);
-        a.kill();
-      } finally {
-        later.kill();
-      }
-      setGeneration(b, 1);
-      b.thaw();
-      c.thaw();
-      // The second address was only a stand-in: it is one machine, which has not moved.
-      Files.deleteIfExists(a.disk.resolve("addresses"));
-      c.ask("members " + c.members).join();
-
-      Cluster.await(
-          "b to wait, or to save an entry",
-          () ->
-              b.waitingFor().contains("highwater coordinator recover")
-                  || b.append("lost", 0, 200).handle((at, e) -> e == null).join());
-      assertThat(b.waitingFor()).contains("highwater coordinator recover");
-      a.start();
-      cluster.assertNothingLost();
+      saveMoreInALaterLifeOfB(cluster);
+      setGeneration(cluster.nodes.get(1), 1);
+      assertWaitsForA(cluster);
     }
+  }
+
+  /** L-24. No hypervisor tells of it, and only c's mark has kept b's time. */
+  @Test
+  void soDoesOneThatOnlyItsMonotonicClockGivesAway() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      long snapshotMs = saveMoreInALaterLifeOfB(cluster);
+      cluster.nodes.get(1).loseTime(Clock.SYSTEM.monotonicMs() - snapshotMs);
+      assertWaitsForA(cluster);
+    }
+  }
+
+  /**
+   * Leaves a dead, b frozen as it was at the time that is returned, and c without the last entries.
+   */
+  private static long saveMoreInALaterLifeOfB(Cluster cluster) throws Exception {
+    Node a = cluster.nodes.get(0);
+    Node b = cluster.nodes.get(1);
+    Node c = cluster.nodes.get(2);
+    cluster.write(a, 3, 0);
+    cluster.assertNothingLost();
+    c.kill();
+    b.freeze();
+    long snapshotMs = Clock.SYSTEM.monotonicMs();
+
+    // With the mark it continues the same run, as the machine itself would.
+    Node later = cluster.replace(b);
+    later.swapDisk(b.copyDisk());
+    Files.copy(b.mark(), later.mark());
+    later.start();
+    cluster.write(a, 24, 0);
+    a.kill();
+    later.kill();
+    cluster.nodes.set(1, b);
+    c.start();
+    awaitWaitingFor(c, "to elect a leader");
+    return snapshotMs;
+  }
+
+  private static void assertWaitsForA(Cluster cluster) throws Exception {
+    Node b = cluster.nodes.get(1);
+    b.thaw();
+    Cluster.assertSavesNothing(b);
+    awaitWaitingFor(b, "for n0, which may hold saved data");
+    cluster.startAll();
+    cluster.assertNothingLost();
   }
 
   @Test
@@ -90,20 +104,19 @@ class RestoredMachineIT {
   }
 
   @Test
-  void aMachineThatWasLoadedKeepsTheCrashRecordThatAdmittedIt() throws Exception {
+  void aMarkFromBeforeTheMachineWasLoadedIsNoMark() throws Exception {
     try (Cluster cluster = formOnVirtualMachines()) {
       Node loaded = cluster.nodes.get(1);
-      Node observer = cluster.nodes.get(2);
+
       cluster.write(loaded, 3, 0);
       cluster.assertNothingLost();
       cluster.nodes.get(0).kill();
       cluster.write(loaded, 3, 0);
+      loaded.kill();
       setGeneration(loaded, 1);
-      Cluster.await("a recovery", () -> loaded.output().contains("recovers as after a start"));
-      cluster.assertNothingLost();
-
-      observer.stop();
-      observer.start();
+      loaded.start();
+      awaitWaitingFor(loaded, "for n0, which may hold saved data");
+      cluster.startAll();
       cluster.assertNothingLost();
     }
   }

@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,8 +14,8 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /**
- * Bad disks and changes of members, while clients write and read through every node. Snapshots have
- * many chunks here, as those of a real store do.
+ * Bad disks and new machines, while clients write and read through every node. Snapshots have many
+ * chunks here, as those of a real store do.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class UnderLoadIT {
@@ -30,7 +28,7 @@ class UnderLoadIT {
   void theLeaderLosesItsDiskInEveryWay() throws Exception {
     try (Cluster cluster = form();
         Workload load = new Workload(cluster)) {
-      for (String file : List.of("notes", "raft-meta", "raft-meta.conf", "history")) {
+      for (String file : List.of("notes", "raft-meta", "raft-meta.conf", "history", "seats")) {
         Node victim = cluster.leader();
         victim.kill();
         overwrite(victim.file(file));
@@ -88,26 +86,15 @@ class UnderLoadIT {
   void everyVoterIsReplacedAndALeaderIsKilledDuringEachChange() throws Exception {
     try (Cluster cluster = form();
         Workload load = new Workload(cluster)) {
-      List<Node> members = new ArrayList<>(cluster.nodes);
-      for (Node replaced : List.copyOf(members)) {
-        Node added = cluster.newNode(true);
+      for (Node replaced : List.copyOf(cluster.nodes)) {
+        replaced.stop();
+        Node added = cluster.replace(replaced);
+        Node killed = cluster.leader();
         added.start();
         load.addClient(added);
-        Cluster.awaitWaitingFor(added, "to add " + added.name);
-        members.remove(replaced);
-        members.add(added);
-        Node killed = cluster.leader();
-        cluster.want(members);
-        Cluster.await("the change to begin", () -> added.output().contains("installSnapshot"));
+        Cluster.await("the copy to begin", () -> added.output().contains("installSnapshot"));
         killed.kill();
         killed.start();
-        cluster.want(members);
-
-        String voters = members.stream().map(n -> n.name).collect(Collectors.joining(","));
-        Cluster.await(
-            "voters " + voters,
-            () -> members.stream().allMatch(node -> node.ask("voters").join().equals(voters)));
-        replaced.stop();
         assertWhole(cluster, load);
       }
     }

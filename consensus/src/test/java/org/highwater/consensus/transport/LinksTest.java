@@ -1,6 +1,7 @@
 package org.highwater.consensus.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -12,6 +13,7 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.highwater.consensus.seats.ClusterIdentity;
+import org.highwater.consensus.seats.DiskCondition;
+import org.highwater.consensus.seats.Run;
+import org.highwater.consensus.seats.SeatTable;
+import org.highwater.consensus.seats.Seats;
 import org.highwater.core.time.Clock;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
@@ -38,13 +45,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
-class LinksTest implements LinkServer.PeerObserver {
+class LinksTest {
   @TempDir Path directory;
 
   private final Set<BigInteger> revoked = ConcurrentHashMap.newKeySet();
   private final AtomicInteger served = new AtomicInteger();
-  private final Semaphore greetings = new Semaphore(0);
-  private final BlockingQueue<Byte> lastMarks = new LinkedBlockingQueue<>();
+  private final Seats serverSeats = seated("server");
+  private final Seats clientSeats = seated("client");
+  private volatile CompletableFuture<byte[]> reply = CompletableFuture.completedFuture(new byte[0]);
   private final BlockingQueue<String> drops = new LinkedBlockingQueue<>();
   private Authority authority;
   private LinkServer server;
@@ -62,12 +70,12 @@ class LinksTest implements LinkServer.PeerObserver {
         new LinkServer(
             new InetSocketAddress("0.0.0.0", port),
             PeerAuthorizer.of(coordinator("server"), revoked::contains),
-            (name, at) -> false,
-            (peer, kind, history, body) -> {
+            serverSeats,
+            Clock.SYSTEM,
+            (peer, kind, body) -> {
               served.incrementAndGet();
-              return CompletableFuture.completedFuture(body);
+              return reply;
             },
-            this,
             drops::add);
   }
 
@@ -142,29 +150,72 @@ class LinksTest implements LinkServer.PeerObserver {
   }
 
   @Test
-  void givingUpOnAConnectionIsNotTakenForAnExit() throws Exception {
+  void aRunThatHasBeenSucceededMayOnlyPollAndLearnsOfIt() throws Exception {
     try (Links links = connect(coordinator("client"), address)) {
-      links.sendMark(new byte[] {1}).join();
-      greetings.acquire(ChannelKind.values().length);
-      links.sendMark(new byte[] {2}).join();
-      links.connectTo(Map.of());
-      links.connectTo(address);
-      greetings.acquire(ChannelKind.values().length);
-      links.sendMark(new byte[] {3}).join();
+      until(() -> votes(links));
+      serverSeats.learn(successorOf("client"));
+      served.set(0);
+
+      assertThat(votes(links)).isFalse();
+      assertThat(served).hasValue(0);
+      until(() -> answers(links, "server"));
+      assertThat(clientSeats.isUnseated()).isTrue();
     }
-    assertThat(lastMarks.take()).isEqualTo((byte) 3);
   }
 
   @Test
-  void aClosedPortIsToldFromSilence() throws Exception {
-    server.close();
-    try (Links links = connect(coordinator("client"), address);
-        ServerSocket mute = new ServerSocket(0)) {
-      until(() -> links.refuses("server"));
-      links.connectTo(Map.of("server", Set.of("localhost:" + mute.getLocalPort())));
-      // A frozen process is like this one: its kernel accepts, and nothing more happens.
-      mute.accept().close();
-      until(() -> !links.refuses("server"));
+  void aReplyIsNotTakenFromARunThatWasSucceededWhileItWasAwaited() throws Exception {
+    assertReplyFailsAfter(() -> clientSeats.learn(successorOf("server")), "lost its seat");
+  }
+
+  @Test
+  void norIsItSentUnderTheNextRun() throws Exception {
+    assertReplyFailsAfter(() -> serverSeats.claim("here:1", new Random(1)), "has ended");
+  }
+
+  private void assertReplyFailsAfter(Runnable change, String words) throws Exception {
+    try (Links links = connect(coordinator("client"), address)) {
+      until(() -> votes(links));
+      served.set(0);
+      reply = new CompletableFuture<>();
+      CompletableFuture<byte[]> call =
+          links.call("server", MessageKind.VOTE, Run.FIRST, new byte[1]);
+      until(() -> served.get() > 0);
+      change.run();
+      reply.complete(new byte[0]);
+      assertThatThrownBy(call::join).hasMessageContaining(words);
+    }
+  }
+
+  private static SeatTable successorOf(String name) {
+    Seats next = seated(name);
+    next.claim("there:1", new Random(1));
+    return next.table();
+  }
+
+  private static Seats seated(String name) {
+    Seats seats = new Seats(name, Clock.SYSTEM);
+    ClusterIdentity cluster = new ClusterIdentity(1, List.of("client", "server"));
+    seats.replace(SeatTable.first(cluster, name, DiskCondition.WHOLE, Map.of()), Map.of());
+    seats.resume("here:1");
+    return seats;
+  }
+
+  private static boolean votes(Links links) {
+    return links
+        .call("server", MessageKind.VOTE, Run.FIRST, new byte[1])
+        .handle((r, e) -> e == null)
+        .join();
+  }
+
+  @Test
+  void aNodeOfAnotherClusterMayOnlyPoll() throws Exception {
+    ClusterIdentity other = new ClusterIdentity(2, clientSeats.cluster().seats());
+    clientSeats.replace(SeatTable.first(other, "client", DiskCondition.WHOLE, Map.of()), Map.of());
+    clientSeats.resume("here:1");
+    try (Links links = connect(coordinator("client"), address)) {
+      until(() -> answers(links, "server"));
+      assertThat(votes(links)).isFalse();
     }
   }
 
@@ -180,7 +231,8 @@ class LinksTest implements LinkServer.PeerObserver {
     try {
       for (int i = 0; i < 100; i++) {
         ChannelClient channel =
-            new ChannelClient("server", ChannelKind.BULK, authorizer, 1, "here:1", met -> {});
+            new ChannelClient(
+                "server", ChannelKind.BULK, authorizer, 1, clientSeats, Clock.SYSTEM, met -> {});
         channel.open(loops.next(), target);
         until(() -> channel.ready() || channel.fault() != null);
         Future<?> closing = loops.next().submit(() -> channel.abort(cause));
@@ -208,30 +260,22 @@ class LinksTest implements LinkServer.PeerObserver {
     return authority.issueCoordinator(name, List.of(), directory);
   }
 
-  private static Links connect(Credentials client, Map<String, Set<String>> target)
-      throws IOException {
-    Links links = new Links(PeerAuthorizer.of(client, serial -> false), "here:1", Clock.SYSTEM);
+  private Links connect(Credentials client, Map<String, Set<String>> target) throws IOException {
+    Links links = new Links(PeerAuthorizer.of(client, serial -> false), clientSeats, Clock.SYSTEM);
     links.connectTo(target);
     return links;
   }
 
   private static boolean answers(Links links, String name) {
-    return links.call(name, MessageKind.STATUS, 0, new byte[1]).handle((r, e) -> e == null).join();
+    return links
+        .call(name, MessageKind.STATUS, Run.FIRST, new byte[1])
+        .handle((r, e) -> e == null)
+        .join();
   }
 
   private static void until(BooleanSupplier condition) throws InterruptedException {
     while (!condition.getAsBoolean()) {
       Thread.sleep(5);
     }
-  }
-
-  @Override
-  public void onConnected(String name, long incarnation) {
-    greetings.release();
-  }
-
-  @Override
-  public void onExit(String name, long incarnation, byte[] lastMark) {
-    lastMarks.add(lastMark[0]);
   }
 }

@@ -17,7 +17,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -53,8 +52,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final long MAX_UNSENT_BYTES_OF_DIALLER = 8L * Messages.MAX_BYTES;
 
   /** How to dial. */
-public record DialOptions(
-      int connectTimeoutMs, int handshakeTimeoutMs, int maxMessageBytes) {
+  public record DialOptions(int connectTimeoutMs, int handshakeTimeoutMs, int maxMessageBytes) {
     /** The 2 s allow for one lost SYN, which Linux sends again after 1 s. */
     public static final DialOptions DEFAULT =
         new DialOptions(2_000, HANDSHAKE_TIMEOUT_MS, Messages.MAX_BYTES);
@@ -187,8 +185,6 @@ public record DialOptions(
     }
   }
 
-
-
   /** Closes the connection rather than keep everything for an end that talks but never reads. */
   private boolean enqueue(byte[] message) {
     if (closed || !channel.isOpen()) {
@@ -249,8 +245,6 @@ public record DialOptions(
     return closed;
   }
 
-
-
   /** Closes with a reset. On the socket's own thread, that is done on return. */
   public void reset() {
     closed = true;
@@ -288,9 +282,7 @@ public record DialOptions(
       return;
     }
     transmission();
-    if (isBackedUp()
-        && channel.eventLoop().inEventLoop()
-        && channel.pipeline().first() != null) {
+    if (isBackedUp() && channel.eventLoop().inEventLoop() && channel.pipeline().first() != null) {
       // From below TLS, which would first write all that it is holding back.
       channel.pipeline().firstContext().close();
     } else {
